@@ -22,3 +22,8 @@ timeouts of 5 s and 10 s ignored the size of a frame. They now grow with it (`la
 Small queries at the same coordinator waited behind such a frame, because a segment commits in order. Frames above 2 MiB now have their
 own open segment and use the bulk connection (`small_results_are_stored_while_a_large_one_is_on_slow_links`). They share no row chunks.
 A second tester found that the longer hedge delay also applied to a hung local copy, which has no transfer (`hung_local_copy_delays_a_large_result_briefly`).
+
+**Found by the tester of the core.** On links of 8 Mbit/s, below the required 20, the list never ended while small queries ran. Each small
+batch reset the doubled timeout that the large one needed. Large items now have their own
+(`small_results_do_not_reset_the_timeout_of_a_large_one_on_links_of_8_mbit_s`). It costs nothing. A result whose transfer takes more than 30 s, at less than
+16 Mbit/s, still does not fit.

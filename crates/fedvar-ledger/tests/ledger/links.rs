@@ -12,8 +12,12 @@ use crate::cluster::*;
 const SLOW_DELAY_PER_KIB: Duration = Duration::from_micros(410);
 
 async fn start_on_slow_links() -> Cluster {
+    start_with_link_delay(SLOW_DELAY_PER_KIB).await
+}
+
+async fn start_with_link_delay(delay_per_kib: Duration) -> Cluster {
     let mut cluster = Cluster::new(3, LedgerConfig::default());
-    cluster.link_faults.lock().delays_per_kib = (0..3).map(|index| (get_address(index), SLOW_DELAY_PER_KIB)).collect();
+    cluster.link_faults.lock().delays_per_kib = (0..3).map(|index| (get_address(index), delay_per_kib)).collect();
     cluster.start_all().await;
     cluster
 }
@@ -119,7 +123,16 @@ async fn large_result_is_stored_and_readable_everywhere_on_slow_links() {
 
 #[tokio::test(start_paused = true)]
 async fn small_results_are_stored_while_a_large_one_is_on_slow_links() {
-    let (cluster, mut document) = (start_on_slow_links().await, vec![0; 30_000_000]);
+    store_large_result_beside_small_ones(start_on_slow_links().await, 30_000_000, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_results_do_not_reset_the_timeout_of_a_large_one_on_links_of_8_mbit_s() {
+    store_large_result_beside_small_ones(start_with_link_delay(SLOW_DELAY_PER_KIB * 5 / 2).await, 10_000_000, 4).await;
+}
+
+async fn store_large_result_beside_small_ones(cluster: Cluster, document_size: usize, max_attempt_count: usize) {
+    let mut document = vec![0; document_size];
     blake3::Hasher::new().finalize_xof().fill(&mut document);
     let outcome = fedvar_results::Outcome { document: document.into(), ..create_outcome("") };
     let member = &cluster[0];
@@ -131,9 +144,17 @@ async fn small_results_are_stored_while_a_large_one_is_on_slow_links() {
             sleep(Duration::from_millis(100)).await;
         }
     };
+    let store_large_result = async {
+        for attempt_count in 1.. {
+            match member.results.submit_query(create_submission(member, None), Some(outcome.clone())).await {
+                Ok(_) => break,
+                Err(error) => assert!(attempt_count < max_attempt_count, "{error}"),
+            }
+        }
+    };
     tokio::select! {
         biased;
         _ = store_small_results => {}
-        record = member.results.submit_query(create_submission(member, None), Some(outcome)) => drop(record.unwrap()),
+        () = store_large_result => {}
     }
 }

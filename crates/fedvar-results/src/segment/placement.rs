@@ -45,7 +45,8 @@ struct Backoff {
 #[derive(Default)]
 pub struct HolderLatencies {
     holders: Mutex<BTreeMap<String, HolderLatency>>,
-    backoff: Mutex<Backoff>,
+    /// For ordinary batches, and for large items, whose transfer time the former say nothing about.
+    backoffs: [Mutex<Backoff>; 2],
 }
 
 pub fn estimate_transfer_time(byte_count: usize) -> Duration {
@@ -53,16 +54,19 @@ pub fn estimate_transfer_time(byte_count: usize) -> Duration {
 }
 
 impl HolderLatencies {
-    pub fn compute_timeout(&self, address: &str, byte_count: usize) -> Duration {
+    pub fn compute_timeout(&self, address: &str, byte_count: usize, is_large: bool) -> Duration {
         let peak = self.holders.lock().get(address).map_or(MIN_APPEND_TIMEOUT, HolderLatency::get_recent_peak);
         let timeout = (MIN_APPEND_TIMEOUT + 2 * peak).min(MAX_APPEND_TIMEOUT) + estimate_transfer_time(byte_count);
-        let extension = self.backoff.lock().min_timeout.filter(|(_, time)| time.elapsed() < MAX_EXTENDED_TIMEOUT);
+        let extension = self.backoffs[usize::from(is_large)]
+            .lock()
+            .min_timeout
+            .filter(|(_, time)| time.elapsed() < MAX_EXTENDED_TIMEOUT);
         extension.map_or(timeout, |(min_timeout, _)| timeout.max(min_timeout))
     }
 
     /// Doubles `timeout` if no majority is left without a late holder, because moving the batch then gains nothing.
-    pub fn record_timeout(&self, address: &str, timeout: Duration, topology: &Topology) {
-        let mut backoff = self.backoff.lock();
+    pub fn record_timeout(&self, address: &str, timeout: Duration, topology: &Topology, is_large: bool) {
+        let mut backoff = self.backoffs[usize::from(is_large)].lock();
         backoff.late_holders.insert(address.to_owned());
         let candidates = &topology.writable_members;
         if topology.is_quorum(candidates) && !topology.is_quorum(candidates.difference(&backoff.late_holders)) {
@@ -71,8 +75,8 @@ impl HolderLatencies {
     }
 
     /// Records that every holder has synced a batch within `duration`.
-    pub fn record_batch(&self, duration: Duration) {
-        let mut backoff = self.backoff.lock();
+    pub fn record_batch(&self, duration: Duration, is_large: bool) {
+        let mut backoff = self.backoffs[usize::from(is_large)].lock();
         backoff.late_holders.clear();
         backoff.min_timeout = backoff.min_timeout.map(|(timeout, _)| (timeout.min(2 * duration), Instant::now()));
     }

@@ -262,7 +262,8 @@ impl OpenSegment {
         if ranges.is_empty() {
             return Ok(());
         }
-        let timeout = store.latencies.compute_timeout(address, ranges.iter().map(Range::len).sum());
+        let timeout =
+            store.latencies.compute_timeout(address, ranges.iter().map(Range::len).sum(), self.has_large_items);
         let reads = ranges.into_iter().map(|offsets| async move {
             let max_size = offsets.len() as u32;
             let spans = store
@@ -293,7 +294,8 @@ impl OpenSegment {
             let request =
                 AppendFrames { incarnation: *incarnation, segment: self.id, offset, time_ms, frames: frames.clone() };
             async move {
-                let (start_time, timeout) = (Instant::now(), store.latencies.compute_timeout(address, size));
+                let (start_time, timeout) =
+                    (Instant::now(), store.latencies.compute_timeout(address, size, self.has_large_items));
                 let result = store.call_holder(address, lane, timeout, request).await;
                 store.latencies.record_append(
                     address,
@@ -301,7 +303,12 @@ impl OpenSegment {
                     if result.is_ok() { start_time.elapsed() } else { timeout },
                 );
                 if result.is_err() && start_time.elapsed() >= timeout {
-                    store.latencies.record_timeout(address, timeout, &store.ledger.get_topology());
+                    store.latencies.record_timeout(
+                        address,
+                        timeout,
+                        &store.ledger.get_topology(),
+                        self.has_large_items,
+                    );
                 }
                 result.inspect_err(|error| tracing::info!(address, %error, "a holder failed; opening another segment"))
             }
@@ -309,7 +316,7 @@ impl OpenSegment {
         let start_time = Instant::now();
         match try_join(try_join_all(appends), self.verify_chunks(&pending.reused_chunks)).await {
             Ok(_) => {
-                store.latencies.record_batch(start_time.elapsed());
+                store.latencies.record_batch(start_time.elapsed(), self.has_large_items);
                 Some(pending)
             }
             Err(error) => {
