@@ -11,7 +11,7 @@ import pytest
 from conftest import wait_until
 from known_bugs.harness import kill_node, restart_node, start_federation
 
-# While the file FAULT_PATH exists, fails the reads of the second sector of FAULT_INODE, or all reads below FAULT_DIRECTORY.
+# While FAULT_PATH exists, fails the reads of the second sector of FAULT_INODE, and all reads below FAULT_DIRECTORY.
 READ_FAULTS = r"""
 #include <errno.h>
 #include <stdio.h>
