@@ -4,11 +4,23 @@
 
 **Cause.** The check for panels ignored the active dataset, and `whole_genome` was not stored.
 
-**Fix.** The fault is accepted if the active dataset has each file, with the same targets and assembly. A file or summary can have changed if the dataset loses people.
-It also needs a withdrawal, or an earlier `whole_genome`, which an unused field of the registration record marks. A first version lacked that condition,
-so an undeclared panel passed every later registration; `unchanged_file_is_checked_against_a_later_annotation` failed.
-
-**Cost.** A registration that also adds files is still checked. The catalog lacks the own targets of a summary's files, so a change of those in a withdrawal,
-or after an accepted fault, is not checked.
+**Fix.** The active dataset's files are exempt, with the same targets and assembly, if somebody is withdrawn or `whole_genome` was set for them, which an unused field of the registration
+record marks. A first version lacked that condition, so an undeclared panel passed every later registration; `unchanged_file_is_checked_against_a_later_annotation` failed.
 
 **Test.** `test_whole_genome_is_needed_again_only_for_other_files_or_targets` in `test_inferred_gaps.py`.
+
+## A removal skipped the check, and a withdrawal that added a file was refused
+
+**Found by** a review of that fix. A panel that replaced a genome was accepted if the dataset lost any person.
+
+**Cause.** Any fall in the number of people counted as a withdrawal, and the exemption applied to all files or to none.
+
+**Fix.** A withdrawal is one that the sheet or the summary states. The check then runs on the files that are new, changed or have other targets. A summary's description
+lists each file with a fault for that, and marks the files with their own targets.
+
+**Limits.** A withdrawal that also adds an undeclared panel is refused for that file, and the error says that the active files are accepted. Accepting it without coverage would have
+uncovered a whole summary. In a dataset that was sparse before, or that 0.2 registered, a withdrawal can rewrite any file of a summary unchecked, because the catalog lacks its columns.
+
+**Cost.** About 40 bytes of description for each panel or exome. The removal of a file from an undeclared panel of 0.2 needs targets or `whole_genome`.
+
+**Tests.** `test_withdrawal_coverage.py`.

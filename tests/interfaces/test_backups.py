@@ -77,8 +77,15 @@ def test_restored_datasets_with_equal_file_identities_are_registered_again(sourc
         for options, expected_error in [([], "changes summary_path"), (["--replace"], "already in dataset")]:
             process = restored.add_dataset("--summary", "B/copy", *options, dataset_id="A", check=False)
             assert expected_error in process.stderr
+        (source.directory / "A/summary").rename(source.directory / "A/own")
+        (source.directory / "B/copy").rename(source.directory / "A/summary")
+        assert "already in dataset" in restored.add_dataset(*summaries["A"], dataset_id="A", check=False).stderr
+        (source.directory / "A/summary").rename(source.directory / "B/copy")
+        (source.directory / "A/own").rename(source.directory / "A/summary")
         for name, arguments in summaries.items():
             restored.add_dataset(*arguments, dataset_id=name)
+            process = restored.add_dataset("--summary", "B/copy", "--replace", dataset_id="A", check=False)
+            assert "already in dataset" in process.stderr
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
 
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
-use fedvar_protocol::coverage_check::CoverageFindings;
+use fedvar_protocol::coverage_check::{CoverageFindings, FileFaults};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::{DatasetSurvey, SurveyedContig};
 use fedvar_protocol::{Digest, codec};
@@ -13,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use crate::summary::{SourceContent, SourceIdentity};
 use crate::{FormatError, Result};
 
+const TARGETED_MARKER: u8 = 2;
+
 pub const RENAMED_WITHDRAWAL: &str = "the file of a withdrawn sample now has another person, sample_prefix or sample name; \
     replace the former name in the sample sheet by the new one, or delete its line if the file is another person's";
 
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a summary has one description")]
 pub enum SummaryDescription {
     File(FileDescription),
     Dataset(DatasetDescription),
@@ -62,7 +65,8 @@ pub struct DatasetDescription {
     /// The numbers of the excluded people whose files are still in the dataset, under another name.
     #[serde(default)]
     pub renamed_people: Vec<u32>,
-    /// The [`identify_file`] of each source file with records. `None` in version 3.
+    /// The [`identify_file`] of each source file with records, and the [`mark_targeted_identity`] of each one with its
+    /// own targets. `None` in version 3.
     #[serde(default)]
     pub file_identities: Option<Vec<NameHash>>,
     /// The distinct [`fedvar_protocol::inspection::SampleList::header_hash`] values of the source files.
@@ -77,6 +81,10 @@ pub struct DatasetDescription {
     /// `None` if the release that wrote the summary did not examine each file.
     #[serde(default)]
     pub coverage_findings: Option<CoverageFindings>,
+    /// Each file with a fault: its index in the manifest, and the [`identify_file`] of its whole path. `None` if the
+    /// release that wrote the summary stored only `coverage_findings`.
+    #[serde(default)]
+    pub file_faults: Option<Vec<(usize, NameHash, FileFaults)>>,
 }
 
 /// Identifies a source file without its path, which can name a patient.
@@ -96,6 +104,16 @@ pub fn identify_file(path: &str, size: u64, index_digest: &Digest) -> Vec<NameHa
         hash
     };
     (1..=names.len()).map(hash_suffix).collect()
+}
+
+/// Returns a hash that states that the file with `identity` has its own targets. It equals no result of [`identify_file`].
+pub fn mark_targeted_identity(mut identity: NameHash) -> NameHash {
+    identity[0] = TARGETED_MARKER;
+    identity
+}
+
+pub fn is_targeted_identity(identity: &NameHash) -> bool {
+    identity[0] == TARGETED_MARKER
 }
 
 /// Returns the results of [`identify_file`] that can stand for the same file as one of `identities`: those whose path

@@ -11,8 +11,8 @@ pub struct BedError {
 }
 
 /// The names that GATK's CallableLoci and mosdepth give to bases at which no variant can be called.
-const UNCALLABLE_NAMES: [&str; 6] =
-    ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N", "0:1"];
+const UNCALLABLE_NAMES: [&str; 5] =
+    ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N"];
 /// With these in its title, a track of a capture design lists the bases without probes.
 const EXCLUDING_TRACK_WORDS: [&str; 4] = ["missed", "not covered", "notcovered", "uncovered"];
 
@@ -37,12 +37,17 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
             continue;
         };
         let fields: Vec<_> = split_bed_fields(line).take(12).collect();
-        let is_excluded = is_excluding_track || fields.get(3).is_some_and(|name| UNCALLABLE_NAMES.contains(name));
+        let is_excluded = is_excluding_track || fields.get(3).is_some_and(|name| is_uncallable_name(name));
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
         let blocks = parse_blocks(&fields, interval).unwrap_or_else(|| vec![interval]);
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
     Ok(intervals)
+}
+
+/// Without labels, mosdepth names a bin by its range of depths. That of `0:4` includes the bases without reads.
+fn is_uncallable_name(name: &str) -> bool {
+    UNCALLABLE_NAMES.contains(&name) || name.strip_prefix("0:").is_some_and(|depth| depth.parse::<u32>().is_ok())
 }
 
 /// Returns `None` unless `fields` 10 to 12 are the count, the sizes and the offsets of blocks inside `interval`.
@@ -128,6 +133,13 @@ mod tests {
     fn intervals_become_one_based() {
         let text = "\u{feff}track name=panel\r\n# note\r\nchrom\tstart\tend\r\n\r\nchr1\t0\t10\tA B\rchr2 5 5\n";
         assert_eq!(parse_included(text), Ok(vec![("chr1", Interval::new(1, 10)), ("chr2", Interval::new(5, 6))]));
+    }
+
+    #[test]
+    fn depth_bin_that_starts_at_zero_is_excluded() {
+        let intervals = parse_bed("1\t0\t10\t0:4\n1\t10\t20\t4:10\n1\t20\t30\t10:inf\n1\t30\t40\t0:1").unwrap();
+        assert_eq!(intervals.excluded, [("1", Interval::new(1, 10)), ("1", Interval::new(31, 40))]);
+        assert_eq!(intervals.included.len(), 2);
     }
 
     #[test]

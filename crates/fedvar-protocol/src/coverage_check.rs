@@ -91,6 +91,14 @@ pub fn get_human_length(key: &ContigKey) -> Option<u64> {
     HumanAssembly::Grch38.get_contig_length(key)
 }
 
+/// Why registration can refuse one file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileFaults {
+    /// See [`CoverageFindings::partial_file`] and [`CoverageFindings::partial_human_file`].
+    pub density_faults: [Option<DensityFault>; 2],
+    pub is_mistargeted: bool,
+}
+
 /// The files that registration can refuse, each by its index in the manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -115,6 +123,16 @@ pub enum CoverageError {
          assembly, or set whole_genome (--whole-genome) if every target was sequenced"
     )]
     MisplacedTargets { subject: String },
+}
+
+impl FromIterator<(usize, FileFaults)> for CoverageFindings {
+    fn from_iter<I: IntoIterator<Item = (usize, FileFaults)>>(files: I) -> Self {
+        files.into_iter().fold(Self::default(), |total, (index, faults)| Self {
+            partial_file: total.partial_file.or(Some(index).zip(faults.density_faults[0])),
+            partial_human_file: total.partial_human_file.or(Some(index).zip(faults.density_faults[1])),
+            mistargeted_file: total.mistargeted_file.or(faults.is_mistargeted.then_some(index)),
+        })
+    }
 }
 
 impl CoverageFindings {

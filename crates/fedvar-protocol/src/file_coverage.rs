@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Digest;
 use crate::catalog::Assembly;
 use crate::coverage_check::{
-    CoverageFindings, DensityCounter, DensityFault, PositionSamples, get_human_length, shows_density,
+    DensityCounter, DensityFault, FileFaults, PositionSamples, get_human_length, shows_density,
 };
 use crate::dataset::{Dataset, DatasetFiles, Targets};
 use crate::file::FileEntry;
@@ -85,8 +85,8 @@ pub struct ResolvedCoverage {
     partial_files: [PartialFiles; 2],
 }
 
-/// By their own targets, one of the files that are no whole genomes, and its fault.
-type PartialFiles = BTreeMap<Option<Digest>, (usize, DensityFault)>;
+/// By index, the own targets and the fault of each file that is no whole genome.
+type PartialFiles = BTreeMap<usize, (Option<Digest>, DensityFault)>;
 
 impl ResolvedCoverage {
     fn add_gaps(&mut self, file_index: usize, key: &ContigKey, gaps: &FileGaps) {
@@ -102,19 +102,24 @@ impl ResolvedCoverage {
         gaps.or_else(|| self.other_gaps.get(&file_index)).unwrap_or(FileGaps::NONE)
     }
 
-    /// `samples` are by the files' own targets, which are keys of `targets`. `get_manifest_index` converts a file's index.
-    pub fn collect_findings(
+    /// Returns the faults by file index. `samples` are by the files' own targets, which are keys of `targets`.
+    pub fn collect_faults(
         &self,
         samples: &HashMap<Option<Digest>, PositionSamples>,
         targets: &BTreeMap<Digest, Targets>,
-        get_manifest_index: impl Fn(usize) -> usize,
-    ) -> CoverageFindings {
-        let [partial_file, partial_human_file] = (self.partial_files.each_ref())
-            .map(|files| files.get(&None).map(|&(index, fault)| (get_manifest_index(index), fault)));
-        let mistargeted_file = self.partial_files[1].iter().find_map(|(digest, &(index, _))| {
-            (!samples.get(digest)?.fits_targets(targets.get(&(*digest)?)?)).then(|| get_manifest_index(index))
-        });
-        CoverageFindings { partial_file, partial_human_file, mistargeted_file }
+    ) -> BTreeMap<usize, FileFaults> {
+        let (mut faults, mut misfits) = (BTreeMap::<_, FileFaults>::new(), HashMap::new());
+        for (list_index, files) in self.partial_files.iter().enumerate() {
+            for (&index, &(digest, fault)) in files {
+                let check_misfit = || Some(!samples.get(&digest)?.fits_targets(targets.get(&digest?)?));
+                if digest.is_none() {
+                    faults.entry(index).or_default().density_faults[list_index] = Some(fault);
+                } else if list_index == 1 && *misfits.entry(digest).or_insert_with(check_misfit) == Some(true) {
+                    faults.entry(index).or_default().is_mistargeted = true;
+                }
+            }
+        }
+        faults
     }
 }
 
@@ -377,21 +382,21 @@ impl CoverageResolver {
 fn find_partial_files(groups: &ContigGroups, get_length: impl Fn(&ContigKey) -> Option<u64>) -> PartialFiles {
     let small_groups = groups.iter().filter(|((_, class, _), _)| *class != FileClass::Structural);
     let judges_all_contigs = !small_groups.clone().any(|((key, ..), _)| shows_density(key));
-    let mut counters = BTreeMap::<_, (DensityCounter, usize)>::new();
+    let mut counters = BTreeMap::<_, (DensityCounter, BTreeSet<usize>)>::new();
     for ((key, class, targets), groups) in
         small_groups.filter(|((key, ..), _)| judges_all_contigs || shows_density(key))
     {
         for (&people_index, entry) in groups {
             let total = RecordDistribution::sum_parts(entry.group.distributions.iter()).expect("a group has a file");
-            let create_counter = || (DensityCounter::default(), entry.file_indexes[0]);
-            let (counter, _) = counters.entry((*targets, people_index, *class)).or_insert_with(create_counter);
+            let (counter, file_indexes) = counters.entry((*targets, people_index, *class)).or_default();
+            file_indexes.extend(&entry.file_indexes);
             counter.add_contig(&total, entry.clustered_record_count, get_length(key));
         }
     }
     let mut files = PartialFiles::new();
-    for ((targets, _, class), (counter, file_index)) in counters {
+    for ((targets, _, class), (counter, file_indexes)) in counters {
         if let Some(fault) = counter.find_fault(class == FileClass::Split(SmallType::Indel)) {
-            files.entry(targets).or_insert((file_index, fault));
+            files.extend(file_indexes.into_iter().map(|index| (index, (targets, fault))));
         }
     }
     files

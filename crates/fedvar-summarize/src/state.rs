@@ -94,6 +94,10 @@ impl FileState {
         (self.contigs, self.ignored_contigs, self.contradicted_keys) = Default::default();
     }
 
+    pub fn get_whole_path_identity(&self) -> NameHash {
+        self.identity.last().copied().unwrap_or_default()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.contigs.is_empty() && self.ignored_contigs.is_empty()
     }

@@ -1,23 +1,35 @@
 //! Refuses files whose people would count as reference where they were not sequenced.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use fedvar_formats::description::DatasetDescription;
+use fedvar_formats::description::{DatasetDescription, mark_targeted_identity};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::merge_intervals;
 use fedvar_protocol::coverage_check::{CoverageFindings, DensityCounter, DensityFault, PositionSamples, shows_density};
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
+use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::SurveyedContig;
 use fedvar_reference::{Annotation, Feature};
 
 use super::draft::DatasetDraft;
+use super::record::RegistrationRecord;
 use super::validation::reject_dataset;
 use crate::error::ApiResult;
 
 const MIN_EXOME_RECORD_COUNT: u64 = 1000;
 const MAX_EXON_DISTANCE: u64 = 100;
+/// The constants of [`RegistrationRecord::coverage_fault_digest`].
+const DECLARED_FAULT: &[u8] = b"coverage fault";
+const INHERITED_FAULT: &[u8] = b"inherited coverage fault";
+
+/// Why the files seem not to cover what the dataset declares.
+pub struct CoverageFault {
+    message: String,
+    /// The fault of the files that the active dataset lacks, or has with other content or targets.
+    new_files_message: Option<String>,
+}
 
 pub struct CoverageChecker {
     /// Empty if the assembly has no annotation.
@@ -53,13 +65,38 @@ fn has_plain_small_records(contig: &SurveyedContig) -> bool {
     contig.survey.kinds.contains(RecordKinds::SMALL) && !contig.survey.kinds.contains(RecordKinds::REFERENCE_BLOCK)
 }
 
+fn describe_manifest_file(index: usize) -> String {
+    format!("file {} of the summary's manifest", index + 1)
+}
+
 impl DatasetDraft {
     /// `coverage` is that of the draft's files.
-    pub fn check_file_coverage(&self, coverage: &ResolvedCoverage) -> Result<(), String> {
+    pub fn find_file_coverage_fault(&self, coverage: &ResolvedCoverage) -> Option<CoverageFault> {
+        let message = self.check_file_coverage(coverage, |_| true).err()?;
+        let previous_files = self.previous.iter().flat_map(|(_, files)| &files.files);
+        let previous_files: HashMap<_, _> = previous_files.map(|file| (&file.data.path, file)).collect();
+        let had_fault = self.can_have_previous_fault();
+        let is_new = |index: usize| {
+            let file = &self.files.files[index];
+            !previous_files.get(&file.data.path).is_some_and(|previous| {
+                // A withdrawal can drop a column of a multi-sample file.
+                let is_rewritten = had_fault && (1..previous.sample_count).contains(&file.sample_count);
+                previous.targets == file.targets && (previous.data == file.data || is_rewritten)
+            })
+        };
+        Some(CoverageFault { message, new_files_message: self.check_file_coverage(coverage, is_new).err() })
+    }
+
+    /// `is_checked` selects files by index.
+    fn check_file_coverage(
+        &self,
+        coverage: &ResolvedCoverage,
+        is_checked: impl Fn(usize) -> bool,
+    ) -> Result<(), String> {
         let files = self.files.files.iter().zip(&self.record.measurements);
         let (mut samples, mut exome_index) = (HashMap::<_, PositionSamples>::new(), None);
         let mut untargeted_contigs = Vec::new();
-        for (index, (entry, file)) in files.enumerate() {
+        for (index, (entry, file)) in files.enumerate().filter(|&(index, _)| is_checked(index)) {
             let Some(survey) = file.as_ref().filter(|file| file.is_verified).map(|file| &file.survey) else { continue };
             let samples = samples.entry(entry.targets).or_default();
             survey.contigs.iter().for_each(|contig| samples.add_sample(&contig.key, &contig.survey.sample));
@@ -68,24 +105,61 @@ impl DatasetDraft {
                 untargeted_contigs.extend(&survey.contigs);
             }
         }
-        let mut findings = coverage.collect_findings(&samples, &self.files.targets, |index| index);
+        let faults = coverage.collect_faults(&samples, &self.files.targets);
+        let mut findings: CoverageFindings = faults.into_iter().filter(|&(index, _)| is_checked(index)).collect();
         findings.add_partial_file(exome_index.zip(self.coverage_checker.find_exome(untargeted_contigs.into_iter())));
         let describe_file = |index: usize| format!("file {:?}", self.files.files[index].data.path);
         self.check_findings(&findings, &samples.remove(&None).unwrap_or_default(), describe_file)
     }
 
-    pub fn check_summary_coverage(&self, description: &DatasetDescription) -> Result<(), String> {
-        let (contigs, mut samples) = (description.survey.contigs.values(), PositionSamples::default());
-        contigs.clone().for_each(|contig| samples.add_sample(&contig.key, &contig.survey.sample));
+    pub fn find_summary_coverage_fault(&self, description: &DatasetDescription) -> Option<CoverageFault> {
+        let mut samples = PositionSamples::default();
+        description.survey.contigs.values().for_each(|contig| samples.add_sample(&contig.key, &contig.survey.sample));
+        let message = self.check_summary_coverage(description, &samples).err()?;
+        let Some(record) = &self.previous_record else {
+            return Some(CoverageFault { new_files_message: Some(message.clone()), message });
+        };
+        let paths: HashSet<_> = record.paths.iter().collect();
+        let is_known_path = |hash: &NameHash| paths.contains(&record.create_pseudonym(hash));
+        let Some(file_faults) = &description.file_faults else {
+            let has_new_file = !description.file_hashes.iter().all(is_known_path);
+            return Some(CoverageFault { new_files_message: has_new_file.then(|| message.clone()), message });
+        };
+        let identities: Option<HashSet<_>> = record.file_identities.as_ref().map(|list| list.iter().collect());
+        let is_known_identity =
+            |hash: &NameHash| identities.as_ref().map(|list| list.contains(&record.create_pseudonym(hash)));
+        // The catalog lacks the columns and the targets of a summary's files, so any of them can be rewritten.
+        let allows_rewrite = self.can_have_previous_fault() && self.withdraws_somebody();
+        let new_faults = file_faults.iter().filter(|(index, identity, faults)| {
+            let had_targets = is_known_identity(&mark_targeted_identity(*identity)) == Some(true);
+            let is_unchanged = match faults.is_mistargeted {
+                true => had_targets && self.can_have_previous_fault(),
+                false => is_known_identity(identity).unwrap_or(true),
+            };
+            let has_lost_targets = had_targets && !faults.is_mistargeted;
+            let has_known_path = description.file_hashes.get(*index).is_some_and(is_known_path);
+            has_lost_targets || !has_known_path || !(is_unchanged || allows_rewrite)
+        });
+        let findings = new_faults.map(|&(index, _, faults)| (index, faults)).collect();
+        let new_files_message = self.check_findings(&findings, &samples, describe_manifest_file).err();
+        Some(CoverageFault { message, new_files_message })
+    }
+
+    fn check_summary_coverage(
+        &self,
+        description: &DatasetDescription,
+        samples: &PositionSamples,
+    ) -> Result<(), String> {
+        let contigs = description.survey.contigs.values();
         let exome_fault = self.coverage_checker.find_exome(contigs.clone());
         if let Some(mut findings) = description.coverage_findings.clone() {
             let dataset_index = description.file_hashes.len();
             findings.add_partial_file(exome_fault.map(|fault| (dataset_index, fault)));
             let describe_file = |index: usize| match index < dataset_index {
-                true => format!("file {} of the summary's manifest", index + 1),
+                true => describe_manifest_file(index),
                 false => "the dataset".into(),
             };
-            return self.check_findings(&findings, &samples, describe_file);
+            return self.check_findings(&findings, samples, describe_file);
         }
         // The files of an earlier summary are known only together. Those with their own targets are in no sample.
         let has_sample = |contig: &&SurveyedContig| contig.survey.sample.iter_positions(0).next().is_some();
@@ -98,7 +172,7 @@ impl DatasetDraft {
         let has_only_indels = contigs.clone().all(|contig| contig.survey.snv_extent.is_none());
         let fault = counter.find_fault(has_only_indels).or(exome_fault);
         findings.add_partial_file(fault.map(|fault| (0, fault)));
-        self.check_findings(&findings, &samples, |_| "the dataset".into())
+        self.check_findings(&findings, samples, |_| "the dataset".into())
     }
 
     fn check_findings(
@@ -113,45 +187,42 @@ impl DatasetDraft {
             .map_err(|error| error.to_string())
     }
 
-    /// Fails with `coverage_fault`, unless `whole_genome` is or was declared for the files, or somebody is withdrawn.
+    /// Fails with `coverage_fault` unless `whole_genome` is set. The files of the active dataset are exempt if
+    /// `whole_genome` was set for them, or if somebody is withdrawn.
     pub fn check_coverage_fault(&mut self) -> ApiResult<()> {
-        let Some(fault) = self.coverage_fault.take() else { return Ok(()) };
-        let digest = Some(self.record.hash_with_key(b"coverage fault"));
-        let was_declared = self.previous_record.as_ref().is_some_and(|record| record.coverage_fault_digest == digest);
-        self.record.coverage_fault_digest = digest.filter(|_| self.coverage_checker.is_whole_genome || was_declared);
-        if self.coverage_checker.is_whole_genome || self.keeps_previous_coverage(was_declared) {
-            Ok(())
-        } else {
-            Err(reject_dataset(fault))
+        let Some(CoverageFault { message, new_files_message }) = self.coverage_fault.take() else { return Ok(()) };
+        let is_declared = self.coverage_checker.is_whole_genome || self.has_previous_fault(DECLARED_FAULT);
+        let constant = if is_declared { DECLARED_FAULT } else { INHERITED_FAULT };
+        self.record.coverage_fault_digest = Some(self.record.hash_with_key(constant));
+        if self.coverage_checker.is_whole_genome {
+            return Ok(());
         }
+        let has_same_scope = self.previous.as_ref().is_some_and(|(dataset, _)| {
+            (&dataset.assembly, &dataset.targets) == (&self.dataset.assembly, &self.dataset.targets)
+        });
+        if !has_same_scope || !(is_declared || self.withdraws_somebody()) {
+            return Err(reject_dataset(message));
+        }
+        let note = match self.withdraws_somebody() {
+            true => ". The withdrawal is accepted with the files or the summary version of the active dataset",
+            false => "",
+        };
+        new_files_message.map_or(Ok(()), |message| Err(reject_dataset(format!("{message}{note}"))))
     }
 
-    /// Returns whether the active dataset has each file of the draft, with the same targets and assembly, and either
-    /// `whole_genome` `was_declared` for it or the draft withdraws somebody.
-    fn keeps_previous_coverage(&self, was_declared: bool) -> bool {
-        let Some((dataset, files)) = &self.previous else { return false };
-        let changes = &self.dataset.changes;
-        if changes.added_file_count > 0
-            || (&dataset.assembly, &dataset.targets) != (&self.dataset.assembly, &self.dataset.targets)
-        {
-            return false;
-        }
-        // A withdrawal can rewrite a multi-sample file or the summary.
-        let is_withdrawal = self.dataset.count_people() < dataset.count_people();
-        if !is_withdrawal && !was_declared {
-            return false;
-        }
-        if let Some(summary) = &self.files.summary {
-            // The catalog lacks the own targets of a summary's files.
-            return is_withdrawal
-                || files.summary.as_ref().is_some_and(|previous| previous.object == summary.object)
-                || self.sources.adds_no_file;
-        }
-        let previous_files: HashMap<_, _> = files.files.iter().map(|file| (&file.data.path, file)).collect();
-        self.files.files.iter().all(|file| {
-            previous_files.get(&file.data.path).is_some_and(|previous| {
-                previous.targets == file.targets && (is_withdrawal || previous.data == file.data)
-            })
-        })
+    fn has_previous_fault(&self, constant: &[u8]) -> bool {
+        let has_digest =
+            |record: &RegistrationRecord| record.coverage_fault_digest == Some(record.hash_with_key(constant));
+        self.previous_record.as_ref().is_some_and(has_digest)
+    }
+
+    /// Returns false if the active dataset has passed the check.
+    fn can_have_previous_fault(&self) -> bool {
+        self.has_previous_fault(DECLARED_FAULT)
+            || self.has_previous_fault(INHERITED_FAULT)
+            || self
+                .previous
+                .as_ref()
+                .is_some_and(|(_, files)| !RegistrationRecord::is_current(&files.registration_record))
     }
 }

@@ -1,5 +1,6 @@
 //! A dataset while it is validated: the steps that are the same for files and for a summary.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use fedvar_genome::contig::ContigKey;
@@ -8,7 +9,7 @@ use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 
-use super::coverage::CoverageChecker;
+use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
 use super::record::{Pseudonym, RegistrationRecord};
 use super::sheet::SampleSheet;
@@ -23,10 +24,11 @@ pub struct DatasetDraft {
     pub sources: SourceHashes,
     pub sheet: Option<SampleSheet>,
     pub coverage_checker: CoverageChecker,
-    /// Why the files seem not to cover what the dataset declares.
-    pub coverage_fault: Option<String>,
+    pub coverage_fault: Option<CoverageFault>,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
     pub previous_record: Option<RegistrationRecord>,
+    /// The people whom `fedvar summarize --samples` has withdrawn.
+    pub summary_withdrawals: Vec<Pseudonym>,
     withdrawn_people: Vec<Pseudonym>,
 }
 
@@ -55,6 +57,7 @@ impl DatasetDraft {
             coverage_fault: None,
             previous,
             previous_record,
+            summary_withdrawals: Vec::new(),
             withdrawn_people,
         }
     }
@@ -88,6 +91,32 @@ impl DatasetDraft {
 
     pub fn is_withdrawn(&self, person: &NameHash) -> bool {
         self.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person))
+    }
+
+    /// Returns whether the sheet or the summary withdraws somebody whose records the active dataset has.
+    pub fn withdraws_somebody(&self) -> bool {
+        let Some((dataset, files)) = &self.previous else { return false };
+        let withdrawn_people: HashSet<_> = self.withdrawn_people.iter().chain(&self.summary_withdrawals).collect();
+        let has_withdrawn_person = match self.previous_record.as_ref().filter(|record| !record.lacks_people(dataset)) {
+            Some(record) => record.people.iter().any(|person| withdrawn_people.contains(person)),
+            None => {
+                withdrawn_people.len() > dataset.withdrawn_count as usize
+                    || self.files.withdrawn.iter().any(|number| files.withdrawn.binary_search(number).is_err())
+            }
+        };
+        // The people of a file without genotypes are in no record. Their withdrawal empties the file.
+        let emptied_files = self.files.files.iter().zip(&self.record.measurements).filter(|(_, file)| file.is_none());
+        let emptied_paths: HashSet<_> = emptied_files.map(|(file, _)| &file.data.path).collect();
+        has_withdrawn_person
+            || self.dataset.withdrawn_count > dataset.withdrawn_count
+            || files.files.iter().any(|file| !file.contigs.is_empty() && emptied_paths.contains(&file.data.path))
+    }
+
+    /// Returns false if the draft's summary can be that of another cohort with equal file identities.
+    fn continues_previous_summary(&self, files: &DatasetFiles, record: &RegistrationRecord) -> bool {
+        let Some((previous, summary)) = files.summary.as_ref().zip(self.files.summary.as_ref()) else { return true };
+        let people: HashSet<_> = self.record.people.iter().chain(&self.withdrawn_people).collect();
+        previous.head_digest == summary.head_digest || record.people.iter().any(|person| people.contains(person))
     }
 
     /// Applies the sample sheet to `people`, which are by person number. `excluded_numbers` are in no answer anyway.
@@ -142,6 +171,7 @@ impl DatasetDraft {
             self.sources.adds_no_file = (&dataset.site, &dataset.assembly)
                 == (&self.dataset.site, &self.dataset.assembly)
                 && changes.added_file_count == 0
+                && self.continues_previous_summary(files, record)
                 && self.sources.has_only_identities_of(record, files);
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use fedvar_formats::description::{hash_path, identify_file, list_matching_identities};
+use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity, list_matching_identities};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
@@ -39,7 +39,8 @@ impl SourceHashes {
             (Some(_), Some(identities)) => identities.iter().copied().collect(),
             (Some(_), None) => return true,
         };
-        self.identities.iter().flatten().all(|hash| previous.contains(&record.create_pseudonym(hash)))
+        let mut identities = self.identities.iter().flatten().filter(|hash| !is_targeted_identity(hash));
+        identities.all(|hash| previous.contains(&record.create_pseudonym(hash)))
     }
 }
 

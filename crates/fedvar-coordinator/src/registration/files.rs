@@ -72,7 +72,7 @@ pub async fn add_files(
             draft.files.files.push(file.entry);
         }
         let coverage = draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
-        draft.coverage_fault = draft.check_file_coverage(&coverage).err();
+        draft.coverage_fault = draft.find_file_coverage_fault(&coverage);
         draft.sources.set_files(&draft.files);
         Ok(draft)
     };

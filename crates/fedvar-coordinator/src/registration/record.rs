@@ -39,7 +39,7 @@ pub struct RegistrationRecord {
     pub measurements: Vec<Option<FileMeasurements>>,
     /// The union of the clusters of records that `measurements` omit.
     pub omitted_clusters: BTreeMap<ContigKey, Vec<Interval>>,
-    /// A keyed hash of a constant, if `whole_genome` overrode a coverage fault.
+    /// If a coverage fault was accepted, a keyed hash of a constant that names the reason.
     /// Version 0.2 stored an unrelated digest here.
     pub coverage_fault_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
@@ -65,6 +65,11 @@ impl RegistrationRecord {
     fn decode_with_version(bytes: &[u8]) -> Option<(u8, Self)> {
         let (&version, content) = bytes.split_first().filter(|(version, _)| (2..=FORMAT_VERSION).contains(version))?;
         Some((version, run_with_version(version.into(), || codec::decode(content)).ok()?))
+    }
+
+    /// Returns whether `bytes` hold a record of [`FORMAT_VERSION`].
+    pub fn is_current(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&FORMAT_VERSION)
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

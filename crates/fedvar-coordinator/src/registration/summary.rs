@@ -126,8 +126,7 @@ fn apply_description(
         }
     }
     draft.apply_survey(&description.survey, |_| true)?;
-    draft.coverage_fault = draft.check_summary_coverage(&description).err();
-    let mut target_contigs = description.target_contigs;
+    let mut target_contigs = description.target_contigs.clone();
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
     }
@@ -137,6 +136,10 @@ fn apply_description(
     }
     draft.add_target_contigs(target_contigs);
     draft.set_people(&description.people, &description.excluded_people, &[])?;
+    let withdrawn_numbers = description.withdrawn_people.iter().flatten();
+    let withdrawn_people = withdrawn_numbers.filter_map(|&number| description.people.get(number as usize));
+    draft.summary_withdrawals = withdrawn_people.map(|person| draft.record.create_pseudonym(person)).collect();
+    draft.coverage_fault = draft.find_summary_coverage_fault(&description);
     let create_pseudonyms =
         |hashes: &Vec<NameHash>| hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
     (draft.record.paths, draft.record.file_identities) =

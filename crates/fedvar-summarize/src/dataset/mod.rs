@@ -9,7 +9,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription, hash_path};
+use fedvar_formats::description::{
+    DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription, hash_path, mark_targeted_identity,
+};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
 use fedvar_reference::Reference;
@@ -244,12 +246,17 @@ fn build_metadata(
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }
     description.header_hashes = merge.iter_files().map(|file| file.header_hash).sorted_unstable().dedup().collect();
-    description.file_identities =
-        Some(merge.iter_files().filter(|file| !file.is_empty()).flat_map(|file| file.identity.clone()).collect());
+    let identities = merge.iter_files().filter(|file| !file.is_empty()).flat_map(|file| {
+        let marker = file.profile.targets.map(|_| mark_targeted_identity(file.get_whole_path_identity()));
+        file.identity.iter().copied().chain(marker)
+    });
+    description.file_identities = Some(identities.collect());
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
-    description.coverage_findings = Some(merge.collect_findings(&description.file_hashes, &sources.targets));
+    let file_faults = merge.collect_faults(&description.file_hashes, &sources.targets);
+    description.coverage_findings = Some(file_faults.iter().map(|&(index, _, faults)| (index, faults)).collect());
+    description.file_faults = Some(file_faults);
     let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);
     description.ungenotyped_people = remaining_files.flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);

@@ -7,9 +7,10 @@ use fedvar_formats::summary::TargetSets;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::coverage_check::{CoverageFindings, PositionSamples};
+use fedvar_protocol::coverage_check::{FileFaults, PositionSamples};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
+use itertools::Itertools;
 
 use super::Merge;
 
@@ -54,17 +55,19 @@ impl Merge<'_> {
         Ok(total)
     }
 
+    /// Returns [`fedvar_formats::description::DatasetDescription::file_faults`].
     /// `file_hashes` are the path hashes in the order of the manifest, and `targets` are the files' own.
-    pub fn collect_findings(&self, file_hashes: &[NameHash], targets: &TargetSets) -> CoverageFindings {
+    pub fn collect_faults(&self, file_hashes: &[NameHash], targets: &TargetSets) -> Vec<(usize, NameHash, FileFaults)> {
         let mut samples = HashMap::<_, PositionSamples>::new();
         for file in self.iter_files().filter(|file| !file.is_excluded(self.excluded_people)) {
             let samples = samples.entry(file.profile.targets).or_default();
             file.contigs.iter().for_each(|contig| samples.add_sample(&contig.key, &contig.sample));
         }
-        let get_manifest_index = |index| {
-            let path_hash = self.iter_files().nth(index).map(|file| file.path_hash);
-            file_hashes.iter().position(|&hash| Some(hash) == path_hash).expect("each file is in the manifest")
-        };
-        self.coverage.collect_findings(&samples, targets, get_manifest_index)
+        let faults = self.coverage.collect_faults(&samples, targets);
+        let manifest_indexes: HashMap<_, _> = file_hashes.iter().zip(0..).collect();
+        let files = self.iter_files().enumerate().filter_map(|(index, file)| {
+            Some((manifest_indexes[&file.path_hash], file.get_whole_path_identity(), *faults.get(&index)?))
+        });
+        files.sorted_by_key(|&(index, ..)| index).collect()
     }
 }
