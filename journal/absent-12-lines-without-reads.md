@@ -32,3 +32,6 @@ Distrusting the calls beside a carrier would have made every frequency 1.
 Only "inconclusive" for every locus would be safe, and the upgraded cluster would answer nothing. Summaries of single files at first lacked this rule, because their strata come from the catalog; it now applies to each operation that reads one of an earlier version.
 
 **Test.** `test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier` in `test_coverage.py`.
+
+Version 0.2 summarized one file with DP 0 and with DP 30 beside a carrier. The two summaries differ only in the hash of the file's size and time, and in checksums.
+`test_call_without_reads_beside_a_carrier_is_missing` in `tests/known_bugs` shows the wrong answer, and is expected to fail.

@@ -93,5 +93,15 @@ The exchange of gaps between SNV and indel files has since been [replaced](absen
 **Failed attempt.** A sparse file also got the gaps that files with two thirds of the records share. That
 [gave wrong frequencies](found-majority-gaps.md) on complete files, and was undone.
 
-**Still open.** The gap needs `summarize --samples`: `test_withdrawn_people_do_not_hide_gap` in `tests/known_bugs`.
-A sound fix would derive the gaps again from the summary's update state, without the withdrawn files. That was not attempted.
+**Fix.** A summary has a page for each contig with sparse files, with each file's people and clusters. A worker derives the shared gaps again from the remaining
+files, by the unchanged rule, and adds them to the strata. For version 3 it builds that page from the update state.
+
+**Options.** The update state of version 4 has the same data, but about 10 kB for each genome, which every worker would read after each withdrawal.
+Gaps in the loaded head would be wrong, because a worker passes the head on to the next registration.
+
+**Cost.** About 60 bytes for each file and contig, and one read for each contig after such a withdrawal.
+
+**Limit.** A stratum can mix people with sparse and dense files. It gets only the gaps that all have, so the verdict is right and the count can be too high; a subset gets the gaps of each.
+
+**Tests.** `test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap`, whose control without a withdrawal is restored, and
+`test_withdrawn_person_hides_no_gap_of_structural_files_beside_genomes` in `test_coverage.py`; `test_withdrawn_person_hides_no_gap` in `test_version_3_summaries.py`.

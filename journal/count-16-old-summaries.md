@@ -1,11 +1,27 @@
 # Wrong answers from summaries of 0.2
 
-**Found by** the tester of summaries. They are open, and no fix was attempted. Summarizing again repairs each.
+**Found by** the tester of summaries. Summarizing again repairs each.
 
-| Symptom | Cause, and what a fix needs |
+| Symptom | Cause | Fix | Cost |
+| --- | --- | --- | --- |
+| A line without GT stayed "present" after a person of its file was withdrawn. | Version 3 gives each person of the file their own evidence. | A reader turns it into shared evidence, which the withdrawn person's presence on the row cancels. | Another multi-sample file's line of the same variant becomes inconclusive too. |
+| A breakend in two spellings was two equal rows. | Respelling skipped collisions. | A reader merges both rows by person. | Such a page is read with its calls. |
+| A region between two breakends was "absent" (absent-18). | Version 3 has no junction rows. | A worker lists the contig's breakends from the Keys pages, and checks those above the region for a carrier. | One read of those pages for each worker and contig with structural variants, and a read for each breakend above a region without a hit. |
+
+A first guess was that the line without GT lacked its file. The people on its row identify it well enough.
+
+**Tests.** `test_version_3_summaries.py`.
+
+## No fix is possible
+
+| Symptom | Why two situations look the same |
 | --- | --- |
-| A withdrawn person's sites-only file or line without GT stays "present". | Version 3 stores neither the file's `person` nor the line's file. A refusal would hit every withdrawal beside any sites-only file, and keep the person's genotypes counted until all files are read again. |
-| A breakend in two spellings is two equal rows. | Respelling skips collisions. The data for a fix exists: a reader would have to merge the calls of both rows, and bypass the stored totals. |
-| A region between two breakends is "absent" (absent-18). | Version 3 has no junction rows, so nothing in the region's pages points to the breakend. A reader would have to scan the contig. |
+| A withdrawn person's sites-only file stays "present": `test_old_summaries.py`. | The file's `person` is stored only inside a hash with its size and modification time, so it equals a file that belongs to nobody. Distrusting all would drop every hit of a sites-only file after any withdrawal. |
+| A line without GT stays for a structural variant, or if 0.2 itself left the person out. | The first has the same bits as a copy number. In the second, the row no longer has the person, and equals the line of another file of the same remaining people. |
+| Dosages of several symbolic ALTs are estimated. | The rows do not say which ALTs shared a record. |
+| The files can enter a second dataset under other paths. | Only a hash of each whole relative path is stored. |
 
-**Tests.** `test_old_summaries.py`, which are expected to fail.
+## Open, and not attempted
+
+People get the gaps of their majority, because pages count by stratum; exact counts need each page rebuilt from its calls. A person with both spellings of a breakend
+counts twice in the `allele_count` of a region that is large enough to use stored totals.

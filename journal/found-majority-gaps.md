@@ -7,6 +7,6 @@ although people share their common variants.
 
 **Fix.** That rule is removed.
 
-**Cost.** A person whom only the sheet withdraws can again [hide a gap of a summary](absent-3-gaps-of-each-file.md), and one complete sparse file closes a gap of the others.
+**Cost.** One complete sparse file closes a gap of the others. Withdrawals [have their own fix](absent-3-gaps-of-each-file.md).
 
 **Test.** `test_private_deletion_far_from_common_ones_counts_everybody` in `test_inferred_gaps.py`.

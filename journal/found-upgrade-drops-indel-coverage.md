@@ -10,3 +10,6 @@
 A new scan or summary resolves both.
 
 **Test.** `unclassified_file_covers_indels_beside_a_small_indel_file` in `fedvar-protocol`.
+
+**No fix is possible** above 5%. The only other trace of indels in a survey of 0.2 is the longest span, and a file that `bcftools view -v snps` split has such spans too,
+in its multi-allelic records. A summary of 0.2 has the longest span only for all files together. The error is on the safe side: the indel is inconclusive, or has fewer covered people.

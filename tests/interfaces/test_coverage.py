@@ -182,18 +182,51 @@ def test_snv_file_hides_no_missing_indel_file(federation, contig):
     check_verdicts(federation, names, expected)
 
 
-def test_withdrawn_person_hides_no_gap(federation):
+@pytest.mark.parametrize(("remaining_count", "withdrawn_count"), [(8, 1), (3, 5)])
+def test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap(federation, remaining_count, withdrawn_count):
     positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
     names = [
         federation.write_vcf(f"P{index}", f"P{index}", (format_snv(position + index) for position in positions))
-        for index in range(8)
+        for index in range(remaining_count)
     ]
-    names.append(federation.write_vcf("W", "W", map(format_snv, range(150, 1_000_000, 2000))))
+    people = [f"W{index}" for index in range(withdrawn_count)]
+    names += [federation.write_vcf(name, name, map(format_snv, range(150, 1_000_000, 2000))) for name in people]
+    federation.write_table("samples.tsv", "sample withdrawn", *(f"{name} yes" for name in people))
+    federation.write_table("other.tsv", "sample withdrawn", "P0 yes")
+    expected_results = {
+        "none": ("absent", len(names)),
+        "other.tsv": ("absent", len(names) - 1),
+        "samples.tsv": ("inconclusive", 0),
+    }
+    for source in write_sources(federation, names):
+        for sheet_path, expected in expected_results.items():
+            assert register_source(federation, source, "--samples", sheet_path).returncode == 0
+            result = federation.get_result(variant="chr1:500001:A:G")
+            assert (result["verdict"], result["sample_count"]) == expected, (source, sheet_path)
+        assert federation.get_result(variant="chr1:50050:A:G")["sample_count"] == remaining_count
+    source = write_sources(federation, names, "--samples", "samples.tsv")[-1]
+    assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+    result = federation.get_result(variant="chr1:500001:A:G")
+    assert (result["verdict"], result["sample_count"]) == ("inconclusive", 0)
+
+
+def test_withdrawn_person_hides_no_gap_of_structural_files_beside_genomes(federation):
+    names = []
+    for name in "ABW":
+        positions = (
+            range(1000, 1_000_000, 2000)
+            if name == "W"
+            else [*range(1000, 100_000, 300), *range(900_000, 1_000_000, 300)]
+        )
+        deletions = (f"chr1 {position} . N <DEL> . PASS END={position + 100} GT 0/1" for position in positions)
+        names.append(federation.write_vcf(f"{name}.deletions", name, deletions))
+        names.append(federation.write_vcf(f"{name}.snvs", name, map(format_snv, range(100, 1_000_000, 500))))
     federation.write_table("samples.tsv", "sample withdrawn", "W yes")
-    for source in write_sources(federation, names, "--samples", "samples.tsv"):
+    for source in write_sources(federation, names):
         assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
-        result = federation.get_result(variant="chr1:500001:A:G")
-        assert (result["verdict"], result["sample_count"]) == ("inconclusive", 0), source
+        variants = ("chr1:500500:N:<DEL>", "chr1:500500:A:G")
+        verdicts = [federation.get_result(variant=variant)["verdict"] for variant in variants]
+        assert verdicts == ["inconclusive", "absent"], source
 
 
 @pytest.mark.parametrize("samples", ["P1", ""])

@@ -12,11 +12,10 @@ def copy_summary(federation, name):
     shutil.copytree(Path(__file__).with_name("summaries-0.2") / name, federation.directory / "summary")
 
 
-@mark_known_bug("count-16: a withdrawn person's sites-only file or line without GT stays in a summary of 0.2")
-@pytest.mark.parametrize("name", ["sites-only-file", "line-without-genotype"])
-def test_withdrawal_removes_ungenotyped_variant(federation, name):
+@mark_known_bug("count-16: a withdrawn person's sites-only file stays in a summary of 0.2")
+def test_withdrawal_removes_ungenotyped_variant(federation):
     """P1 and P2 are genotyped at chr1:100. Only P1 has evidence at chr1:500."""
-    copy_summary(federation, name)
+    copy_summary(federation, "sites-only-file")
     federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 1
@@ -24,16 +23,10 @@ def test_withdrawal_removes_ungenotyped_variant(federation, name):
     check_promise(verdict != "present", verdict)
 
 
-@mark_known_bug("count-16: a breakend in two spellings is two rows of a summary of 0.2")
-def test_two_spellings_are_one_row(federation):
-    copy_summary(federation, "two-spellings")
-    federation.add_dataset("--summary", "summary")
-    rows = federation.get_result(kind="records", region="chr1")["records"]
-    check_promise(len(rows) == 1, rows)
-
-
-@mark_known_bug("absent-18: a summary of 0.2 has no junction between two breakends")
-def test_region_between_breakends_is_not_absent(federation):
-    copy_summary(federation, "junction")
-    federation.add_dataset("summary/junction.vcf.gz", "--summaries")
-    federation.check_not_absent(region="chr1:5000-5100")
+@mark_known_bug("absent-12: a summary of 0.2 holds a call without reads as reference")
+def test_call_without_reads_beside_a_carrier_is_missing(federation):
+    """At chr1:100, P1 is `0/1`, and P2 is `0/0` with DP 0."""
+    copy_summary(federation, "call-without-reads")
+    federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
+    federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
+    federation.check_not_absent(variant="chr1:100:A:G")

@@ -160,6 +160,12 @@ impl EvaluationOptions {
         })
     }
 
+    /// Returns whether a result of [`fedvar_genome::breakend::infer_junction`] on `contig` can be related to a region.
+    pub fn may_keep_junction(&self, contig: &ContigKey, junction: &Variant) -> bool {
+        let key = RowKey::new(junction, Default::default());
+        self.keeps_variant(&key) || self.may_keep_variant(contig, &key)
+    }
+
     /// Returns false if every variant that matches `query` is left out, whatever a dataset holds.
     pub(crate) fn can_keep_query(&self, query: &Variant) -> bool {
         self.filter.as_ref().is_none_or(|filter| filter.can_keep_query(query))

@@ -207,6 +207,12 @@ impl Strata {
         people
     }
 
+    /// Returns whether some file covers structural variants.
+    pub fn covers_structural(&self) -> bool {
+        let mut profiles = self.definition.profiles.iter().flatten().chain(self.sites_only_profiles());
+        profiles.any(|profile| profile.content.covers_structural)
+    }
+
     /// Returns the people who can be carriers on the contig.
     pub fn select_people_with_records(&self) -> SampleSet {
         self.select_people(|stratum| self.has_records(stratum))
@@ -220,28 +226,65 @@ impl Strata {
     /// Gives each stratum the gaps that most of its people have in `finer`, the strata of the same files with gaps.
     /// A subset can consist of the other people, so [`Self::subset_gaps`] gets every gap that one of them has.
     pub fn adopt_gaps(&mut self, finer: &Self) {
+        let create_gaps = |strata| StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
+        let majorities = self.combine_finer_gaps(finer, |_, _, lists| FileGaps::select_majority(lists));
+        let unions = self.combine_finer_gaps(finer, |_, _, lists| unite_gaps(FileGaps::NONE, lists));
+        self.gaps = create_gaps(majorities);
+        self.subset_gaps = Some(create_gaps(unions)).filter(|gaps| *gaps != self.gaps);
+    }
+
+    /// Replaces `gaps` by `subset_gaps`, which hold whoever is withdrawn.
+    pub fn apply_subset_gaps(&mut self) {
+        if let Some(gaps) = self.subset_gaps.take() {
+            self.gaps = gaps;
+        }
+    }
+
+    /// Adds to each stratum the gaps that all its people have in `finer`, the strata of the remaining people.
+    /// [`Self::subset_gaps`] also gets every gap that one of them has.
+    pub fn add_gaps(&mut self, finer: &Self) {
+        self.apply_subset_gaps();
+        let get_own_gaps = |stratum, index| self.gaps.get_list(Some(stratum), index);
+        let intersections = self.combine_finer_gaps(finer, |stratum, index, lists| {
+            let shared = lists.iter().map(|&(gaps, _)| gaps.clone()).reduce(|left, right| left.intersect(&right));
+            get_own_gaps(stratum, index).union(&shared.unwrap_or_default())
+        });
+        let unions =
+            self.combine_finer_gaps(finer, |stratum, index, lists| unite_gaps(get_own_gaps(stratum, index), lists));
+        let unite_sites_only_gaps = |(index, profile): (usize, &FileProfile)| {
+            let finer_index = finer.sites_only_profiles().iter().position(|other| other == profile);
+            self.gaps
+                .get_list(None, index)
+                .union(finer_index.map_or(FileGaps::NONE, |index| finer.gaps.get_list(None, index)))
+        };
+        let sites_only: Vec<_> = self.sites_only_profiles().iter().enumerate().map(unite_sites_only_gaps).collect();
+        self.gaps = StrataGaps { strata: intersections, sites_only: sites_only.clone() };
+        self.subset_gaps = Some(StrataGaps { strata: unions, sites_only }).filter(|gaps| *gaps != self.gaps);
+    }
+
+    /// Calls `combine` with each stratum, each index of its profiles, and the gaps of its people in `finer` with their counts.
+    fn combine_finer_gaps(
+        &self,
+        finer: &Self,
+        combine: impl Fn(u32, usize, &[(&FileGaps, u32)]) -> FileGaps,
+    ) -> Vec<Vec<FileGaps>> {
         let mut finer_counts = vec![BTreeMap::<u32, u32>::new(); self.person_counts.len()];
         for (stratum, finer_stratum) in self.iter_strata_by_person().zip(finer.iter_strata_by_person()) {
             if stratum != NO_STRATUM && finer_stratum != NO_STRATUM {
                 *finer_counts[stratum as usize].entry(finer_stratum).or_default() += 1;
             }
         }
-        let combine_gaps = |profile: &FileProfile, counts: &BTreeMap<u32, u32>| {
-            let find_list = |(&stratum, &person_count)| {
-                let index = finer.get_profiles(stratum).iter().position(|other| other == profile)?;
-                Some((finer.gaps.get_list(Some(stratum), index), person_count))
+        let combine_stratum = |(stratum, counts): (u32, &BTreeMap<u32, u32>)| {
+            let combine_profile = |(profile_index, profile): (usize, &FileProfile)| {
+                let find_list = |(&stratum, &person_count)| {
+                    let index = finer.get_profiles(stratum).iter().position(|other| other == profile)?;
+                    Some((finer.gaps.get_list(Some(stratum), index), person_count))
+                };
+                combine(stratum, profile_index, &Vec::from_iter(counts.iter().filter_map(find_list)))
             };
-            let lists: Vec<_> = counts.iter().filter_map(find_list).collect();
-            let union = lists.iter().fold(FileGaps::default(), |union, (gaps, _)| union.union(gaps));
-            (FileGaps::select_majority(&lists), union)
+            self.get_profiles(stratum).iter().enumerate().map(combine_profile).collect()
         };
-        let strata = self.definition.profiles.iter().zip(&finer_counts);
-        let (majorities, unions) = strata
-            .map(|(profiles, counts)| profiles.iter().map(|profile| combine_gaps(profile, counts)).unzip())
-            .unzip();
-        let create_gaps = |strata| StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
-        self.gaps = create_gaps(majorities);
-        self.subset_gaps = Some(create_gaps(unions)).filter(|gaps| *gaps != self.gaps);
+        (0..).zip(&finer_counts).map(combine_stratum).collect()
     }
 
     pub fn memory_size(&self) -> usize {
@@ -249,6 +292,10 @@ impl Strata {
         let gaps_size: usize = lists.map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
         size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>() + gaps_size
     }
+}
+
+fn unite_gaps(first: &FileGaps, lists: &[(&FileGaps, u32)]) -> FileGaps {
+    lists.iter().fold(first.clone(), |union, (gaps, _)| union.union(gaps))
 }
 
 /// The profiles of some files, each with the gaps that all its files have.

@@ -34,7 +34,7 @@ pub struct FileGaps {
 }
 
 /// The types by which pipelines split their files of small variants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SmallType {
     Substitution,
     Indel,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
+use fedvar_genome::coverage::{FileContent, MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
 use fedvar_genome::gaps::{FileGaps, FileGroup, SmallType, find_group_gaps};
 use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
@@ -18,6 +18,7 @@ use crate::coverage_check::{
 };
 use crate::dataset::{Dataset, DatasetFiles, Targets};
 use crate::file::FileEntry;
+use crate::file_extents::FileExtent;
 use crate::inspection::FileMeasurements;
 
 /// A file with this many small records and no SNV was split by type.
@@ -81,6 +82,8 @@ pub struct ResolvedCoverage {
     pub other_gaps: BTreeMap<usize, FileGaps>,
     /// Replaces the content of each file without records.
     pub contents: BTreeMap<usize, FileContent>,
+    /// By contig and file, after [`CoverageResolver::for_summary`].
+    pub extents: BTreeMap<ContigKey, BTreeMap<usize, FileExtent>>,
     /// With the lengths of the reference, and with those of a human assembly where it has none.
     partial_files: [PartialFiles; 2],
 }
@@ -198,8 +201,8 @@ impl PeopleFiles {
 }
 
 /// The records of one class close no gap of another.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum FileClass {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum FileClass {
     Structural,
     Small,
     /// One type of the small variants of people whose files were split by type.
@@ -223,9 +226,15 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
+    keeps_extents: bool,
 }
 
 impl CoverageResolver {
+    /// Returns a resolver that also fills [`ResolvedCoverage::extents`].
+    pub fn for_summary() -> Self {
+        Self { keeps_extents: true, ..Self::default() }
+    }
+
     /// A file all of whose people `is_withdrawn` selects affects no other file.
     pub fn add_file(&mut self, file_index: usize, mut file: FileOutline, is_withdrawn: impl Fn(u32) -> bool) {
         let columns = std::mem::take(&mut file.people);
@@ -278,6 +287,10 @@ impl CoverageResolver {
                     let key = &parts[0].0;
                     let total = RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part));
                     let (total, clusters) = (total.expect("a chunk has a part"), mixed_clusters.remove(key));
+                    if self.keeps_extents {
+                        let extent = FileExtent::new(Some(&total), clusters.clone().unwrap_or_default());
+                        coverage.extents.entry(key.clone()).or_default().insert(file_index, extent);
+                    }
                     for &class in classes {
                         let create_group = || ContigGroup {
                             group: FileGroup { person_count, distributions: Vec::new(), mixed_clusters: Vec::new() },
@@ -295,8 +308,11 @@ impl CoverageResolver {
                     }
                 }
                 // The remaining contigs have only structural records.
-                for key in mixed_clusters.keys() {
-                    coverage.add_gaps(file_index, key, &FileGaps::for_missing_small_records(person_count == 1));
+                for (key, clusters) in mixed_clusters {
+                    coverage.add_gaps(file_index, &key, &FileGaps::for_missing_small_records(person_count == 1));
+                    if self.keeps_extents {
+                        coverage.extents.entry(key).or_default().insert(file_index, FileExtent::new(None, clusters));
+                    }
                 }
             }
         }
@@ -329,7 +345,15 @@ impl CoverageResolver {
         ];
         // A file with both small types is in two classes, each of which covers one type.
         let mut class_gaps = BTreeMap::<_, FileGaps>::new();
-        for ((key, class, _), groups) in groups {
+        for ((key, class, targets), groups) in groups {
+            for entry in groups.values() {
+                let Some(extents) = coverage.extents.get_mut(&key) else { break };
+                let record_count: u64 = entry.group.distributions.iter().map(|part| part.record_count).sum();
+                let is_sparse = targets.is_none() && record_count < MIN_GAP_RECORD_COUNT;
+                for &index in &entry.file_indexes {
+                    extents.entry(index).or_default().classes.push((class, is_sparse));
+                }
+            }
             let (groups, file_indexes): (Vec<_>, Vec<_>) =
                 groups.into_values().map(|entry| (entry.group, entry.file_indexes)).unzip();
             let lists = find_group_gaps(&groups, class != FileClass::Structural, get_length(&key));

@@ -11,6 +11,7 @@ mod dataset_upgrade;
 pub mod fair_queue;
 pub mod file;
 pub mod file_coverage;
+pub mod file_extents;
 pub mod grants;
 pub mod hash;
 pub mod inspection;

@@ -6,7 +6,7 @@ use crate::sample_set::{Members, SampleSet, encode_list};
 use crate::strata::Strata;
 
 #[derive(Default)]
-pub(super) struct DraftClass {
+pub(crate) struct DraftClass {
     pub class: CallClass,
     pub person_count: u32,
     /// The people are those of `list` and of `bitmap`, unless they are the remainder of the stratum, or not needed.
@@ -16,7 +16,7 @@ pub(super) struct DraftClass {
 }
 
 #[derive(Default)]
-pub(super) struct RowDraft {
+pub(crate) struct RowDraft {
     /// Entries from `order.len()` on are unused, and keep their allocations.
     classes: Vec<DraftClass>,
     /// The indexes of the used classes.

@@ -9,7 +9,7 @@ use fedvar_genome::interval::Interval;
 
 pub use self::changes::PersonSpan;
 use self::changes::{Change, list_changes};
-use self::draft::RowDraft;
+pub(crate) use self::draft::RowDraft;
 use self::encoder::BlockEncoder;
 pub use self::encoder::BlockOptions;
 use self::line::StratumColumns;

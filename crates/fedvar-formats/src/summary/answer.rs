@@ -67,7 +67,14 @@ impl<'a> LoadedPlan<'a> {
     fn evaluate(&self, operation: &Operation) -> Result<Option<TaskAnswer>, EvaluateError> {
         let (evaluator, source_plans) = (self.evaluator, &self.plan.source_plans);
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
-        let mut blocks = if dataset_plan.is_some() { self.open_blocks(0)? } else { self.merge_files(operation)? };
+        let mut blocks = match dataset_plan {
+            None => self.merge_files(operation)?,
+            Some(plan) => match self.open_blocks(0) {
+                // Such a plan reads Counts pages at any precision.
+                Err(EvaluateError::NeedsDetail(_)) if plan.has_all_carriers => return Ok(None),
+                blocks => blocks?,
+            },
+        };
         for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
             block.slice_totals.clone_from(totals);
         }
@@ -115,11 +122,17 @@ impl<'a> LoadedPlan<'a> {
     fn open_blocks(&self, source_index: usize) -> Result<Vec<Block>, EvaluateError> {
         let plan = &self.plan.source_plans[source_index];
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
-        let contig = self.sources[source_index].contig;
-        let is_canonical = !matches!(contig, SourceContig::Paged(contig) if !contig.has_canonical_alleles);
+        let PageSource { contig, file } = self.sources[source_index];
         let blocks = (plan.pages.iter())
             .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
-        blocks.map(|block| if is_canonical { Ok(block) } else { block.canonicalize_alleles() }).collect()
+        match contig {
+            SourceContig::Paged(contig) if !contig.has_canonical_alleles => {
+                let has_withdrawals =
+                    self.evaluator.groups.is_some() || file.is_some_and(FileColumns::has_excluded_people);
+                blocks.map(|block| block.upgrade_rows(&contig.strata, has_withdrawals)).collect()
+            }
+            _ => Ok(blocks.collect()),
+        }
     }
 
     /// Merges the selected rows of all files into one block.

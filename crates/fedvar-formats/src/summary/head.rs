@@ -10,7 +10,7 @@ use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{ContigIndex, PageLocation, Section};
+use super::{ContigIndex, FilesPage, PageLocation, Section};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
@@ -36,9 +36,12 @@ pub struct PagedContig {
     /// Contains the span of every variant. `None` if there is none.
     pub extent: Option<Interval>,
     pub index: ContigIndex,
-    /// Its rows need no [`fedvar_evaluate::Block::canonicalize_alleles`]. [`PagedSummary::parse`] sets it.
+    /// Its rows need no [`fedvar_evaluate::Block::upgrade_rows`]. [`PagedSummary::parse`] sets it.
     #[serde(skip)]
     pub has_canonical_alleles: bool,
+    /// `None` if no withdrawal can open a gap.
+    #[serde(skip)]
+    pub files_page: Option<FilesPage>,
 }
 
 impl PagedContig {
@@ -68,6 +71,8 @@ struct HeadExtension {
     gaps: BTreeMap<ContigKey, StrataGaps>,
     /// Those of [`PagedSummary::other_strata`].
     other_gaps: StrataGaps,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    files_pages: BTreeMap<ContigKey, PageLocation>,
 }
 
 /// The head of a summary of version 3 or 4. It holds each page's checksum, so its digest identifies the whole file.
@@ -122,7 +127,12 @@ impl PagedSummary {
         let gaps = gaps.filter(|(_, gaps)| !gaps.is_empty()).collect();
         let required_features = SUPPORTED_FEATURES.map(String::from).into();
         let other_gaps = Some(&self.other_strata.gaps).filter(|gaps| !gaps.is_empty()).cloned().unwrap_or_default();
-        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps, other_gaps }));
+        let files_pages = self.contigs.iter().filter_map(|(key, contig)| match &contig.files_page {
+            Some(FilesPage::Stored(location)) => Some((key.clone(), location.clone())),
+            _ => None,
+        });
+        let files_pages = files_pages.collect();
+        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps, other_gaps, files_pages }));
         let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
         bytes.extend(size.to_le_bytes());
@@ -170,7 +180,8 @@ impl PagedSummary {
         {
             return Err(describe_invalid_summary(format!("it needs the feature {name:?} of a later release")));
         }
-        for contig in self.contigs.values_mut() {
+        for (key, contig) in &mut self.contigs {
+            contig.files_page = extension.files_pages.get(key).cloned().map(FilesPage::Stored);
             contig.has_canonical_alleles = extension.required_features.contains(CANONICAL_ALLELES);
         }
         let other_gaps = Some(extension.other_gaps).filter(StrataGaps::is_valid);
@@ -189,6 +200,7 @@ impl PagedSummary {
         let is_contig_valid = |contig: &PagedContig| {
             contig.index.is_valid(head_offset)
                 && contig.extent.iter().all(is_bounded)
+                && !matches!(&contig.files_page, Some(FilesPage::Stored(page)) if !page.is_within(head_offset))
                 && contig.strata.number_count() <= self.number_count
         };
         let are_targets_valid = |intervals: &Vec<Interval>| {
@@ -204,8 +216,10 @@ impl PagedSummary {
     }
 
     pub fn memory_size(&self) -> usize {
-        let measure_contig =
-            |contig: &PagedContig| size_of::<PagedContig>() + contig.index.memory_size() + contig.strata.memory_size();
+        let measure_contig = |contig: &PagedContig| {
+            let page_size = if let Some(FilesPage::Derived(page)) = &contig.files_page { page.len() } else { 0 };
+            size_of::<PagedContig>() + contig.index.memory_size() + contig.strata.memory_size() + page_size
+        };
         let targets = self.targets.values().flat_map(BTreeMap::values).map(|intervals| size_of_val(&**intervals));
         size_of::<Self>() + self.contigs.values().map(measure_contig).chain(targets).sum::<usize>()
     }

@@ -4,6 +4,7 @@
 
 mod answer;
 mod bits;
+mod contig_files;
 mod dosages;
 mod head;
 mod index;
@@ -20,6 +21,7 @@ mod version_3;
 mod writer;
 
 pub use self::answer::PlanOutcome;
+pub use self::contig_files::{ContigFile, FilesPage, derive_remaining_strata, encode_files_page};
 pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{
     FIRST_PAGED_VERSION, FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets,
@@ -27,7 +29,7 @@ pub use self::head::{
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::key_search::search_keys;
-pub use self::keys::find_keys;
+pub use self::keys::{find_breakends, find_keys};
 pub use self::legacy::*;
 pub use self::page::{AnySummary, PageRead, PageSource, SourceContig};
 pub use self::part::{DosageCheckpoint, EncodedPart};

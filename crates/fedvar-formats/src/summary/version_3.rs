@@ -17,8 +17,9 @@ use fedvar_protocol::survey::{DatasetSurvey, check_nuclear_contigs};
 use flate2::read::DeflateDecoder;
 use serde::Deserialize;
 
+use super::contig_files::has_known_people;
 use super::head::describe_invalid_summary;
-use super::{PageLocation, PagedSummary};
+use super::{ContigFile, FilesPage, PageLocation, PagedSummary, encode_files_page};
 use crate::Result;
 use crate::description::SummaryDescription;
 
@@ -55,20 +56,16 @@ impl Version3File {
         (0..self.column_count).map(|column| self.numbering.get_person(column))
     }
 
+    fn has_records(&self, key: &ContigKey) -> bool {
+        self.contigs.binary_search_by_key(&key, |contig| &contig.key).is_ok()
+    }
+
     fn is_valid(&self, number_count: u32) -> bool {
-        let has_known_people = match &self.numbering {
-            SampleNumbering::Consecutive { first_number } => {
-                first_number.saturating_add(self.column_count) <= number_count
-            }
-            SampleNumbering::Explicit(numbers) => {
-                numbers.len() == self.column_count as usize && numbers.iter().all(|&number| number < number_count)
-            }
-        };
         let is_bounded = |contig: &ContigRecords| {
             contig.record_count <= u32::MAX.into()
                 && contig.clusters.iter().all(|cluster| cluster.start <= cluster.end && cluster.end <= 2 * MAX_POSITION)
         };
-        has_known_people && self.contigs.iter().all(is_bounded)
+        has_known_people(&self.numbering, self.column_count, number_count) && self.contigs.iter().all(is_bounded)
     }
 
     /// Version 3 has the kinds of records only for all files together, in `survey`.
@@ -148,7 +145,7 @@ impl PagedSummary {
         let files = decode_version_3_files(get_page(&self.update_state)?, self.number_count)?;
         let excluded_people: SampleSet =
             description.excluded_people.into_iter().filter(|&person| person < self.number_count).collect();
-        let (mut resolver, surveys) = (CoverageResolver::default(), &description.survey.contigs);
+        let (mut resolver, surveys) = (CoverageResolver::for_summary(), &description.survey.contigs);
         for (index, file) in files.iter().enumerate() {
             resolver
                 .add_file(index, file.create_outline(&description.survey), |person| excluded_people.contains(person));
@@ -165,9 +162,7 @@ impl PagedSummary {
                 || key.and_then(|key| surveys.get(key)).is_some_and(|contig| !contig.fits_reference());
             let mut builder = StrataBuilder::default();
             for (index, file) in files.iter().enumerate() {
-                let has_records =
-                    key.is_some_and(|key| file.contigs.binary_search_by_key(&key, |contig| &contig.key).is_ok());
-                let profile = FileProfile { has_records, ..file.profile };
+                let profile = FileProfile { has_records: key.is_some_and(|key| file.has_records(key)), ..file.profile };
                 // Version 3 takes every empty file for one of small variants.
                 let gaps = match is_contradicted
                     || coverage.contents.get(&index).is_some_and(|content| !content.covers_small)
@@ -184,7 +179,14 @@ impl PagedSummary {
             strata.adopt_gaps(&builder.finish(&excluded_people));
             strata.has_calls_without_reads = true;
         };
-        self.contigs.iter_mut().for_each(|(key, contig)| restrict_strata(Some(key), &mut contig.strata));
+        for (key, contig) in &mut self.contigs {
+            restrict_strata(Some(key), &mut contig.strata);
+            let files = files.iter().enumerate().filter(|(_, file)| file.has_records(key)).map(|(index, file)| {
+                let profile = FileProfile { has_records: true, ..file.profile };
+                (index, ContigFile { profile, column_count: file.column_count, numbering: file.numbering.clone() })
+            });
+            contig.files_page = encode_files_page(key, &coverage, files).map(FilesPage::Derived);
+        }
         restrict_strata(None, &mut self.other_strata);
         Ok(())
     }

@@ -160,7 +160,13 @@ impl<W: Write> SummaryWriter<W> {
             next_position: 0,
             dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
             saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
-            contig: PagedContig { strata, extent: None, index: ContigIndex::default(), has_canonical_alleles: true },
+            contig: PagedContig {
+                strata,
+                extent: None,
+                index: ContigIndex::default(),
+                has_canonical_alleles: true,
+                files_page: None,
+            },
             keys: Run::default(),
             counts: Run::default(),
             calls: Run::default(),
@@ -173,6 +179,13 @@ impl<W: Write> SummaryWriter<W> {
         let contig = self.contig.as_mut().expect("a contig was started");
         contig.add_part(part);
         contig.write_runs(&mut self.output, RUN_SIZE)
+    }
+
+    /// `page` is the result of [`super::encode_files_page`] for the current contig.
+    pub fn write_files_page(&mut self, page: &[u8]) -> io::Result<()> {
+        let writer = self.contig.as_mut().expect("a contig was started");
+        writer.contig.files_page = Some(super::FilesPage::Stored(self.output.write_page(page)?));
+        Ok(())
     }
 
     /// Writes the head, and returns the writer unflushed.

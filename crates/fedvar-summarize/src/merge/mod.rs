@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use fedvar_evaluate::{FileColumns, Group, SampleSet, Strata, StrataBuilder};
-use fedvar_formats::summary::{PagedContig, Section, SummaryMetadata, SummaryWriter};
+use fedvar_formats::summary::{ContigFile, PagedContig, Section, SummaryMetadata, SummaryWriter, encode_files_page};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
@@ -74,7 +74,7 @@ impl<'a> Merge<'a> {
 
     /// `get_length` returns the length of a contig of the reference.
     pub fn resolve_coverage(&mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) {
-        let mut resolver = CoverageResolver::default();
+        let mut resolver = CoverageResolver::for_summary();
         for (index, file) in self.iter_files().enumerate().filter(|(_, file)| !file.is_withdrawn) {
             resolver.add_file(index, file.create_outline(), |person| self.excluded_people.contains(person));
         }
@@ -94,6 +94,14 @@ impl<'a> Merge<'a> {
             }
         }
         builder.finish(self.excluded_people)
+    }
+
+    /// Returns the files with a record on contig `key`, and their indexes.
+    fn iter_contig_files(&self, key: &ContigKey) -> impl Iterator<Item = (usize, ContigFile)> {
+        self.iter_files().enumerate().filter(|(_, file)| !file.get_records(key).is_empty()).map(|(index, file)| {
+            let profile = file.get_profile(Some(key));
+            (index, ContigFile { profile, column_count: file.column_count, numbering: file.numbering.clone() })
+        })
     }
 
     /// Writes the summary to a temporary file in `directory`.
@@ -143,6 +151,11 @@ impl<'a> Merge<'a> {
                     });
                     contig_count += 1;
                     writer.start_contig(contig.key.clone(), contig.strata.clone())?;
+                    if let Some(page) =
+                        encode_files_page(contig.key, &self.coverage, self.iter_contig_files(contig.key))
+                    {
+                        writer.write_files_page(&page)?;
+                    }
                 }
                 clusters.entry(contig.key).or_default().extend(part_clusters);
                 Ok(writer.write_part(part)?)

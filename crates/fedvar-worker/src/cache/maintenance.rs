@@ -169,7 +169,10 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
     let is_unconfirmed =
         |kind: ObjectKind, file_number| dataset.versions.get_age(kind.identify(file_number)) >= cache_ttl;
     match key {
-        CacheKey::Index { .. } | CacheKey::SummaryHead { .. } => false,
+        CacheKey::Index { .. }
+        | CacheKey::SummaryHead { .. }
+        | CacheKey::Breakends { .. }
+        | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet => worker
             .cache
             .get_value::<SheetColumns>(dataset, key)

@@ -36,14 +36,37 @@ pub(crate) struct CellKey {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum CacheKey {
-    Index { file_number: u32 },
-    SummaryHead { file_number: u32 },
-    SummaryPage { file_number: u32, offset: u64 },
-    KeysPage { offset: u64 },
-    SliceTotals { offset: u64, pass_only: bool },
+    Index {
+        file_number: u32,
+    },
+    SummaryHead {
+        file_number: u32,
+    },
+    SummaryPage {
+        file_number: u32,
+        offset: u64,
+    },
+    KeysPage {
+        offset: u64,
+    },
+    SliceTotals {
+        offset: u64,
+        pass_only: bool,
+    },
+    Breakends {
+        file_number: u32,
+        contig_number: u32,
+    },
+    /// Identifies only a load, whose result the dataset keeps.
+    RemainingStrata {
+        contig_number: u32,
+    },
     Sheet,
     Window(CellKey, Detail),
-    ShardTotals { cell: CellKey, pass_only: bool },
+    ShardTotals {
+        cell: CellKey,
+        pass_only: bool,
+    },
     ShardRows(CellKey),
 }
 

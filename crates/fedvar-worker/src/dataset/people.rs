@@ -77,8 +77,15 @@ impl ContigPeople {
         }
     }
 
-    pub fn from_summary(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey, summary: &PagedSummary) -> Self {
-        let strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata).clone();
+    /// `remaining_strata` replace those of `summary`: see [`fedvar_formats::summary::derive_remaining_strata`].
+    pub fn from_summary(
+        dataset: &Dataset,
+        files: &DatasetFiles,
+        contig: &ContigKey,
+        summary: &PagedSummary,
+        remaining_strata: Option<Strata>,
+    ) -> Self {
+        let mut strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata).clone();
         let (mut remaining_people, mut withdrawn_people) = (None, None);
         if !files.withdrawn.is_empty() {
             let mut people = strata.select_people(|_| true);
@@ -86,6 +93,11 @@ impl ContigPeople {
             people.remove_all(&withdrawn);
             remaining_people = Some(Group::new(people, &strata)).filter(|group| !group.is_everybody(&strata));
             withdrawn_people = remaining_people.is_some().then(|| Arc::new(Group::new(withdrawn, &strata)));
+        }
+        if let Some(remaining_strata) = remaining_strata {
+            strata = remaining_strata.into();
+        } else if remaining_people.is_some() && strata.subset_gaps.is_some() {
+            Arc::make_mut(&mut strata).apply_subset_gaps();
         }
         let subset_coverage = strata.subset_gaps.clone().map(|gaps| {
             let mut strata = Strata::clone(&strata);

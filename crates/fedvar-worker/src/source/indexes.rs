@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fedvar_evaluate::Strata;
 use fedvar_formats::Index;
-use fedvar_formats::summary::{AnySummary, LegacySummary, PagedSummary};
+use fedvar_formats::summary::{AnySummary, FilesPage, LegacySummary, PagedSummary, derive_remaining_strata};
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
@@ -92,13 +93,17 @@ impl DatasetAccess {
             return Ok(people.clone());
         }
         let summary = if self.dataset.has_dataset_summary() { Some(self.get_summary_head(0).await?) } else { None };
+        let remaining_strata = match summary.as_deref() {
+            Some(AnySummary::Paged(summary)) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
+            _ => None,
+        };
         let dataset = self.dataset.clone();
         let derive_people = move || {
             let (definition, files, contig) =
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
                 Some(AnySummary::Paged(summary)) => {
-                    ContigPeople::from_summary(definition, files, &contig.key, summary).into()
+                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata).into()
                 }
                 Some(AnySummary::Legacy(_)) => unreachable!("registration accepts only a paged summary for a dataset"),
                 None => ContigPeople::from_files(definition, files, &contig.key).into(),
@@ -106,6 +111,43 @@ impl DatasetAccess {
             people.clone()
         };
         tokio::task::spawn_blocking(derive_people).await.map_err(|_| describe_panic())
+    }
+
+    /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig.
+    async fn load_remaining_strata(
+        &self,
+        summary: &PagedSummary,
+        contig_number: u32,
+    ) -> Result<Option<Strata>, TaskError> {
+        let (dataset, key) = (&self.dataset, &self.dataset.contigs[contig_number as usize].key);
+        let applies = !dataset.files.withdrawn.is_empty() && dataset.definition.targets.is_none();
+        let contig = summary.contigs.get(key).filter(|_| applies);
+        let Some((page, strata)) = contig.and_then(|contig| Some((contig.files_page.clone()?, contig.strata.clone())))
+        else {
+            return Ok(None);
+        };
+        let base_count = dataset.reference.as_ref().and_then(|reference| Some(reference.get_contig(key)?.base_count()));
+        let number_count = summary.number_count;
+        let load_strata = move |access: Self| async move {
+            let object = &access.dataset.get_summary(0).object;
+            let attempt = || async {
+                let page = match &page {
+                    FilesPage::Derived(page) => page.clone(),
+                    FilesPage::Stored(location) => {
+                        let page = access.site.read_range(object, location.range.clone()).await?;
+                        location.verify(&page).map(|()| page)?
+                    }
+                };
+                let (dataset, strata) = (access.dataset.clone(), strata.clone());
+                let derive_strata = move || {
+                    Ok(derive_remaining_strata(&page, &strata, &dataset.files.withdrawn, number_count, base_count)?)
+                };
+                access.site.run_job(derive_strata).await
+            };
+            retry_corruption(attempt).await.map(Arc::new).map_err(|error| error.into_task_error(&object.path))
+        };
+        let load = self.join_load(CacheKey::RemainingStrata { contig_number }, load_strata);
+        Ok(Some(Arc::unwrap_or_clone(load.or_else(|error| self.check_file_after_failure(0, error)).await?)))
     }
 
     /// Runs `load` once for all concurrent callers. It continues after their timeouts, so that a later query finds
@@ -121,12 +163,12 @@ impl DatasetAccess {
         Ok(value.downcast().expect("a key has one type of value"))
     }
 
-    fn find_index<T: Any + Send + Sync>(&self, key: CacheKey) -> Option<Arc<T>> {
+    pub(super) fn find_index<T: Any + Send + Sync>(&self, key: CacheKey) -> Option<Arc<T>> {
         let index = self.site.worker.cache.get_value(&self.dataset, key);
         index.or_else(|| self.dataset.shared_indexes.lock().get(&key)?.upgrade()?.downcast().ok())
     }
 
-    fn store_index<T: Any + Send + Sync>(&self, key: CacheKey, size: usize, index: T) -> Arc<T> {
+    pub(super) fn store_index<T: Any + Send + Sync>(&self, key: CacheKey, size: usize, index: T) -> Arc<T> {
         let (worker, index) = (&self.site.worker, Arc::new(index));
         worker.metrics.index_loads.inc();
         self.dataset.shared_indexes.lock().insert(key, Arc::<T>::downgrade(&index));

@@ -78,7 +78,9 @@ impl TaskContext {
 
     pub fn create_evaluator(&self) -> Evaluator<'_> {
         let contig = &self.get_contig().key;
-        let selects_people = self.groups.is_some() || self.options.returns_carriers;
+        let remaining_people = self.people.remaining_people.as_ref();
+        let is_subset = |groups| !remaining_people.is_some_and(|people| Arc::ptr_eq(people, groups));
+        let selects_people = self.groups.as_ref().is_some_and(is_subset) || self.options.returns_carriers;
         Evaluator {
             contig,
             sequence: self.access.dataset.reference.as_ref().and_then(|reference| reference.get_contig(contig)),

@@ -209,7 +209,13 @@ impl ComputedSummary {
             let extent = extent.map(|extent| Interval::new(extent.start, extent.end + (period_count - 1) * PERIOD));
             head.contigs.insert(
                 key.clone(),
-                PagedContig { strata: template.strata.clone(), extent, index, has_canonical_alleles: true },
+                PagedContig {
+                    strata: template.strata.clone(),
+                    extent,
+                    index,
+                    has_canonical_alleles: true,
+                    files_page: None,
+                },
             );
         }
         head.description = PageLocation::new(offset, &template.description);

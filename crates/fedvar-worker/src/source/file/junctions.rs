@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::records::{DatasetRecords, read_part};
 use crate::dataset::FilePart;
 use crate::source::summary::answer_from_parts;
+use crate::source::summary::breakends::has_version_3_junction;
 use crate::task::context::TaskContext;
 
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
@@ -24,7 +25,7 @@ pub(crate) async fn has_distant_junction(context: &TaskContext, selection: Selec
     // Each of them overlaps the first base.
     let position = selection.interval.start;
     let selection = Selection { interval: Interval::new(position, position), ..selection };
-    if has_summarized_junction(context, selection).await? {
+    if has_summarized_junction(context, selection).await? || has_version_3_junction(context, selection).await? {
         return Ok(true);
     }
     let earlier_positions = Interval::new(selection.min_position, position - 1);

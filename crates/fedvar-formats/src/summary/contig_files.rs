@@ -1,0 +1,87 @@
+//! The files of one contig of a dataset's summary, from which its gaps follow after a withdrawal that it lacks.
+
+use bytes::Bytes;
+use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
+use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::codec;
+use fedvar_protocol::file_coverage::ResolvedCoverage;
+use fedvar_protocol::file_extents::{FileExtent, can_open_gap, find_shared_gaps};
+use serde::{Deserialize, Serialize};
+
+use super::PageLocation;
+use super::head::describe_invalid_summary;
+use crate::Result;
+
+/// The result of [`encode_files_page`].
+#[derive(Clone, Debug)]
+pub enum FilesPage {
+    Stored(PageLocation),
+    /// From the update state of version 3.
+    Derived(Bytes),
+}
+
+/// A file with a record on the contig. Postcard depends on the order of fields, so never edit this type.
+#[derive(Serialize, Deserialize)]
+pub struct ContigFile {
+    pub profile: FileProfile,
+    pub column_count: u32,
+    pub numbering: SampleNumbering,
+}
+
+impl ContigFile {
+    fn iter_people(&self) -> impl Iterator<Item = PersonNumber> {
+        (0..self.column_count).map(|column| self.numbering.get_person(column))
+    }
+}
+
+/// Returns whether `numbering` gives each of `column_count` columns a number below `number_count`.
+pub(super) fn has_known_people(numbering: &SampleNumbering, column_count: u32, number_count: u32) -> bool {
+    match numbering {
+        SampleNumbering::Consecutive { first_number } => first_number.saturating_add(column_count) <= number_count,
+        SampleNumbering::Explicit(numbers) => {
+            numbers.len() == column_count as usize && numbers.iter().all(|&number| number < number_count)
+        }
+    }
+}
+
+/// Returns `None` if no withdrawal can open a gap on contig `key`. `files` have their indexes in `coverage`.
+pub fn encode_files_page(
+    key: &ContigKey,
+    coverage: &ResolvedCoverage,
+    files: impl Iterator<Item = (usize, ContigFile)>,
+) -> Option<Bytes> {
+    let extents = coverage.extents.get(key).filter(|extents| can_open_gap(extents.values()))?;
+    Some(codec::encode(&Vec::from_iter(files.map(|(index, file)| (file, extents.get(&index))))).into())
+}
+
+/// Returns `strata` with the gaps that the files of `page` have without those of the `withdrawn` people.
+/// `base_count` is the contig's length, and `number_count` that of the summary.
+pub fn derive_remaining_strata(
+    page: &[u8],
+    strata: &Strata,
+    withdrawn: &[u32],
+    number_count: u32,
+    base_count: Option<u64>,
+) -> Result<Strata> {
+    let is_valid = |(file, extent): &(ContigFile, Option<FileExtent>)| {
+        has_known_people(&file.numbering, file.column_count, number_count)
+            && extent.as_ref().is_none_or(FileExtent::is_valid)
+    };
+    let files = codec::decode::<Vec<_>>(page).ok().filter(|files| files.iter().all(is_valid));
+    let mut files = files.ok_or_else(|| describe_invalid_summary("a contig's list of files is malformed"))?;
+    let mut people = strata.select_people(|_| true);
+    let withdrawn: SampleSet = withdrawn.iter().copied().collect();
+    people.remove_all(&withdrawn);
+    files.retain(|(file, _)| file.column_count == 0 || file.iter_people().any(|person| people.contains(person.0)));
+    let extents = Vec::from_iter(files.iter().map(|(_, extent)| extent.as_ref()));
+    let mut builder = StrataBuilder::default();
+    for ((file, _), gaps) in files.iter().zip(find_shared_gaps(&extents, base_count)) {
+        match file.column_count {
+            0 => builder.add_sites_only_file_with_gaps(file.profile, &gaps),
+            _ => builder.add_people_with_gaps(file.profile, &gaps, file.iter_people()),
+        }
+    }
+    let mut strata = strata.clone();
+    strata.add_gaps(&builder.finish(&withdrawn));
+    Ok(strata)
+}

@@ -1,0 +1,110 @@
+//! Finds the junctions of a summary of version 3, which has only their breakends, from its Keys pages.
+
+use std::sync::Arc;
+
+use fedvar_evaluate::EvaluationOptions;
+use fedvar_formats::summary::{AnySummary, PageRead, Section, find_breakends};
+use fedvar_genome::breakend::infer_junction;
+use fedvar_genome::filter::VariantFilter;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::task::{DataFailure, Operation, Selection, TaskError};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::answer_from_summaries;
+use super::pages::PageReader;
+use crate::cache::CacheKey;
+use crate::source::file::junctions::may_have_junction;
+use crate::source::versions::DatasetAccess;
+use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
+
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
+/// Below more breakends than this, somebody is assumed to carry one.
+const MAX_CHECKED_BREAKEND_COUNT: usize = 64;
+
+/// Returns whether somebody may carry a junction that starts before `selection`, and that the filter can keep.
+pub(crate) async fn has_version_3_junction(context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
+    let (dataset, contig, position) = (&context.access.dataset, context.get_contig(), selection.interval.start);
+    let mut file_numbers = Vec::from_iter(dataset.has_dataset_summary().then_some(0));
+    if contig.has_summaries {
+        let parts =
+            contig.find_parts(Interval::new(0, position)).into_iter().filter(|&part| dataset.is_summarized(part));
+        file_numbers.extend(
+            parts.map(|part| part.file_number).filter(|&number| dataset.get_file(number).content.covers_structural),
+        );
+    }
+    let loads = stream::iter(file_numbers).map(|file_number| get_junctions(context, file_number));
+    let lists: Vec<_> = loads.buffered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?;
+    let is_related = |junction: &&Variant| {
+        (selection.min_position..position).contains(&junction.position)
+            && junction.end >= position
+            && context.options.may_keep_junction(&contig.key, junction)
+    };
+    let junctions = lists.iter().flatten().flat_map(|list| list.iter()).filter(is_related);
+    let mut starts = Vec::from_iter(junctions.map(|junction| junction.position));
+    starts.sort_unstable();
+    starts.dedup();
+    for &start in starts.iter().take(MAX_CHECKED_BREAKEND_COUNT) {
+        if has_structural_variant(context, start).await? {
+            return Ok(true);
+        }
+    }
+    Ok(starts.len() > MAX_CHECKED_BREAKEND_COUNT)
+}
+
+/// Returns whether one of the task's people may carry a structural variant that starts at `position`.
+async fn has_structural_variant(context: &TaskContext, position: u64) -> Result<bool, TaskError> {
+    let filter = VariantFilter {
+        variant_types: TypeSet::STRUCTURAL,
+        lengths: 0..=u64::MAX,
+        positions: position..=position,
+        ends: 0..=u64::MAX,
+        reference: None,
+        alternate: None,
+        overlap: None,
+    };
+    let EvaluationOptions { pass_only, .. } = *context.options;
+    let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
+    let context = TaskContext { options: options.into(), ..context.clone() };
+    let operation = Operation::Exists(Selection::starting_in(Interval::new(position, position)));
+    Ok(answer_from_summaries(&context, &operation).await?.is_none_or(|answer| may_have_junction(&answer.value)))
+}
+
+/// Returns `None` for a summary of another version, or without structural variants on the contig. Like the junctions
+/// in the catalog, the result has no bases or people, and outlives the TTL.
+async fn get_junctions(context: &TaskContext, file_number: u32) -> Result<Option<Arc<Vec<Variant>>>, TaskError> {
+    let (summary, contig_key) = (context.access.get_summary_head(file_number).await?, context.get_contig().key.clone());
+    let AnySummary::Paged(head) = &*summary else { return Ok(None) };
+    let contig = head.contigs.get(&contig_key).filter(|contig| head.is_version_3 && contig.strata.covers_structural());
+    let Some(contig) = contig else { return Ok(None) };
+    let key = CacheKey::Breakends { file_number, contig_number: context.contig_number };
+    if let Some(junctions) = context.access.find_index(key) {
+        return Ok(Some(junctions));
+    }
+    context.record_site_read();
+    let pages = Vec::from_iter(contig.index.iter_pages(Section::Keys, 0));
+    let load_junctions = move |access: DatasetAccess| async move {
+        let reads = Vec::from_iter(pages.iter().map(|page| PageRead::new(0, page.location.clone())));
+        let reader = PageReader { access: &access, reads: &reads, file_numbers: &[file_number] };
+        let requests = stream::iter(reader.group_reads((0..reads.len()).collect()));
+        let mut responses =
+            requests.map(|indexes| reader.read_pages(indexes)).buffered(MAX_CONCURRENT_REQUEST_COUNT).boxed();
+        let mut breakends = Vec::new();
+        while let Some(contents) = responses.try_next().await? {
+            for (index, content) in contents {
+                find_breakends(pages[index].interval, &content, &mut breakends).ok_or_else(|| {
+                    DataFailure::InvalidSummary {
+                        dataset: access.dataset.definition.id.to_string(),
+                        cause: "a page of keys is malformed".into(),
+                    }
+                })?;
+                tokio::task::yield_now().await;
+            }
+        }
+        let junctions = breakends.iter().filter_map(|breakend| infer_junction(&contig_key, breakend));
+        let junctions = Vec::from_iter(junctions.map(|junction| Variant { reference: "N".into(), ..junction }));
+        Ok(access.store_index(key, size_of_val(&*junctions), junctions))
+    };
+    context.access.join_load(key, load_junctions).await.map(Some)
+}
