@@ -18,3 +18,20 @@ A validation that waits for memory ends its calls first, because an unread strea
 A large registration can wait for as long as another one scans.
 
 **Tests.** `tests/interfaces/test_file_contigs.py`, and the tests of `registration::file_contigs`.
+
+## The memory before a refusal depended on the load
+
+**Found by** the test of the refusal, which failed on a loaded machine with a peak of 581 MiB.
+
+**Cause.** Up to 160 files were inspected at once, and the refusal waited for the slowest of the 64 sampled ones. Every other result was kept meanwhile.
+
+**Fix.** Once the results so far are far above the limit, the batches without a sampled file wait for the sample.
+
+**Test.** `test_gvcfs_with_all_contigs_of_grch38_are_refused_before_they_take_memory`, unchanged.
+
+## Failed attempt to lift the limit
+
+A gVCF kept the surveys of only its 128 largest contigs, a worker bounded the contigs that it inspects at once, and the limit was 3,000,000. With 800 such gVCFs,
+the coordinator then peaked at 2,185 MiB, and a worker with a cache of 64 MiB at 1,671 MiB, where 1,088 is documented. With 290 files they took 897 and 991 MiB.
+The attempt was undone: a worker's loaded definition alone takes about 450 bytes for each pair. Equal entries would have to be shared in the catalog's
+encoding and at the workers, and real gVCFs differ in each contig's compressed size. That was not tried, so the limit is still open.

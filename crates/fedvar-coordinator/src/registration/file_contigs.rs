@@ -70,11 +70,17 @@ impl FileContigLimit {
 
     /// Fails as soon as `sample` shows that all `file_count` files exceed the limit.
     pub fn check_sample(self, sample: FileContigSample, file_count: usize) -> ApiResult<()> {
+        let is_conclusive = sample.random_file_count >= MIN_SAMPLED_FILE_COUNT;
+        self.check_count(
+            self.estimate_excess(sample, file_count).filter(|_| is_conclusive).unwrap_or(sample.total_count),
+        )
+    }
+
+    /// Returns a low estimate of the file contigs of all `file_count` files, if it is far above the limit.
+    pub fn estimate_excess(self, sample: FileContigSample, file_count: usize) -> Option<usize> {
         let estimated_count = sample.total_count + sample.min_count.unwrap_or(0) * (file_count - sample.file_count);
         // The estimate is a quarter too high only if the sample has missed a fifth of the files.
-        let is_conclusive =
-            sample.random_file_count >= MIN_SAMPLED_FILE_COUNT && estimated_count > self.max_count + self.max_count / 4;
-        self.check_count(if is_conclusive { estimated_count } else { sample.total_count })
+        (estimated_count > self.max_count + self.max_count / 4).then_some(estimated_count)
     }
 }
 

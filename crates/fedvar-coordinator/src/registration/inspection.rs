@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use tokio::sync::RwLock;
 
 use super::file_contigs::{FileContigSample, MIN_SAMPLED_FILE_COUNT};
 use super::readers::{RetryState, report_rpc_error};
@@ -42,6 +43,8 @@ struct Inspection<'a> {
     validator: &'a Validator<'a>,
     requests: &'a [FileRequest],
     results: Mutex<Results>,
+    /// Each batch with one of [`Results::sampled_indexes`] holds a read guard.
+    sample_lock: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -82,10 +85,16 @@ impl Results {
 }
 
 impl Inspection<'_> {
+    /// Returns whether the sample will probably refuse the dataset, so that other files would only take memory.
+    fn expects_refusal(&self) -> bool {
+        let contigs = self.results.lock().contigs;
+        self.validator.file_contig_limit.estimate_excess(contigs, self.requests.len()).is_some()
+    }
+
     /// Inspects the files at `indexes` in one call. Returns the last temporary error if a file has no result.
     ///
-    /// The call ends early if the files exceed their limit, or if the validation must wait for memory.
-    async fn run_call(&self, channel: Channel, indexes: &[usize]) -> Result<(), TaskError> {
+    /// The call ends early if the files exceed their limit, or if it must wait for memory or for the sample.
+    async fn run_call(&self, channel: Channel, indexes: &[usize], is_sampled: bool) -> Result<(), TaskError> {
         let Validator { readers, assembly, options, attempt, file_contig_limit, .. } = self.validator;
         let create_request = |&index: &usize| FileRequest {
             definition: self.requests[index].definition.clone(),
@@ -118,6 +127,7 @@ impl Inspection<'_> {
                     let contigs = self.results.lock().add_file(get_index(file_index)?, file);
                     attempt.update_progress(|progress| progress.validated_file_count += 1);
                     if file_contig_limit.check_sample(contigs, self.requests.len()).is_err()
+                        || (!is_sampled && self.expects_refusal() && self.sample_lock.try_write().is_err())
                         || !attempt.file_contigs.try_reserve(contigs.estimate_count(self.requests.len()))
                     {
                         return Ok(());
@@ -148,10 +158,15 @@ impl Inspection<'_> {
 
     async fn inspect_batch(&self, mut pending_indexes: Vec<usize>) -> ApiResult<()> {
         let (readers, mut retry) = (&self.validator.readers, RetryState::default());
+        let is_sampled = self.results.lock().sampled_indexes.contains(&pending_indexes[0]);
+        let _sample_guard = if is_sampled { Some(self.sample_lock.read().await) } else { None };
         loop {
+            if !is_sampled && self.expects_refusal() {
+                drop(self.sample_lock.write().await);
+            }
             let contigs = self.results.lock().contigs;
             self.validator.attempt.file_contigs.reserve(contigs.estimate_count(self.requests.len())).await;
-            let result = readers.run_at_reader(|channel| self.run_call(channel, &pending_indexes)).await;
+            let result = readers.run_at_reader(|channel| self.run_call(channel, &pending_indexes, is_sampled)).await;
             let previous_count = pending_indexes.len();
             self.remove_finished_files(&mut pending_indexes)?;
             if pending_indexes.len() < previous_count {
@@ -182,7 +197,7 @@ pub async fn inspect_files(validator: &Validator<'_>, requests: &mut [FileReques
     indexes.shuffle(&mut StdRng::seed_from_u64(0));
     let sampled_indexes = indexes.iter().copied().take(MIN_SAMPLED_FILE_COUNT).collect();
     let results = Mutex::new(Results { previous_files, sampled_indexes, ..Results::default() });
-    let inspection = Inspection { validator, requests, results };
+    let inspection = Inspection { validator, requests, results, sample_lock: RwLock::default() };
     let concurrent_file_count = file_count.min(FILES_PER_PERMIT * validator.readers.site.max_concurrent_reads as usize);
     let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))
