@@ -46,7 +46,7 @@ def test_two_spellings_are_one_row(federation):
 
 
 def test_person_with_both_spellings_counts_once(federation):
-    """P1 is `0/1` for both spellings of a breakend from 1000 to 9000, and P2 `1/1` for one. P1 to P3 have an SNV at 20000."""
+    """P1 is `0/1` for both spellings of a breakend from 1000 to 9000, and P2 `1/1` for one. All have one SNV."""
     register_summary(federation, "breakends")
     records = federation.get_result(kind="records", region="chr1")["records"]
     assert [(row["carrier_count"], row["allele_count"]) for row in records] == [(2, 3), (3, 3)]

@@ -3,8 +3,6 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from .harness import check_promise, mark_known_bug
 
 
