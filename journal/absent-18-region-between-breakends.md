@@ -25,7 +25,8 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 
 **Options.** Answering "inconclusive" from the list alone needs no read, but would ignore withdrawals, `people` and the filter.
 
-**Cost.** A field of the catalog and of protocol 3. Those reads are not cached, and a dataset has no hot block inside such a junction. Data of version 0.2 has no
-junctions until it is summarized and registered again.
+**Cost.** A field of the catalog and of protocol 3. Those reads are not cached, and a dataset has no hot block inside such a junction. Workers [derive the junctions](count-16-old-summaries.md) of a summary of 0.2.
+A file that 0.2 registered without a summary has none until it is registered again: its entry does not tell breakends from other structural calls, so each region
+without a hit would have to read the file from the start of the contig. That was not attempted.
 
 **Tests.** The last four of `test_implied_lines.py`.

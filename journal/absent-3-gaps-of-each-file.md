@@ -102,6 +102,7 @@ Gaps in the loaded head would be wrong, because a worker passes the head on to t
 **Cost.** About 60 bytes for each file and contig, and one read for each contig after such a withdrawal.
 
 **Limit.** A stratum can mix people with sparse and dense files. It gets only the gaps that all have, so the verdict is right and the count can be too high; a subset gets the gaps of each.
+That is count-21, in `tests/known_bugs/test_withdrawal_counts.py`. Separate strata for both kinds would fix it, and were not attempted.
 
 **Tests.** `test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap`, whose control without a withdrawal is restored, and
 `test_withdrawn_person_hides_no_gap_of_structural_files_beside_genomes` in `test_coverage.py`; `test_withdrawn_person_hides_no_gap` in `test_version_3_summaries.py`.
