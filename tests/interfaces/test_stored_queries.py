@@ -36,6 +36,18 @@ def test_query_of_a_disconnected_client_has_an_audit_record(federation):
     wait_until(lambda: service.administer("GET", "/v1/sites/a/audit", None)["entries"])
 
 
+def test_query_of_a_crashed_coordinator_has_an_audit_record(federation):
+    service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
+    federation.inject_fault("hang")
+    request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 60}
+    with start_request(service, "POST", "/v1/queries?wait=60", request):
+        wait_until(lambda: federation.get_counters()["fault_count"] > 0)
+        kill_node(coordinator)
+    with restart_node(coordinator):
+        wait_until(lambda: service.send_request("GET", "/v1/sites/a/audit").status == 200)
+        assert service.administer("GET", "/v1/sites/a/audit", None)["entries"]
+
+
 def test_listing_of_large_queries_has_pages(federation):
     service = federation.service
     variants = [f"chr1:{position}:A:A{'C' * 5000}" for position in range(1, 1400)]

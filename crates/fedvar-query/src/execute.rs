@@ -35,9 +35,12 @@ const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
-/// Stores result chunks.
+/// Stores result chunks, and the audit record that precedes them.
 pub(crate) trait ChunkSink: Send {
     fn append_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), QueryError>> + Send;
+
+    /// Returns once the audit log has the query with the sites of its current plan.
+    fn record_reads(&mut self) -> impl Future<Output = Result<(), QueryError>> + Send;
 
     /// Discards the chunks so far.
     fn restart(&mut self);
@@ -140,6 +143,7 @@ pub(crate) async fn execute_plan(
     let Some(frequency_plan) = &progress.plan.frequency_plan else {
         return run_own_tasks(progress, directory, context, permit, sink, &mut state, earlier_run).await;
     };
+    let context = &record_reads(context, sink).await?;
     // The frequencies must be those of the complete sites, so both passes run again if a site fails in the second.
     loop {
         let run =
@@ -162,6 +166,13 @@ pub(crate) async fn execute_plan(
     }
 }
 
+/// Returns a context in which the sites have at least half of their time, however long the ledger has stalled.
+async fn record_reads(context: &CallContext, sink: &mut impl ChunkSink) -> Result<CallContext, QueryError> {
+    let min_duration = context.deadline.saturating_duration_since(Instant::now()) / 2;
+    sink.record_reads().await?;
+    Ok(CallContext { deadline: context.deadline.max(Instant::now() + min_duration), ..*context })
+}
+
 /// Runs the tasks of the plan without the common variants and the failed sites of `frequency_run`.
 async fn run_own_tasks(
     progress: &Progress,
@@ -176,6 +187,11 @@ async fn run_own_tasks(
     plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
     let _row_buffer = state.reserve_row_buffer(plan, permit, context.deadline).await;
+    let view = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await;
+    let context = match plan.tasks.is_empty() || view.as_ref().is_some_and(HotView::has_all_datasets) {
+        true => context,
+        false => &record_reads(context, sink).await?,
+    };
     let mut execution = Execution::new(progress, directory, context, permit, sink);
     (execution.has_read_site, execution.fallback_trigger) = (frequency_run.has_read_site, state.fallback_trigger);
     for (site_index, reason) in frequency_run.failures {
@@ -184,7 +200,7 @@ async fn run_own_tasks(
     if plan.frequency_plan.is_some() {
         (0..plan.sites.len()).for_each(|site_index| progress.update_site(&execution.merger, site_index));
     }
-    if let Some(view) = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await {
+    if let Some(view) = view {
         execution.use_hot_blocks(view);
     }
     if let Some(results) = state.earlier_results.take() {
@@ -355,6 +371,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if site.site.paused && !site.tasks.is_empty() {
                 self.fail_site(site_index, "the site is paused by its steward".into());
             }
+        }
+        // Hot blocks can leave a dataset undecided.
+        if !self.merger.is_finished() {
+            self.sink.record_reads().await?;
         }
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.fill_window(dataset_index));
         let mut events = Vec::new();

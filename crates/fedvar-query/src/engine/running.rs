@@ -9,7 +9,7 @@ use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
-use fedvar_results::{ChunkSet, ChunkWriter, Outcome, QueryState};
+use fedvar_results::{ChunkSet, ChunkWriter, Outcome, QueryState, Submission};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -42,6 +42,10 @@ pub(super) struct RunningQuery {
     progress: Mutex<Arc<Progress>>,
     /// The sites of all its plans.
     sites: Mutex<BitSet>,
+    /// Without sites. Set unless the query was committed before this run.
+    pub submission: OnceLock<Submission>,
+    /// The sites of the audit record that precedes its commit.
+    recorded_sites: Mutex<BitSet>,
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
@@ -56,6 +60,12 @@ pub(super) struct RunningQuery {
 impl RunningQuery {
     pub fn get_sites(&self) -> BitSet {
         self.sites.lock().clone()
+    }
+
+    /// Returns whether an audit record has all of its sites, and there are any.
+    pub fn has_early_record(&self) -> bool {
+        let sites = self.get_sites();
+        sites != BitSet::default() && sites == *self.recorded_sites.lock()
     }
 
     pub fn get_progress(&self) -> Arc<Progress> {
@@ -92,6 +102,13 @@ impl ChunkSink for ResultSink<'_> {
         Ok(writer.append_chunk(chunk).await?)
     }
 
+    async fn record_reads(&mut self) -> Result<(), QueryError> {
+        match self.query.has_early_record() {
+            true => Ok(()),
+            false => Box::pin(self.engine.write_early_record(self.query)).await,
+        }
+    }
+
     fn restart(&mut self) {
         self.writer = None;
     }
@@ -102,6 +119,27 @@ impl ChunkSink for ResultSink<'_> {
 }
 
 impl QueryEngine {
+    /// Stores the audit record of `query`, unless it is committed as running first.
+    async fn write_early_record(&self, query: &RunningQuery) -> Result<(), QueryError> {
+        let Some(submission) = self.build_submission(query) else { return Ok(()) };
+        let (results, sites) = (&self.0.results, submission.sites.clone());
+        let wait_until_running = async {
+            while results.find_running_query(query.id).is_none() {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            // `record_sites` adds those of a later plan.
+            () = wait_until_running => {}
+            result = self.0.ledger.require_contact(results.record_started_query(submission)) => {
+                result?;
+                *query.recorded_sites.lock() = sites;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the sites of a new `plan` to the audit record of `query`, which a cancellation can end at any time.
     async fn record_sites(&self, query: &RunningQuery, plan: &Plan) -> Result<(), QueryError> {
         query.sites.lock().insert_all(&self.0.ledger.number_sites(plan.list_queried_sites()));
@@ -147,6 +185,8 @@ impl QueryEngine {
             stored_request,
             progress,
             sites,
+            submission: OnceLock::new(),
+            recorded_sites: Mutex::default(),
             start_time: Instant::now(),
             earlier_duration,
             permit,

@@ -1,7 +1,7 @@
 //! Admits a new query and commits it.
 //!
 //! A query that ends within its `wait` and [`MAX_UNCOMMITTED_DURATION`] is committed once, together with its outcome.
-//! Any other query is committed as running before its ID is returned.
+//! Any other query is committed as running before its ID is returned. Either has an audit record before its first task.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -37,19 +37,16 @@ pub struct ProvisionalSubmission {
     id: OnceLock<QueryId>,
 }
 
-/// An admitted query, which can read sites. Dropping it before its commit stores its audit record.
+/// An admitted query. Dropping it before its commit stores its audit record, unless it has one.
 struct UncommittedQuery {
     engine: QueryEngine,
     query: Arc<RunningQuery>,
-    submission: Submission,
     is_committed: bool,
 }
 
 impl UncommittedQuery {
     fn build_submission(&self) -> Submission {
-        let min_time_unix_ms = self.engine.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS);
-        let submitted_at_unix_ms = self.submission.submitted_at_unix_ms.max(min_time_unix_ms);
-        Submission { submitted_at_unix_ms, sites: self.query.get_sites(), ..self.submission.clone() }
+        self.engine.build_submission(&self.query).expect("start_query has set the submission")
     }
 
     fn confirm_commit(mut self) {
@@ -59,13 +56,21 @@ impl UncommittedQuery {
 
 impl Drop for UncommittedQuery {
     fn drop(&mut self) {
-        if !self.is_committed {
+        if !self.is_committed && !self.query.has_early_record() {
             self.engine.0.results.record_abandoned_query(self.build_submission());
         }
     }
 }
 
 impl QueryEngine {
+    /// Returns `None` for a query that was taken over.
+    pub(super) fn build_submission(&self, query: &RunningQuery) -> Option<Submission> {
+        let submission = query.submission.get()?;
+        let min_time_unix_ms = self.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS);
+        let submitted_at_unix_ms = submission.submitted_at_unix_ms.max(min_time_unix_ms);
+        Some(Submission { submitted_at_unix_ms, sites: query.get_sites(), ..submission.clone() })
+    }
+
     /// Waits until the queries from before `until_unix_ms` have their audit records, unless that time is in the future.
     pub async fn wait_for_audit_records(&self, until_unix_ms: u64) {
         if let Some(age_ms) = self.0.ledger.get_unix_time_ms().checked_sub(until_unix_ms) {
@@ -138,8 +143,8 @@ impl QueryEngine {
         }
         let (request, sites) = (encoded_request, Default::default());
         let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };
-        let uncommitted =
-            UncommittedQuery { engine: self.clone(), query: query.clone(), submission, is_committed: false };
+        query.submission.get_or_init(|| submission);
+        let uncommitted = UncommittedQuery { engine: self.clone(), query: query.clone(), is_committed: false };
 
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
         let early_outcome = tokio::select! {

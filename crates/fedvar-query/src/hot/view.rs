@@ -132,6 +132,10 @@ impl HotBlocks {
 }
 
 impl HotView<'_> {
+    pub fn has_all_datasets(&self) -> bool {
+        self.plan.datasets.iter().enumerate().all(|(index, planned)| planned.tasks.is_empty() || self.has_parts(index))
+    }
+
     fn has_parts(&self, dataset_index: usize) -> bool {
         self.blocks.iter().all(|usable| usable.part_indexes[dataset_index].is_some())
     }

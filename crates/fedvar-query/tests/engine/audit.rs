@@ -154,3 +154,19 @@ async fn query_that_starts_again_on_a_later_catalog_has_one_record_with_the_site
         [(id, 2)]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn site_gets_no_task_before_the_record_is_stored() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.directory.set_latency(Duration::from_millis(100));
+    cluster.set_reaction(|_, _, _| SLOW_ANSWER);
+    let read_record = async {
+        while cluster.workers.lock().received_tasks.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        read_audit_record(&cluster).await
+    };
+    let (document, record) = tokio::join!(cluster.run_query(build_request()), read_record);
+    assert_eq!((json!(record.id.to_string()), record.sites), (document["id"].clone(), number_site(&cluster, "s1")));
+    assert_eq!(cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records.len(), 1);
+}

@@ -1,7 +1,8 @@
-//! The audit records of queries that have read sites and end without a commit, as when their client disconnects.
+//! The audit records of queries that are not committed, and can end without a commit, as by a crash or a disconnect.
 
 use std::time::Duration;
 
+use fedvar_ledger::LedgerResult;
 use tokio::time::sleep;
 
 use super::AuditRecord;
@@ -15,11 +16,20 @@ pub const MAX_ABANDONED_RECORDS_SIZE: usize = 256 << 20;
 const TASK_SIZE: usize = 8 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+fn build_record(submission: Submission) -> AuditRecord {
+    let Submission { id, owner, submitted_at_unix_ms, request, sites, .. } = submission;
+    AuditRecord::from_query(QueryHeader { id, owner, submitted_at_unix_ms, sites }, request)
+}
+
 impl ResultStore {
+    /// Returns when a majority has the audit record of `submission`. Readers merge it with any other record of its ID.
+    pub async fn record_started_query(&self, submission: Submission) -> LedgerResult<()> {
+        self.store.write_records(&[build_record(submission)]).await
+    }
+
     /// Stores the audit record of `submission` in the background. Readers merge it with any other record of its ID.
     pub fn record_abandoned_query(&self, submission: Submission) {
-        let Submission { id, owner, submitted_at_unix_ms, request, sites, .. } = submission;
-        let record = AuditRecord::from_query(QueryHeader { id, owner, submitted_at_unix_ms, sites }, request);
+        let (id, record) = (submission.id, build_record(submission));
         let (store, size) = (self.store.clone(), (TASK_SIZE + record.estimate_size()) as u32);
         let Ok(permit) = store.abandoned_record_permits.clone().try_acquire_many_owned(size) else {
             let sites: Vec<_> = record.sites.iter().collect();

@@ -12,7 +12,7 @@ use fedvar_protocol::codec;
 use tokio::time::Instant;
 
 use super::{IdempotencyKey, Outcome, QueryHeader, QueryRecord, QueryState, StoredQuery, Submission, hash_owner};
-use crate::segment::batch::{BatchBuilder, Item};
+use crate::segment::batch::{BatchBuilder, Item, MAX_SMALL_ITEM_SIZE};
 use crate::segment::frame::FrameKind;
 use crate::segment::placement::estimate_transfer_time;
 use crate::segment::writer::WRITE_TIMEOUT;
@@ -20,8 +20,6 @@ use crate::store::{ResultStore, Store};
 
 /// The most bytes of a request and its document together, because a batch must fit into one message.
 pub const MAX_QUERY_SIZE: usize = 56 << 20;
-/// The size of a full batch, which a link of 20 Mbit/s transfers in under a second.
-const MAX_SMALL_QUERY_SIZE: usize = 2 << 20;
 
 struct FinishedQuery {
     header: QueryHeader,
@@ -73,7 +71,7 @@ impl Item for FinishedQuery {
     }
 
     fn is_large(&self) -> bool {
-        self.request.len() + self.outcome.document.len() > MAX_SMALL_QUERY_SIZE
+        self.request.len() + self.outcome.document.len() > MAX_SMALL_ITEM_SIZE
     }
 }
 

@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 
 use super::frame::{FrameKind, HEADER_SIZE, encode_frame};
 
+/// The size of a full batch, which a link of 20 Mbit/s transfers in under a second.
+pub const MAX_SMALL_ITEM_SIZE: usize = 2 << 20;
+
 /// The row chunks of the open segment, by the digest of their content.
 pub type SharedChunks = Arc<Mutex<HashMap<Digest, Location>>>;
 
@@ -70,5 +73,9 @@ impl Item for PlainFrames {
         builder.batch.row_byte_counts.extend(self.byte_counts_by_owner.clone());
         builder.batch.summary.add_summary(&self.summary);
         locations
+    }
+
+    fn is_large(&self) -> bool {
+        self.kind == FrameKind::Event && self.payloads.iter().map(Bytes::len).sum::<usize>() > MAX_SMALL_ITEM_SIZE
     }
 }
