@@ -36,14 +36,36 @@ can make `submitted_at` later than the arrival. As in version 0.2, a search can 
 **Fix.** From its admission to its commit, a guard holds the query's record. Dropping it writes the record in the background, and
 retries until there is a quorum. A run that starts again on a later catalog keeps its ID, so the two have one record.
 
-**Options.** Running on after a disconnect would keep the load of clients that have given up. A commit before the first read would
-double the commits of every query.
+**Options.** Running on after a disconnect would keep the load of clients that have given up.
 
-**Cost.** One frame for each abandoned query. The record is lost if the coordinator stops before it is stored, as is that of a query
-in its first 10 s at a crash. Beyond 256 MiB of waiting records, they go to the coordinator's log.
+**Cost.** One frame for each abandoned query. Beyond 256 MiB of waiting records, they go to the coordinator's log.
 
 **Tests.** `query_whose_client_disconnects_has_a_record`, `query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs`
 and `test_query_of_a_disconnected_client_has_an_audit_record`.
 
-**Open.** `test_query_of_a_crashed_coordinator_has_an_audit_record` is an expected failure. A fix needs a durable write before the
-first read of every query; it was not attempted.
+## A crash before the commit
+
+**Found by** the tester of this fix.
+
+**Symptom.** A coordinator was killed while a query of under 10 s read a site. The site's log lacked it.
+
+**Fix.** Before its first task, and again before a plan with more sites, a query writes its record to a segment through the group commit.
+It goes on when a majority has the record, or when it is committed as running. A query that hot blocks answer sends no task and skips this.
+
+**Options.** Committing every query as running would put each request into the Raft log, and make a takeover run queries whose
+client is gone. A local log would lose the record with the disk.
+
+**Cost.** One more commit before the first task, which with distant coordinators is one or two round trips between them. The request
+is stored twice, and the first copy counts against the quota even after a release. A commit that takes over half of `timeout_s` extends
+it, so that the sites have the other half. `fedvar bench --scenario quiet` (400 queries/s for 15 s, `demo`, dev profile, one pair of runs on a
+shared machine):
+
+| | Before | After |
+| --- | --- | --- |
+| p50 and p99 of all queries | 10 and 146 ms | 10 and 145 ms |
+| p50 of variants outside the hot genes | 11 ms | 14 ms |
+| CPU of the coordinators | 57.5 s | 62.1 s |
+
+An earlier pair ran at a load average of about 90, and had a p50 of 28 ms before and 20 ms after. The highest rate was not measured.
+
+**Tests.** `site_gets_no_task_before_the_record_is_stored` and `test_query_of_a_crashed_coordinator_has_an_audit_record`.

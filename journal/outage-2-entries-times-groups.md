@@ -48,3 +48,7 @@ stays for slow sites. A reservation around the evaluation alone was rejected: th
 
 Cost: a preempted task repeats its reads. Six sites that keep answering, each too slowly to finish its largest task, still delay others.
 `site_gets_memory_beside_any_number_of_hung_sites` replaces the expected failure. It runs the real budget and the preemption with model tasks.
+
+`site_gets_memory_beside_six_slow_sites` shows the remainder with model tasks, as an expected failure. The six hold three times the budget,
+which is the limit of the overdraft. Preempting a task whose site still answers would repeat its reads without end beside steady load,
+and so turn the others' delay into that site's failure. This was not implemented, and not reproduced with real workers.

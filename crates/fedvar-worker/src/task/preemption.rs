@@ -75,6 +75,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "outage-2")]
+    async fn site_gets_memory_beside_six_slow_sites() {
+        let budget = MemoryBudget::new(100, 1);
+        let start_task = |index: usize, duration| {
+            let (budget, site) = (budget.clone(), Name::new(format!("s{index}")));
+            async move {
+                let (budget, site) = (&budget, &site);
+                let run_attempt = |usage: Arc<SourceUsage>| async move {
+                    let _memory = budget.reserve_or_overdraw(site, UserKey(0), 50).await;
+                    usage.group_memory_time.get_or_init(Instant::now);
+                    usage.has_read_site.store(true, Relaxed);
+                    sleep(duration).await;
+                };
+                run_preemptible(budget, site, |_| false, run_attempt).await
+            }
+        };
+        let slow_tasks = futures::future::join_all((0..6).map(|index| start_task(index, Duration::from_secs(300))));
+        let healthy_task = async {
+            sleep(Duration::from_secs(10)).await;
+            timeout(Duration::from_secs(10), start_task(6, Duration::ZERO)).await
+        };
+        tokio::join!(slow_tasks, healthy_task).1.expect("outage-2: slow sites hold the budget and its overdraft");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn site_gets_memory_beside_any_number_of_hung_sites() {
         for hung_site_count in [6, 39] {
             let (budget, (is_hung, receiver)) = (MemoryBudget::new(100, 1), watch::channel(true));
