@@ -44,7 +44,7 @@ def test_query_of_a_crashed_coordinator_has_an_audit_record(federation):
         wait_until(lambda: federation.get_counters()["fault_count"] > 0)
         kill_node(coordinator)
     with restart_node(coordinator):
-        wait_until(lambda: service.send_request("GET", "/v1/sites/a/audit").status == 200)
+        wait_until(lambda: service.send_request("GET", "/v1/queries").status == 200)
         assert service.administer("GET", "/v1/sites/a/audit", None)["entries"]
 
 
