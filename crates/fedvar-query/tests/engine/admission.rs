@@ -42,8 +42,9 @@ async fn flooding_user_gets_the_busy_responses_and_a_burst_is_served() {
     assert!(refusals.iter().all(|error| (error.get_http_status(), error.get_retry_after_s()) == (429, Some(1))));
 }
 
-/// Offers 300 queries/s for 40 s to workers that serve 100 a second in arrival order.
-async fn check_overload(user_count: u32) {
+/// Offers `query_count` queries at `load_factor` times the rate of workers that serve 100 a second in arrival order.
+/// Returns the states of the admitted ones.
+async fn offer_overload(user_count: u32, query_count: u32, load_factor: u32) -> Vec<QueryState> {
     let cluster = Arc::new(Cluster::start(create_datasets()).await);
     let mut idle_time = Instant::now();
     cluster.set_reaction(move |_, _, _| {
@@ -51,16 +52,28 @@ async fn check_overload(user_count: u32) {
         Reaction::AnswerAfter(idle_time - Instant::now())
     });
     let mut queries = Vec::new();
-    for index in 0..12_000 {
+    for index in 0..query_count {
         let (cluster, user) = (cluster.clone(), format!("user{}", index % user_count));
         queries.push(tokio::spawn(async move {
             submit_as(&cluster, &user, build_variant_request()).await.ok().map(|document| document.state)
         }));
-        if index % 3 == 0 {
+        if index % load_factor == 0 {
             sleep(Duration::from_millis(10)).await;
         }
     }
-    let states: Vec<_> = join_all(queries).await.into_iter().filter_map(Result::unwrap).collect();
+    join_all(queries).await.into_iter().filter_map(Result::unwrap).collect()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-22")]
+async fn sudden_surge_gives_busy_responses_instead_of_timeouts() {
+    let states = offer_overload(2000, 3600, 12).await;
+    let partial_count = states.iter().filter(|&&state| state != QueryState::Complete).count();
+    assert_eq!(partial_count, 0, "outage-22: the queries before the first late one need longer than their timeout");
+}
+
+async fn check_overload(user_count: u32) {
+    let states = offer_overload(user_count, 12_000, 3).await;
     assert!(states.len() > 3600, "{} queries were admitted", states.len());
     assert!(states.iter().all(|&state| state == QueryState::Complete));
 }

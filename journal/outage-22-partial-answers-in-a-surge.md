@@ -1,0 +1,23 @@
+# Admitted queries were partial in a surge
+
+**Found by** a tester, at three times the highest rate on 4 cores with 4,000 datasets.
+
+**Symptom.** 282 of 2,204 admitted queries were partial, and the service took 14 s to recover.
+
+**Reproduction.** `fedvar bench --scenario overload` on `demo`, with 3 workers, the dev profile and 4 cores of a shared machine, one run each:
+
+| Datasets at each of 40 sites | Surge | Complete a second | Partial | Busy |
+| --- | --- | --- | --- | --- |
+| 1 | 2,100/s | 2,084 | 0 | 0 |
+| 1 | 7,500/s | 704 | 0 | 97,551 |
+| 1 to 10 | 1,200/s | 99 | 1,079 | 24,344 |
+
+In the last run, the base load of 400 queries/s was already above the rate of complete answers.
+
+**Cause.** The limit on uncached queries starts at its maximum, and falls only after queries have waited for 2 s. It counts queries,
+not their tasks. What is admitted until then can need over 10 s. The model test shows this mechanism; it was not traced in the real run.
+
+**Open.** No fix was attempted. A lower initial limit would refuse bursts that a large cluster serves, so a fix needs the workers'
+measured rate of tasks. The answers name their incomplete sites, and none was wrong.
+
+**Test.** `sudden_surge_gives_busy_responses_instead_of_timeouts`, an expected failure.
