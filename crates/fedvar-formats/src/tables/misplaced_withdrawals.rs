@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use super::{Row, has_title, is_missing_value};
 
 const MAX_NAME_WORD_COUNT: usize = 8;
+const WITHDRAWAL_OBJECTS: [&str; 4] = ["", "of consent", "from study", "from the study"];
 
 fn is_separator(character: char) -> bool {
     character.is_whitespace() || ",;|:\u{ff0c}".contains(character)
@@ -33,19 +34,21 @@ fn list_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
 /// Returns whether `text` is like `withdrawn 2024`, `P3 withdrawn` or `withdrawal of consent`, and is not negated.
 pub(super) fn states_withdrawal(text: &str) -> bool {
     let words = || list_words(text);
-    text.split([',', ';', '|']).any(has_affirmed_withdrawal)
+    let may_deny = !words().any(is_true_word);
+    text.split([',', ';', '|']).any(|clause| has_affirmed_withdrawal(clause, may_deny))
         && (words().any(|word| is_any(word, &["consent", "study"]))
             || words().take(1).chain(words().next_back()).any(|word| is_any(word, &["withdrawn", "withdrew"])))
 }
 
-/// Returns false for a `clause` such as `not withdrawn`, `no withdrawal` or `consent withdrawn: no`.
-fn has_affirmed_withdrawal(clause: &str) -> bool {
+/// Returns false for a `clause` such as `not withdrawn`, `no withdrawal` or, if `may_deny`, `consent withdrawn: no`.
+fn has_affirmed_withdrawal(clause: &str, may_deny: bool) -> bool {
     let is_withdrawal = |word| is_any(word, &["withdrawn", "withdrew", "withdrawal"]);
     let is_denied = clause.split_once([':', '=', '?']).is_some_and(|(question, answer)| {
-        // In `withdrawn 2024 recontact: no`, the answer is that of another question.
-        let mut words = list_words(question).skip_while(|word| !is_withdrawal(word)).skip(1);
-        is_false_word(answer.trim().trim_end_matches('.'))
-            && words.all(|word| is_any(word, &["of", "from", "the", "consent", "study"]))
+        // In `withdrawn 2024 consent: no`, the answer is that of another question.
+        let words: Vec<_> = question.split_whitespace().skip_while(|word| !is_withdrawal(word)).collect();
+        may_deny
+            && is_false_word(answer.trim().trim_end_matches('.'))
+            && words.split_first().is_some_and(|(_, rest)| is_any(&rest.join(" "), &WITHDRAWAL_OBJECTS))
     });
     !is_denied
         && clause.split(['.', ':', '(', ')', '/']).flat_map(|phrase| phrase.split(" - ")).any(|phrase| {
@@ -131,9 +134,11 @@ impl<'a> ColumnValues<'a> {
         let numbers = || values.iter().filter(|value| **value != "1" && value.parse::<f64>().is_ok());
         let has_other_number = numbers().next().is_some();
         let has_sex = values.iter().any(|value| is_any(value, &["male", "female", "m", "f"]));
-        // Beside `no`, a number such as -9 or 99 is a code for a missing value.
+        // Beside `no`, a number such as -9 or 99 is a code for a missing value, and so is any number among mostly yes and no.
         let is_code = |number: &str| number.starts_with('-') || number.bytes().all(|digit| digit == b'9');
-        let has_only_codes = false_count > 0 && numbers().count() <= 2 && numbers().all(|number| is_code(number));
+        let has_only_codes = false_count > 0
+            && (4 * (true_count + false_count) >= 3 * cell_count
+                || numbers().count() <= 2 && numbers().all(|number| is_code(number)));
         let is_true_unexpected = !is_boolean && is_rare || has_sex || has_other_number && !has_only_codes;
         Self { values, is_true_unexpected, has_other_number }
     }
