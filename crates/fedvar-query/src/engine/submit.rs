@@ -25,7 +25,7 @@ const REQUEST_BYTES_PER_LOCUS: usize = 64;
 /// A query that has run for this long is committed as running, whatever its `wait`.
 const MAX_UNCOMMITTED_DURATION: Duration = Duration::from_secs(10);
 /// The most time by which `submitted_at` precedes the start of a query's first commit.
-const MAX_RECORD_DELAY_MS: u64 = 11_000;
+const MAX_RECORD_DELAY_MS: u64 = fedvar_ledger::MAX_COMMIT_DELAY_MS - COMMIT_MARGIN_MS;
 const COMMIT_MARGIN_MS: u64 = 1000;
 
 /// What the runs of one submission share, if the first starts before its catalog is known to be current.
