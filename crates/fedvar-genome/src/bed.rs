@@ -39,7 +39,7 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
         let fields: Vec<_> = split_bed_fields(line).take(12).collect();
         let is_excluded = is_excluding_track || fields.get(3).is_some_and(|name| is_uncallable_name(name));
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
-        let blocks = parse_blocks(&fields, interval).unwrap_or_else(|| vec![interval]);
+        let blocks = parse_blocks(&fields, interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
     Ok(intervals)
@@ -50,19 +50,30 @@ fn is_uncallable_name(name: &str) -> bool {
     UNCALLABLE_NAMES.contains(&name) || name.strip_prefix("0:").is_some_and(|depth| depth.parse::<u32>().is_ok())
 }
 
-/// Returns `None` unless `fields` 10 to 12 are the count, the sizes and the offsets of blocks inside `interval`.
-fn parse_blocks(fields: &[&str], interval: Interval) -> Option<Vec<Interval>> {
-    let [count, sizes, offsets] = *fields.get(9..)? else { return None };
-    let parse_list =
-        |text: &str| text.split_terminator(',').map(|item| item.parse().ok()).collect::<Option<Vec<u32>>>();
-    let (count, sizes, offsets) = (count.parse::<usize>().ok()?, parse_list(sizes)?, parse_list(offsets)?);
+/// Returns `interval` itself unless `fields` have the count, the sizes and the offsets of several blocks.
+///
+/// These are fields 10 to 12, or earlier ones, because `fields` lacks the empty ones.
+fn parse_blocks(fields: &[&str], interval: Interval) -> Result<Vec<Interval>, &'static str> {
+    let parse_list = |text: &str| {
+        let items = text.split_terminator(',').map(|item| item.trim().parse().ok()).collect::<Option<Vec<u32>>>();
+        items.filter(|items| items.len() > 1)
+    };
+    let parse_fields = |fields: &[&str]| {
+        let offsets = parse_list(fields[2]).filter(|offsets| offsets.contains(&0))?;
+        Some((fields[0].parse::<usize>().ok()?, parse_list(fields[1])?, offsets))
+    };
+    let Some((count, sizes, offsets)) = fields.windows(3).skip(3).find_map(parse_fields) else {
+        return Ok(vec![interval]);
+    };
     let create_block = |(&size, &offset): (&u32, &u32)| {
         let start = interval.start + u64::from(offset);
-        Some(Interval::new(start, start + u64::from(size.checked_sub(1)?))).filter(|&block| interval.contains(block))
+        Some(Interval::new(start, start + u64::from(size.checked_sub(1)?)))
     };
-    let blocks: Vec<_> = sizes.iter().zip(&offsets).map(create_block).collect::<Option<_>>()?;
-    (sizes.len() == count && offsets.len() == count && blocks.first()?.enclose(*blocks.last()?) == interval)
-        .then_some(blocks)
+    let blocks = sizes.iter().zip(&offsets).map(create_block).collect::<Option<Vec<_>>>();
+    blocks
+        .filter(|_| sizes.len() == count && offsets.len() == count)
+        .filter(|blocks| blocks.iter().copied().reduce(Interval::enclose) == Some(interval))
+        .ok_or("its blocks do not match its count, start and end; to pad BED12, first convert it to one line per block")
 }
 
 /// Returns `None` for an empty line, a comment, a header or titles.
@@ -140,6 +151,24 @@ mod tests {
         let intervals = parse_bed("1\t0\t10\t0:4\n1\t10\t20\t4:10\n1\t20\t30\t10:inf\n1\t30\t40\t0:1").unwrap();
         assert_eq!(intervals.excluded, [("1", Interval::new(1, 10)), ("1", Interval::new(31, 40))]);
         assert_eq!(intervals.included.len(), 2);
+    }
+
+    #[test]
+    fn blocks_are_read_despite_empty_fields_and_spaces() {
+        let expected = Ok(vec![("1", Interval::new(101, 110)), ("1", Interval::new(181, 200))]);
+        for fields in ["\t0\t+\t100\t200\t0\t2\t10,20,\t0,80,", "A\t0\t+\t100\t200\t255,0,0\t2\t10, 20\t0, 80\tnote"] {
+            assert_eq!(parse_included(&format!("1\t100\t200\t{fields}")), expected, "{fields}");
+        }
+    }
+
+    #[test]
+    fn blocks_that_do_not_fit_are_refused() {
+        for line in ["1 90 210 A 0 + 100 200 0 2 10,20, 0,80,", "1 100 200 A 0 + 100 200 0 3 10,20 0,80"] {
+            assert!(parse_bed(line).is_err(), "{line}");
+        }
+        for line in ["1 90 210 A 0 + 100 200 0 1 100, 0,", "1 90 210 A 0 + a b c 2 1,234 5,678"] {
+            assert_eq!(parse_included(line), Ok(vec![("1", Interval::new(91, 210))]), "{line}");
+        }
     }
 
     #[test]
