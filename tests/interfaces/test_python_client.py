@@ -50,6 +50,13 @@ def test_list_has_one_answer_for_each_row(client, spreadsheet):
             bool(unknown)
 
 
+def test_list_with_long_entries_is_split_by_size(client, monkeypatch):
+    variants = ["17-101-A-G ALSO=rs11", "17-101-A-C", "17-102-C-T"]
+    monkeypatch.setattr(fedvar.client, "MAX_PART_SIZE", 20, raising=False)
+    result = client.count(variants, assembly="GRCh38")
+    assert len(result.id.split(",")) == 2 and [entry.input for entry in result.variants] == variants
+
+
 def test_long_list_is_split_and_joined(client, spreadsheet, tmp_path, monkeypatch):
     whole = client.count(client.read_variants(spreadsheet), assembly="GRCh38")
     monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 200)

@@ -31,6 +31,8 @@ PROGRESS_WAIT_S = 0.5
 # The most entries that one query takes.
 MAX_LIST_LENGTH = 250_000
 MAX_GROUPED_LIST_LENGTH = 10_000
+# The most characters in the entries of one part: half of a request body, which leaves room for JSON's syntax.
+MAX_PART_SIZE = 16 << 20
 
 
 class QueryOptions(TypedDict, total=False):
@@ -178,13 +180,22 @@ class Client:
 
 
 def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
-    """Returns requests of at most `MAX_LIST_LENGTH` variants, unless `combine` needs them in one."""
+    """Returns requests of at most `MAX_LIST_LENGTH` variants and `MAX_PART_SIZE`, unless `combine` needs one."""
     variants = request.get("variants")
     if not variants or request.get("combine"):
         return [request]
     part_length = MAX_GROUPED_LIST_LENGTH if request.get("group_by") else MAX_LIST_LENGTH
-    starts = range(0, len(variants), part_length)
-    return [request | {"variants": variants[start : start + part_length]} for start in starts]
+    parts: list[list[str]] = []
+    size = 0
+    for variant in variants:
+        # The coordinator refuses an entry that is no string, such as the NaN of an empty cell.
+        length = len(str(variant))
+        if not parts or len(parts[-1]) == part_length or size + length > MAX_PART_SIZE:
+            parts.append([])
+            size = 0
+        parts[-1].append(variant)
+        size += length
+    return [request | {"variants": part} for part in parts]
 
 
 def run_parts(part_count: int, run_part: Callable[[int, list[str]], Result]) -> list[Result]:

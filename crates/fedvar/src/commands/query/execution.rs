@@ -1,6 +1,7 @@
 //! Runs a request with progress, as several queries if its list is longer than one query takes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -12,25 +13,29 @@ use crate::progress::create_progress_bar;
 
 /// A query that ends within this time shows no progress.
 const PROGRESS_DELAY: Duration = Duration::from_secs(1);
+/// The most bytes in the entries of one part: half of a request body, which leaves room for JSON's syntax.
+const MAX_PART_SIZE: usize = 16 << 20;
 
 /// Returns a complete or partial document. That of a split list has the IDs of its queries, separated by commas.
 pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<QueryDocument> {
     let part_length = if request.group_by.is_some() { MAX_GROUPED_LIST_LENGTH } else { MAX_LIST_LENGTH };
-    let Some(variants) = request.variants.take_if(|variants| request.combine.is_none() && variants.len() > part_length)
-    else {
+    let is_long = |variants: &mut Vec<String>| split_list(variants, part_length).len() > 1;
+    let Some(variants) = request.variants.take_if(|variants| request.combine.is_none() && is_long(variants)) else {
         return run_query(client, &request).await;
     };
+    let ranges = split_list(&variants, part_length);
     // A site that is incomplete in one part must add nothing to any part, so a part that counts it runs again.
     let mut incomplete_sites = BTreeSet::new();
     // Each document, with the length of `incomplete_sites` after its query.
     let mut parts = BTreeMap::<usize, (QueryDocument, usize)>::new();
     while parts.is_empty() || parts.values().any(|(_, site_count)| *site_count < incomplete_sites.len()) {
-        for (index, part) in variants.chunks(part_length).enumerate() {
+        for (index, range) in ranges.iter().enumerate() {
             if parts.get(&index).is_some_and(|(_, site_count)| *site_count == incomplete_sites.len()) {
                 continue;
             }
             let skipped_sites = (!incomplete_sites.is_empty()).then(|| incomplete_sites.iter().cloned().collect());
-            let part_request = QueryRequest { variants: Some(part.to_vec()), skipped_sites, ..request.clone() };
+            let part_request =
+                QueryRequest { variants: Some(variants[range.clone()].to_vec()), skipped_sites, ..request.clone() };
             let document = match run_query(client, &part_request).await {
                 Err(error) if is_skipping_refused(&error) => {
                     eprintln!(
@@ -44,12 +49,28 @@ pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<Q
                 }
                 outcome => outcome?,
             };
-            eprintln!("Answered {} of {} variants.", index * part_length + part.len(), variants.len());
+            eprintln!("Answered {} of {} variants.", range.end, variants.len());
             incomplete_sites.extend(document.incomplete_sites.iter().cloned());
             parts.insert(index, (document, incomplete_sites.len()));
         }
     }
     join_documents(parts.into_values().map(|(document, _)| document).collect())
+}
+
+/// Returns the index ranges of parts with at most `part_length` entries and, unless one is longer, [`MAX_PART_SIZE`] bytes.
+fn split_list(variants: &[String], part_length: usize) -> Vec<Range<usize>> {
+    let (mut ranges, mut size) = (Vec::<Range<usize>>::new(), 0);
+    for (index, variant) in variants.iter().enumerate() {
+        size += variant.len();
+        match ranges.last_mut().filter(|range| range.len() < part_length && size <= MAX_PART_SIZE) {
+            Some(range) => range.end += 1,
+            None => {
+                ranges.push(index..index + 1);
+                size = variant.len();
+            }
+        }
+    }
+    ranges
 }
 
 /// Returns whether `error` is the refusal of `skipped_sites` by a cluster with a coordinator of version 0.2.
@@ -108,5 +129,16 @@ pub fn name_rows(document: &mut QueryDocument, row_numbers: &[u64]) {
             let field = format!("variants[{index}]");
             error.message = error.message.replacen(&field, &format!("row {row_number},"), 1);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn part_ends_at_the_limit_of_entries_or_of_bytes() {
+        let variants = [1, 1, 1, MAX_PART_SIZE - 1, 1, MAX_PART_SIZE + 1, 1].map(|size| "A".repeat(size));
+        assert_eq!(split_list(&variants, 3), [0..3, 3..5, 5..6, 6..7]);
     }
 }

@@ -1,0 +1,11 @@
+# A list with long entries exceeded the request body
+
+Finder: the tester of lists and sheets.
+
+250,000 rows with an rsID, HGVSc, HGVSg and SPDI got 413 from the command line and Python.
+
+Cause: a list was split only by its number of entries, and other notations had made these longer.
+
+Fix: a part also ends at 16 MiB. The page, and a query with `combine`, still need one request of at most 32 MiB.
+
+Tests: `part_ends_at_the_limit_of_entries_or_of_bytes` and `test_list_with_long_entries_is_split_by_size`.
