@@ -17,6 +17,14 @@ function parseEndCells(layout: Layout, cells: string[]): number[] {
   return ends.flatMap((cell) => parseNumber(cell) ?? []);
 }
 
+// Returns the cell of the column titled `SVLEN`, or "".
+function findVcfLength({ baseUnitIndexes, roles, titles }: Layout, cells: string[]): string {
+  const index = baseUnitIndexes.find(
+    (index) => roles[index] === "length" && isMatch("vcf_length_title", getCell(titles.cells, index)),
+  );
+  return index === undefined ? "" : getCell(cells, index);
+}
+
 // Returns the end of each ALT allele, or 0. Refuses a row with two, or without one if a cell can state it.
 export function listEnds(layout: Layout, cells: string[], position: number, alleleCount: number): number[] {
   function addLength(text: string) {
@@ -24,19 +32,23 @@ export function listEnds(layout: Layout, cells: string[], position: number, alle
     return length ? position + length : 0;
   }
   const infoLength = captureGroup("info_length", joinCells(cells)) ?? "";
-  const hasAlleleLengths = alleleCount > 1 && infoLength.split(",").length === alleleCount;
+  const columnLength = findVcfLength(layout, cells);
+  const alleleLengths = (infoLength || columnLength).split(",");
+  const hasAlleleLengths = alleleCount > 1 && alleleLengths.length === alleleCount;
+  const otherLengths = listBaseCells(layout, cells, "length").filter((cell) => cell !== columnLength);
   const sources = [
     [parseNumber(captureGroup("info_end", joinCells(cells)) ?? "") ?? 0],
     // A comma in SVLEN can separate the lengths of a record before its ALTs were split.
     [infoLength.includes(",") ? 0 : addLength(infoLength)],
     parseEndCells(layout, cells),
-    listBaseCells(layout, cells, "length").map(addLength),
+    [columnLength.includes(",") ? 0 : addLength(columnLength)],
+    otherLengths.filter((cell) => alleleCount === 1 || !cell.includes(",")).map(addLength),
     listBaseCells(layout, cells, "second_position").map((cell) => parseNumber(cell) ?? 0),
   ];
   const rowEnds = sources.map((source) => source.filter((end) => end > position)).find(({ length }) => length);
   const [rowEnd = 0, otherEnd] = new Set(rowEnds);
   if (otherEnd) throw new RowError("(invalid position)");
-  const lengths: string[] = hasAlleleLengths ? infoLength.split(",") : Array(alleleCount).fill("");
+  const lengths: string[] = hasAlleleLengths ? alleleLengths : Array(alleleCount).fill("");
   const ends = lengths.map((length) => addLength(length) || rowEnd);
   if (!ends.some(Boolean) && cells.some((cell, index) => canStateEnd(layout, index, cell, position)))
     throw new RowError("(invalid position)");
@@ -49,7 +61,8 @@ function canStateEnd({ columns, roles, titles }: Layout, index: number, cell: st
   if (isOtherData || !isMatch("digit", cell) || number === 0 || number === position) return false;
   if (roles[index]) return ["end", "length"].includes(roles[index]);
   const isLaterPosition = (number ?? 0) > position && !isMatch("count_title", title);
-  return isLaterPosition || isMatch("extent_title", title) || isMatch("extent_value", cell);
+  const hasExtent = cell.split(";").some((field) => field !== `END=${position}` && isMatch("extent_value", field));
+  return isLaterPosition || isMatch("extent_title", title) || hasExtent;
 }
 
 // Appends the row's end to `text`, if that is a symbolic allele without one.

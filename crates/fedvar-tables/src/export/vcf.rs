@@ -58,6 +58,7 @@ impl<'a> Record<'a> {
             numerator: row.allele_count.unwrap_or(0),
             denominator: row.allele_number + 2 * row.unlisted_sample_count,
         });
+        let has_own_end = row.end >= row.position + row.reference.len() as u64;
         let counts = [
             row.carrier_count,
             row.allele_count.and(Some(alleles.numerator)),
@@ -71,7 +72,7 @@ impl<'a> Record<'a> {
             row.missing_sample_count,
             row.sample_count,
             Some(row.site_count.into()),
-            (classify_allele(&row.alternate) == AlleleKind::Symbolic).then_some(row.end),
+            (classify_allele(&row.alternate) == AlleleKind::Symbolic && has_own_end).then_some(row.end),
         ];
         Self {
             variant: (&row.contig, row.position, &row.reference, &row.alternate),

@@ -27,6 +27,14 @@ fn list_base_cells<'a>(layout: &'a Layout, cells: &'a [String], role: ColumnRole
     indexes.map(|&index| get_cell(cells, index))
 }
 
+/// Returns the cell of the column titled `SVLEN`.
+fn find_vcf_length<'a>(layout: &Layout, cells: &'a [String]) -> Option<&'a str> {
+    let index = layout.base_unit_indexes.iter().find(|&&index| {
+        layout.has_role(index, ColumnRole::Length) && PATTERNS.vcf_length_title.is_match(&layout.titles.cells[index])
+    });
+    Some(get_cell(cells, *index?))
+}
+
 /// Returns the end of each ALT allele. Refuses a row with two, or without one if any of its cells can state it.
 pub(super) fn list_ends(
     layout: &Layout,
@@ -40,13 +48,19 @@ pub(super) fn list_ends(
         (length > 0).then_some(position + length)
     };
     let info_length = PATTERNS.info_length.capture_group(&text);
-    let allele_lengths = info_length.filter(|lengths| allele_count > 1 && lengths.split(',').count() == allele_count);
-    let sources: [Vec<u64>; 5] = [
+    let column_length = find_vcf_length(layout, cells);
+    let allele_lengths =
+        info_length.or(column_length).filter(|lengths| allele_count > 1 && lengths.split(',').count() == allele_count);
+    // A comma in SVLEN can separate the lengths of a record before its ALTs were split.
+    let add_single_length = |length: &str| add_length(length).filter(|_| !length.contains(','));
+    let other_lengths = list_base_cells(layout, cells, ColumnRole::Length)
+        .filter(|&cell| Some(cell) != column_length && (allele_count == 1 || !cell.contains(',')));
+    let sources: [Vec<u64>; 6] = [
         PATTERNS.info_end.capture_group(&text).and_then(parse_formatted_number).into_iter().collect(),
-        // A comma in SVLEN can separate the lengths of a record before its ALTs were split.
-        info_length.filter(|lengths| !lengths.contains(',')).and_then(add_length).into_iter().collect(),
+        info_length.and_then(add_single_length).into_iter().collect(),
         parse_end_cells(layout, cells),
-        list_base_cells(layout, cells, ColumnRole::Length).filter_map(add_length).collect(),
+        column_length.and_then(add_single_length).into_iter().collect(),
+        other_lengths.filter_map(add_length).collect(),
         list_base_cells(layout, cells, ColumnRole::SecondPosition).filter_map(parse_formatted_number).collect(),
     ];
     let row_ends = sources.into_iter().find(|ends| ends.iter().any(|&end| end > position)).unwrap_or_default();
@@ -71,7 +85,9 @@ fn can_state_end(layout: &Layout, index: usize, cell: &str, position: u64) -> bo
         Some(role) => matches!(role, ColumnRole::End | ColumnRole::Length),
         None => {
             PATTERNS.extent_title.is_match(title)
-                || PATTERNS.extent_value.is_match(cell)
+                || cell
+                    .split(';')
+                    .any(|field| field != format!("END={position}") && PATTERNS.extent_value.is_match(field))
                 || number.is_some_and(|number| number > position) && !PATTERNS.count_title.is_match(title)
         }
     }

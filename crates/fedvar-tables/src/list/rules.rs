@@ -37,6 +37,7 @@ pub(super) struct Rules {
 
 #[derive(Deserialize)]
 pub(super) struct Patterns {
+    pub alias_title: Pattern,
     pub alternate: Pattern,
     pub assembly_cell: Pattern,
     pub assembly_declaration: Pattern,
@@ -84,6 +85,7 @@ pub(super) struct Patterns {
     pub mention: Pattern,
     pub metadata: Pattern,
     pub missing_value: Pattern,
+    pub mitochondrial_change: Pattern,
     pub mitochondrial_contig: Pattern,
     pub mitochondrial_variant: Pattern,
     pub non_alphanumeric: Pattern,
@@ -117,6 +119,7 @@ pub(super) struct Patterns {
     pub unlocated_text: Pattern,
     pub variant_comment: Pattern,
     pub variant_data: Pattern,
+    pub vcf_length_title: Pattern,
     pub vcf_position_title: Pattern,
     pub vcf_titles: Pattern,
     pub word_before_transcript: Pattern,

@@ -23,6 +23,14 @@ def list_base_cells(layout: Layout, cells: list[str], role: str) -> list[str]:
     return [get_cell(cells, index) for index in layout.base_unit_indexes if layout.roles[index] == role]
 
 
+def find_vcf_length(layout: Layout, cells: list[str]) -> str:
+    """Returns the cell of the column titled `SVLEN`, or ""."""
+    for index in layout.base_unit_indexes:
+        if layout.roles[index] == "length" and is_match("vcf_length_title", layout.titles.cells[index]):
+            return get_cell(cells, index)
+    return ""
+
+
 def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int) -> list[int]:
     """Returns the end of each ALT allele, or 0. Refuses a row with two, or without one if a cell can state it."""
 
@@ -31,22 +39,23 @@ def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int
         return position + length if length else 0
 
     info_end, info_length = (capture_group(name, join_cells(cells)) or "" for name in ("info_end", "info_length"))
-    has_allele_lengths = allele_count > 1 and len(info_length.split(",")) == allele_count
+    column_length = find_vcf_length(layout, cells)
+    allele_lengths = (info_length or column_length).split(",")
+    has_allele_lengths = allele_count > 1 and len(allele_lengths) == allele_count
+    other_lengths = [cell for cell in list_base_cells(layout, cells, "length") if cell != column_length]
     sources = [
         [parse_number(info_end) or 0],
         # A comma in SVLEN can separate the lengths of a record before its ALTs were split.
         [0 if "," in info_length else add_length(info_length)],
         parse_end_cells(layout, cells),
-        [add_length(cell) for cell in list_base_cells(layout, cells, "length")],
+        [0 if "," in column_length else add_length(column_length)],
+        [add_length(cell) for cell in other_lengths if allele_count == 1 or "," not in cell],
         [parse_number(cell) or 0 for cell in list_base_cells(layout, cells, "second_position")],
     ]
     row_end, *other_ends = next(filter(None, ({end for end in source if end > position} for source in sources)), {0})
     if other_ends:
         raise RowError("(invalid position)")
-    ends = [
-        add_length(length) or row_end
-        for length in (info_length.split(",") if has_allele_lengths else [""] * allele_count)
-    ]
+    ends = [add_length(length) or row_end for length in (allele_lengths if has_allele_lengths else [""] * allele_count)]
     if not any(ends) and any(can_state_end(layout, index, cell, position) for index, cell in enumerate(cells)):
         raise RowError("(invalid position)")
     return ends
@@ -60,7 +69,8 @@ def can_state_end(layout: Layout, index: int, cell: str, position: int) -> bool:
     if role := get_cell(layout.roles, index):
         return role in ("end", "length")
     is_later_position = (number or 0) > position and not is_match("count_title", title)
-    return is_later_position or is_match("extent_title", title) or is_match("extent_value", cell)
+    has_extent = any(field != f"END={position}" and is_match("extent_value", field) for field in cell.split(";"))
+    return is_later_position or is_match("extent_title", title) or has_extent
 
 
 def add_end(layout: Layout, cells: list[str], text: str) -> str:

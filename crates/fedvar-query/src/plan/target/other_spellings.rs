@@ -40,7 +40,13 @@ impl TargetResolver<'_> {
         }
         // An rsID and a transcript resolve to their copy on a primary contig.
         for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
-            let Ok(spelling) = parse_spelling(text) else { continue };
+            let spelling = match parse_spelling(text) {
+                Ok(spelling) => spelling,
+                Err(_) if text.to_ascii_uppercase().contains(" END=") => {
+                    return Err(TargetError::Syntax("END must precede ALSO".into()).into());
+                }
+                Err(_) => continue,
+            };
             let is_identifier = matches!(spelling, VariantSpelling::Identifier(_));
             let result = match spelling {
                 VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant).map(|other| vec![other]),

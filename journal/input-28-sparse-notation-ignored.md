@@ -1,0 +1,19 @@
+# A row was answered for its rsID although its change was another variant
+
+Finder: the tester of lists and sheets.
+
+If the column of rsIDs or of changes was the fullest, a row's more direct cell was ignored. `rs2` beside a carried `c.101A>C` was
+"absent", and an rsID with one known allele was answered for that allele.
+
+Cause: other notations were appended only to coordinates, and a change got only the rsID.
+
+Fix: every other notation is appended, and the coordinator compares them. Querying the row's most direct cell instead was
+rejected: a transcript version that the annotation lacks would turn an answered row into an error.
+
+Cost: longer entries. A row whose change is on another transcript than its gene's main one, and names none, is refused. A notation
+that does not resolve is still not compared.
+
+A typed `<DEL> ALSO=rs77 END=9000` lost its end, because the text after `ALSO=` did not parse. It is now refused.
+
+Tests: `change_in_a_sparse_column` and `coordinates_in_a_sparse_column` in `tests/lists/cases.toml`, and
+`test_end_after_another_notation_is_refused`.

@@ -1,0 +1,14 @@
+# Private text was sent as another notation
+
+Finder: the tester of lists and sheets.
+
+`RS20194411` under `RS number`, and `Smith2 g.1509_1510del` under `Variant`, reached the audit log after `ALSO=`.
+
+Cause: any cell that parsed was appended, and any word with a digit parses as a contig.
+
+Fix: coordinates are appended only on a chromosome or an accession, and an rsID not if it starts with `RS`.
+
+Cost: rsIDs in upper case are not compared. A person's number that is written as an rsID, under a title of rsIDs, cannot be told
+from one.
+
+Test: `private_text_that_resembles_a_notation` in `tests/lists/cases.toml`.
