@@ -5,3 +5,10 @@ Finder: a tester of the page. For a region whose only hit is in a dataset that a
 Cause: the text depended only on the number of rows. Fix: it names `uncounted_datasets`.
 
 Test: `test_page_names_the_dataset_of_an_unlisted_hit`.
+
+## Beside listed variants
+
+The tester of answers found that a table with rows silently omitted the hits of a dataset with `max_detail: count`. The notes came from the
+count, which includes that dataset, and the first fix covered only an empty table. The card now always names `uncounted_datasets`, and
+shows every other note of the record list that the count lacks. The command line, the exports and Python's result already had them.
+The same test shows it.

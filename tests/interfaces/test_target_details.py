@@ -118,16 +118,23 @@ def test_gene_of_a_list_is_refused_beside_a_transcript_on_which_it_differs(servi
             assert (entry["error"]["code"] if "error" in entry else entry["verdict"]) == expected, name
 
 
-def test_page_names_the_dataset_of_an_unlisted_hit(service, page):
+@pytest.mark.parametrize("private_detail", ["exists", "count"])
+def test_page_names_the_dataset_of_an_unlisted_hit(service, client, page, private_detail):
     resources = {"assemblies/unlisted": {"allow_missing_reference": True}}
-    for name, position, detail in [("listing", 500, "records"), ("private", 100, "exists")]:
-        write_dataset(service.directory / f"unlisted-{name}.vcf", [(position, "A", "G", ".", "0/1")])
-        dataset = {"site": "a", "assembly": "unlisted", "files": [{"path": f"unlisted-{name}.vcf.gz"}]}
+    for name, position, detail in [("listing", 500, "records"), ("private", 100, private_detail)]:
+        path = f"unlisted-{private_detail}-{name}.vcf"
+        write_dataset(service.directory / path, [(position, "A", "G", ".", "0/1")])
+        dataset = {"site": "a", "assembly": "unlisted", "files": [{"path": f"{path}.gz"}]}
         resources[f"datasets/unlisted-{name}"] = dataset | {"whole_genome": True, "max_detail": detail}
     with service.register_temporarily(resources):
         page.reload()
         search_target(page, "chr17:1-200", "unlisted")
         expect(page.locator("#records")).to_contain_text("unlisted-private")
+        search_target(page, "chr17:1-600", "unlisted")
+        expect(page.locator("#records table")).to_contain_text("chr17:500")
+        expect(page.locator("#records")).to_contain_text("cannot be listed, in: unlisted-private")
+        frame = client.records("chr17:1-600", assembly="unlisted").to_pandas()
+        assert (len(frame), frame.attrs["uncounted_datasets"]) == (1, ["unlisted-private"])
 
 
 def add_people(federation, status, contig, *options, site_id="a"):
@@ -161,6 +168,49 @@ def test_unknown_value_of_people_is_an_error_on_every_interface(service, client,
         page.goto(f"{service.url}/#search={variant}&options={json.dumps(options)}")
         expect(page.locator("#verdict")).to_contain_text('"unafected": nobody in the consulted datasets has the value')
         expect(page.locator("#verdict .state")).to_have_text("Failed")
+
+
+def test_value_of_people_can_have_a_comma(service, page):
+    write_dataset(service.directory / "races.vcf", [(100, "A", "G", ".", "0/1 0/0 0/0")])
+    (service.directory / "races.tsv").write_text(
+        "sample\trace\nperson0\tAsian, White\nperson1\tAsian\nperson2\tWhite\n"
+    )
+    dataset = {"site": "a", "assembly": "races", "files": [{"path": "races.vcf.gz"}], "whole_genome": True}
+    dataset |= {"samples_path": "races.tsv", "queryable_columns": ["race"]}
+    arguments = ["count", "17-100-A-G", "--assembly", "races", "--format", "json", "--people"]
+    with service.register_temporarily(
+        {"assemblies/races": {"allow_missing_reference": True}, "datasets/races": dataset}
+    ):
+        process = service.run_command(*arguments, "race=Asian, White")
+        assert process.returncode == 2 and "quotation marks" in process.stderr, process
+        path = "/beacon/v2/g_variants?assemblyId=races&referenceName=17&start=99&referenceBases=A&alternateBases=G"
+        response = service.send_request("GET", f"{path}&filters=race=Asian,%20White,race=White")
+        assert response.json()["responseSummary"]["exists"]
+        page.goto(f"{service.url}/#search=17-100-A-G&options={json.dumps({'assembly': 'races'})}")
+        page.reload()
+        expect(page.locator("#verdict .finding")).to_contain_text("1 carrier among 3")
+        field = page.get_by_label("Only people whose race is")
+        field.evaluate("input => input.closest('details').open = true")
+        for text, carrier_count, sample_count in [('"Asian, White"', 1, 1), ("Asian,White", 0, 2)]:
+            result = json.loads(service.run_command(*arguments, f"race={text}").stdout)["result"]
+            assert (result["carrier_count"], result["sample_count"]) == (carrier_count, sample_count)
+            field.fill(text)
+            field.press("Enter")
+            expect(page.locator("#verdict .finding")).to_contain_text(
+                f"{carrier_count or 'No'} carrier among {sample_count}"
+            )
+        field.fill("Asian, White")
+        field.evaluate("input => input.closest('details').open = false")
+        page.get_by_label("Or a VCF").set_input_files(
+            {"name": "a.txt", "mimeType": "text/plain", "buffer": b"17-100-A-G"}
+        )
+        expect(field).to_be_focused()
+        assert field.evaluate("input => input.validity.patternMismatch")
+
+
+def test_end_after_another_notation_is_refused(service):
+    entries = service.run_query(kind="count", variants=["17-1050-N-<DEL> ALSO=rs99 END=1500"])["result"]["variants"]
+    assert "END must precede ALSO" in entries[0]["error"]["message"]
 
 
 def test_unknown_value_of_people_beside_a_site_that_does_not_answer(tmp_path):

@@ -148,6 +148,18 @@ fn parse_filter(filter: &Value) -> Option<(&str, &str)> {
     filter["id"].as_str().zip(filter["value"].as_str()).filter(|(_, value)| is_equality && !value.contains('%'))
 }
 
+/// Splits the parameter `filters` at commas. One before a space is a part of a value, because no column starts with a space.
+fn split_filters(text: &str) -> Vec<String> {
+    let mut filters = Vec::<String>::new();
+    for part in text.split_terminator(',') {
+        match filters.last_mut().filter(|_| part.starts_with(' ') && !part.contains('=')) {
+            Some(filter) => *filter += &format!(",{part}"),
+            None => filters.push(part.into()),
+        }
+    }
+    filters
+}
+
 impl BeaconRequest {
     pub fn from_query_string(text: &str) -> Result<Self, BeaconError> {
         let mut body = json!({"meta": {}, "query": {"requestParameters": {}, "pagination": {}}});
@@ -155,7 +167,7 @@ impl BeaconRequest {
             let parse_scalar = || serde_json::from_str(&text).unwrap_or_else(|_| json!(text));
             let (field, value) = match &*name {
                 "requestedSchema" => (&mut body["meta"]["requestedSchemas"], json!([{"schema": text}])),
-                "filters" => (&mut body["query"]["filters"], text.split_terminator(',').collect()),
+                "filters" => (&mut body["query"]["filters"], split_filters(&text).into()),
                 "requestedGranularity" | "includeResultsetResponses" => (&mut body["query"][&*name], json!(text)),
                 "testMode" => (&mut body["query"][&*name], parse_scalar()),
                 "skip" | "limit" => (&mut body["query"]["pagination"][&*name], parse_scalar()),

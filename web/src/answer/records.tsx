@@ -7,6 +7,7 @@ import { buildSearchLink } from "../route";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
 import type { Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
 import { Card, ErrorMessage, Select } from "../widgets";
+import { listCoverageNotes } from "./notes";
 import { classifyRow, ROW_CLASSES, VariantPlot } from "./plot";
 import { loadRows, MAX_TABLE_ROW_COUNT } from "./rows";
 import { PartialWarning } from "./sites";
@@ -109,21 +110,26 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
   );
 }
 
-const formatEmptyList = ({ uncounted_datasets: ids }: QueryResult) =>
-  ids?.length ? `A variant was found, but cannot be listed, in: ${ids.join(", ")}.` : "No variant is listed.";
+// A dataset that is counted can still allow no rows, so the record list has notes of its own.
+function listRecordNotes({ uncounted_datasets: ids, ...result }: QueryResult, shownNotes: string[]): string[] {
+  const notes = listCoverageNotes(result).filter((note) => !shownNotes.includes(note));
+  return ids?.length ? [`A variant was found, but cannot be listed, in: ${ids.join(", ")}.`, ...notes] : notes;
+}
 
-export function RecordsCard({ document, scope }: RecordsProps) {
+// `shownNotes` are the coverage notes of the verdict above the card.
+export function RecordsCard({ document, scope, shownNotes }: RecordsProps & { shownNotes: string[] }) {
   const result = document.state === "running" ? undefined : document.result;
   return (
     <Card id="records" title="Variants">
       {document.query !== scope && <PartialWarning document={document} />}
       {document.state === "running" && <p>Reading the sites.</p>}
       <ErrorMessage error={document.error?.message} />
+      {result && listRecordNotes(result, shownNotes).map((note) => <p key={note}>{note}</p>)}
       {result &&
         (result.variant_count ? (
           <RecordBrowser document={document} scope={scope} result={result} />
         ) : (
-          <p>{formatEmptyList(result)}</p>
+          !result.uncounted_datasets?.length && <p>No variant is listed.</p>
         ))}
     </Card>
   );

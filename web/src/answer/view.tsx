@@ -145,6 +145,7 @@ export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
   if (!first) return null;
   const { query, state } = first;
   const result = state === "running" ? undefined : first.result;
+  const notes = result ? listCoverageNotes(result) : [];
   const [style, title] = selectHeading(first);
   const scope = [upload?.fileName ?? [], listScope(query)].flat();
   const valueColumns = (query.group_by ?? []).map((title) => ({
@@ -164,12 +165,11 @@ export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
         <PartialWarning document={first} />
-        {result &&
-          listCoverageNotes(result).map((note) => (
-            <p key={note} class="muted">
-              {note}
-            </p>
-          ))}
+        {notes.map((note) => (
+          <p key={note} class="muted">
+            {note}
+          </p>
+        ))}
         {first.matching === "trimmed" && (
           <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
         )}
@@ -182,7 +182,7 @@ export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
       )}
       {first.sites.length > 0 && <SitesCard document={first} catalog={catalog} />}
       {result?.variants && <ListCard entries={result.variants} query={query} upload={upload} />}
-      {records && <RecordsCard document={records} scope={query} />}
+      {records && <RecordsCard document={records} scope={query} shownNotes={notes} />}
       {result && <ContactsCard result={result} catalog={catalog} />}
     </>
   );

@@ -46,17 +46,27 @@ function omitEmptyFields<Fields extends object>(fields: Fields): Fields | undefi
   return entries.length > 0 ? (Object.fromEntries(entries) as Fields) : undefined;
 }
 
+// Values are separated and quoted as in CSV.
 const splitValues = (text: string) =>
-  text
-    .split(",")
-    .map((value) => value.trim())
+  [...text.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)]
+    .map(([value, quotedValue]) => (quotedValue?.replaceAll('""', '"') ?? value).trim())
     .filter(Boolean);
+
+const joinValues = (values: string[]) =>
+  values.map((value) => (/[,"]/.test(value) ? `"${value.replaceAll('"', '""')}"` : value)).join(",");
+
+// Without quotation marks, a comma before a space can be a part of one value.
+const UNAMBIGUOUS_VALUES = '.*".*|(?!.*,\\s+\\S).*';
+
+function openDetails({ currentTarget }: { currentTarget: HTMLElement }) {
+  currentTarget.closest("details")?.setAttribute("open", "");
+}
 
 function ColumnFields({ column, form, onChange }: FieldProps & { column: string }) {
   const otherColumns = form.group_by?.filter((name) => name !== column) ?? [];
   // The text as typed, with any unfinished separator.
   const [text, setText] = useState("");
-  const values = form.people?.[column]?.join(", ") ?? "";
+  const values = joinValues(form.people?.[column] ?? []);
   const changeValues = (typedText: string) => {
     setText(typedText);
     onChange({ people: omitEmptyFields({ ...form.people, [column]: splitValues(typedText) }) });
@@ -79,7 +89,10 @@ function ColumnFields({ column, form, onChange }: FieldProps & { column: string 
         Only people whose {column} is{" "}
         <input
           placeholder="anything"
-          value={splitValues(text).join(", ") === values ? text : values}
+          pattern={UNAMBIGUOUS_VALUES}
+          title='Write A,B without a space for two values, or "A, B" in quotation marks for one.'
+          value={joinValues(splitValues(text)) === values ? text : values}
+          onInvalid={openDetails}
           onInput={(event) => changeValues(event.currentTarget.value)}
         />
       </label>
@@ -167,7 +180,13 @@ function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps
 }
 
 export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; onSubmit: (file?: File) => void }) {
-  const { form, catalog, listFile, onChange, onSubmit } = props;
+  const { form, catalog, listFile, onChange } = props;
+  const element = useRef<HTMLFormElement>(null);
+  // A file or a pasted list is submitted without the form's own validation.
+  const onSubmit = (file?: File) => {
+    const inputs = element.current?.querySelectorAll<HTMLInputElement>("input[pattern]") ?? [];
+    if ([...inputs].every((input) => input.reportValidity())) props.onSubmit(file);
+  };
   // A target is sent as it is, so rows are parsed as a list, which leaves out their other cells.
   const submitRows = (text: string) => {
     props.onPaste(text);
@@ -196,7 +215,7 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
     onSubmit(file);
   };
   return (
-    <form id="search" class="card" autocomplete="off" onSubmit={submitText}>
+    <form id="search" class="card" autocomplete="off" ref={element} onSubmit={submitText}>
       <div class="row">
         <input
           id="target"
@@ -245,7 +264,7 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
           Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />
         </label>
       </div>
-      <PastedList {...props} />
+      <PastedList {...props} onSubmit={onSubmit} />
       <FilterFields {...props} />
     </form>
   );

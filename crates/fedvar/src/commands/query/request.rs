@@ -44,9 +44,10 @@ pub struct RequestArguments {
     /// variant_types=DEL,DUP. It can be repeated, or be a JSON object.
     #[arg(long, value_name = "FIELD=VALUE", value_parser = parse_conditions)]
     filter: Vec<Map<String, Value>>,
-    /// Counts only the people with one of these values in a column of the sample sheet. It can be repeated.
-    #[arg(long, value_name = "COLUMN=VALUE,...", value_parser = parse_assignment)]
-    people: Vec<(String, String)>,
+    /// Counts only the people with one of these values in a column of the sample sheet. It can be repeated. Put a value
+    /// with a comma in double quotation marks.
+    #[arg(long, value_name = "COLUMN=VALUE,...", value_parser = parse_people)]
+    people: Vec<(String, Vec<String>)>,
     /// Divides a count by these columns of the sample sheet, separated by commas.
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     group_by: Option<Vec<String>>,
@@ -78,7 +79,7 @@ impl RequestArguments {
         let filter = (!self.filter.is_empty()).then(|| parse_filter(self.filter)).transpose().map_err(UsageError)?;
         let mut people = BTreeMap::<_, Vec<_>>::new();
         for (column, values) in self.people {
-            people.entry(column).or_default().extend(values.split(',').map(|value| value.trim().to_owned()));
+            people.entry(column).or_default().extend(values);
         }
         let request = QueryRequest {
             kind: self.kind.unwrap_or_default(),
@@ -100,6 +101,19 @@ impl RequestArguments {
         };
         Ok((request, row_numbers.unwrap_or_default()))
     }
+}
+
+/// Returns the column and its values, which are separated and quoted as in CSV.
+fn parse_people(text: &str) -> Result<(String, Vec<String>)> {
+    let (column, text) = parse_assignment(text)?;
+    ensure!(
+        text.contains('"') || !text.contains(", "),
+        "a comma before a space can be a part of one value; write A,B for two values, or \"A, B\" with the double \
+         quotation marks for one"
+    );
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).trim(csv::Trim::All).from_reader(text.as_bytes());
+    let values = reader.records().next().transpose()?.unwrap_or_else(|| vec![""].into());
+    Ok((column, values.iter().map(String::from).collect()))
 }
 
 /// Unites the values of a repeated list, as `--people` does, and refuses any other repeated field.
