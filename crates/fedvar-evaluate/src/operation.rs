@@ -3,7 +3,7 @@
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
@@ -74,6 +74,17 @@ impl Lookup {
     pub fn include_repeat(&self, contig: &ContigKey, sequence: Option<&dyn ContigSequence>) -> Self {
         let interval = VariantMatcher::new(contig, &self.variant, None, sequence).get_interval();
         Self { interval: self.interval.enclose(interval), ..self.clone() }
+    }
+
+    /// Returns the variant with the span that decides who is covered. For a symbolic ALT, that includes the stated
+    /// end, and `last_end`, the last end of the dataset's existing variants that match.
+    pub(crate) fn create_key(&self, last_end: u64) -> RowKey<'_> {
+        let key = RowKey::new(&self.variant, Default::default());
+        if classify_allele(key.alternate) != AlleleKind::Symbolic {
+            return key;
+        }
+        let end = find_stated_end(&self.variant, self.other_reading.as_deref()).unwrap_or(last_end);
+        RowKey { span: Interval::new(key.span.start, key.span.end.max(end)), ..key }
     }
 
     pub fn is_breakend(&self) -> bool {

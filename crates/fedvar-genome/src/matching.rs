@@ -68,8 +68,8 @@ impl<'a> VariantMatcher<'a> {
     /// apart from those in [`Self::get_mate_interval`].
     pub fn get_interval(&self) -> Interval {
         let span = self.repeat_span.extend_left(self.sequence.map_or(0, |sequence| self.compute_left_margin(sequence)));
-        let span = if self.event.is_some() { widen_interval(span) } else { span };
-        self.other_reading.map_or(span, |variant| span.enclose(variant.span()))
+        let span = self.other_reading.map_or(span, |variant| span.enclose(variant.span()));
+        if self.event.is_some() { widen_interval(span) } else { span }
     }
 
     /// Returns how far left of a query that is not left-aligned itself a related, left-aligned indel can start.

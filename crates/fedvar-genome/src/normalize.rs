@@ -34,7 +34,7 @@ impl ContigSequence for Vec<u8> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AlleleKind {
-    /// `.`, `*`, `<*>`, `<NON_REF>` or `<X>`, none of which is a variant.
+    /// `.`, `*`, `<*:DEL>`, `<*>`, `<NON_REF>` or `<X>`, none of which is a variant.
     Placeholder,
     Symbolic,
     Breakend,
@@ -45,7 +45,7 @@ pub fn classify_allele(alternate: &str) -> AlleleKind {
     let is_placeholder = |name: &&str| alternate.eq_ignore_ascii_case(name);
     match alternate.as_bytes() {
         [b'A' | b'C' | b'G' | b'T'] => AlleleKind::Sequence,
-        _ if ["", ".", "*", "<*>", "<NON_REF>", "<X>"].iter().any(is_placeholder) => AlleleKind::Placeholder,
+        _ if ["", ".", "*", "<*:DEL>", "<*>", "<NON_REF>", "<X>"].iter().any(is_placeholder) => AlleleKind::Placeholder,
         bytes if bytes.iter().any(|byte| matches!(byte, b'[' | b']')) => AlleleKind::Breakend,
         [.., b'>'] if get_symbolic_id(alternate).is_some() => AlleleKind::Symbolic,
         // Single breakends, and insertions of a named contig such as `C<contig1>`.

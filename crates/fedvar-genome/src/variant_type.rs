@@ -182,6 +182,11 @@ pub(crate) fn is_mobile_element(id: &str) -> bool {
     id.split(':').any(|name| matches!(name, "ME" | "MEI" | "ALU" | "LINE1" | "L1" | "SVA" | "HERV" | "HERVK"))
 }
 
+/// Returns whether a symbolic ID names the length of a tandem repeat, as `STR20` and `CNV:TR` do.
+pub fn is_tandem_repeat(id: &str) -> bool {
+    id == "CNV:TR" || id.strip_prefix("STR").is_some_and(|count| count.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
 /// Returns whether ALT is the reverse complement of a REF of at least 50 bases, at 90% of them or more.
 pub(crate) fn is_spelled_inversion(reference: &str, alternate: &str) -> bool {
     let is_complementary = |pair: &(u8, u8)| matches!(pair, (b'A', b'T') | (b'T', b'A') | (b'C', b'G') | (b'G', b'C'));

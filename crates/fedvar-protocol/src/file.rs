@@ -75,10 +75,14 @@ pub enum FieldKey {
     MinDepth,
     AlleleNumber,
     BlockLength,
+    /// Hail's list of local alleles, which starts with REF.
+    LocalAllelesWithReference,
+    /// TRGT's name of a tandem repeat.
+    RepeatId,
 }
 
-const FIELD_NAMES: [&str; 14] =
-    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN"];
+const FIELD_NAMES: [&str; 16] =
+    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID"];
 
 impl FieldKey {
     #[inline(always)]

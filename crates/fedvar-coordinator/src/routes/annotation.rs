@@ -7,6 +7,7 @@ use axum::extract::State;
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::dataset::AnswerDetail;
 use fedvar_query::QueryError;
 use fedvar_reference::{Annotation, Feature};
 use serde::{Deserialize, Serialize};
@@ -102,7 +103,8 @@ async fn list_examples(
         .catalog
         .datasets
         .values()
-        .filter(|dataset| dataset.assembly == assembly.id && dataset.is_open_to(&caller.principal.groups));
+        .filter(|dataset| dataset.assembly == assembly.id && dataset.is_open_to(&caller.principal.groups))
+        .filter(|dataset| dataset.max_detail >= AnswerDetail::Count);
     let contig = datasets.max_by_key(|dataset| dataset.sample_count).and_then(|dataset| dataset.contigs.iter().next());
     let Some((key, contig)) = contig else { return Ok(Json(ExampleList { examples: Vec::new() })) };
     let annotation = open_annotation(&state, assembly).await?;

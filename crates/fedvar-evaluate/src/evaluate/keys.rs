@@ -101,6 +101,7 @@ impl Evaluator<'_> {
         }
         let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
+        let mut last_end = 0;
         for ListedKey { variant, attributes, bits } in keys {
             let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
             if bits == 0 || is_junction(key.alternate) {
@@ -118,6 +119,9 @@ impl Evaluator<'_> {
                     return None;
                 }
                 matching_bits |= bits;
+                if bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0 {
+                    last_end = last_end.max(variant.end);
+                }
                 continue;
             }
             has_related_variant |= matcher.relate(self.contig, variant, *attributes).is_some();
@@ -125,10 +129,11 @@ impl Evaluator<'_> {
                 result.overlapping_variants.push(key.compute_hash());
             }
         }
-        self.add_variant_coverage(lookup, &mut result);
+        let key = lookup.create_key(last_end);
+        self.add_variant_coverage(&key, &mut result);
         if matching_bits == 0 && !has_related_variant && !self.coverage.has_blocks() {
             let mut details = LookupDetails::default();
-            self.count_matching_rows(lookup, &[], &[], &mut result, &mut details).ok()?;
+            self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
             if !self.options.can_keep_query(&lookup.variant) {
                 details.related_variants.push(RelatedVariant::from_filtered_match(&lookup.variant));
             }

@@ -66,7 +66,7 @@ impl Evaluator<'_> {
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
-        let mut invariant_rows = Vec::new();
+        let (mut invariant_rows, mut last_end) = (Vec::new(), span.end);
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
             if row.key.is_invariant() || is_junction(row.key.alternate) {
                 let has_first_base = row.key.span.contains(Interval::new(span.start, span.start));
@@ -76,6 +76,9 @@ impl Evaluator<'_> {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 has_withdrawn_evidence |= self.has_withdrawn_evidence(&row, &mut decoder)?;
+                if variant.end > last_end && self.count_row(&row, &mut decoder)?.counts.exists() {
+                    last_end = variant.end;
+                }
                 if self.options.keeps_variant(&row.key) {
                     matching_rows.push(row);
                 } else if !is_filtered {
@@ -107,14 +110,12 @@ impl Evaluator<'_> {
         if has_withdrawn_evidence {
             details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
         }
+        let key = lookup.create_key(last_end);
         if !is_mate_search {
-            self.add_variant_coverage(lookup, &mut result);
+            self.add_variant_coverage(&key, &mut result);
         }
         // A row of a variant that exists has the same counts as in a region, where no other row changes them.
-        if !invariant_rows.is_empty()
-            && result.covered_sample_count > 0
-            && TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
-        {
+        if !invariant_rows.is_empty() && result.covered_sample_count > 0 && TypeSet::SMALL.contains(key.classify()) {
             let mut exists = false;
             for row in &matching_rows {
                 exists |= self.count_row(row, &mut decoder)?.counts.exists();
@@ -122,12 +123,11 @@ impl Evaluator<'_> {
             matching_rows.extend(invariant_rows.into_iter().filter(|_| !exists));
         }
         if !is_mate_search {
-            self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
+            self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;
         }
         if let Some(people) = &mut details.people
             && classify_allele(&lookup.variant.alternate) == AlleleKind::Symbolic
         {
-            let key = RowKey::new(&lookup.variant, Default::default());
             people.repeated_copies =
                 self.list_repeated_copies(&key, &matching_rows, counted_variants, &people.dosages)?;
         }
@@ -143,8 +143,8 @@ impl Evaluator<'_> {
         Ok(result)
     }
 
-    pub(super) fn add_variant_coverage(&self, lookup: &Lookup, result: &mut LookupResult) {
-        let (span, types) = (lookup.variant.span(), RowKey::new(&lookup.variant, Default::default()).classify());
+    pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {
+        let (span, types) = (key.span, key.classify());
         for group in self.list_groups() {
             for (stratum, &person_count) in (0..).zip(self.get_person_counts(group)) {
                 if self.coverage.cover_variant(stratum, span, types).is_covered {
@@ -155,19 +155,19 @@ impl Evaluator<'_> {
         result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(span, types);
     }
 
-    /// Counts `rows` as the lines of one variant, which is that of `lookup`.
+    /// Counts `rows` as the lines of one variant, which is the `key` of `lookup`.
     pub(super) fn count_matching_rows(
         &self,
         lookup: &Lookup,
+        key: &RowKey<'_>,
         blocks: &[Block],
         rows: &[Row<'_>],
         result: &mut LookupResult,
         details: &mut LookupDetails,
     ) -> Result<(), EvaluateError> {
-        let key = RowKey::new(&lookup.variant, Default::default());
         let (span, types, decoder) = (key.span, key.classify(), &mut SetDecoder::default());
-        let merged_people = if rows.len() > 1 { self.merge_people(&key, rows, decoder)? } else { Vec::new() };
-        let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(&key, blocks)?);
+        let merged_people = if rows.len() > 1 { self.merge_people(key, rows, decoder)? } else { Vec::new() };
+        let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(key, blocks)?);
         for (group, &group_baseline) in self.list_groups().zip(&group_baselines) {
             let mut counter = RowCounter::new(self, span, types);
             if let [row] = rows {
@@ -198,7 +198,7 @@ impl Evaluator<'_> {
         if self.options.returns_carriers {
             details.carriers = self.collect_carriers(rows, decoder)?;
             if result.counts.exists() || self.options.can_keep_query(&lookup.variant) {
-                details.people = Some(self.identify_people(&key, blocks, rows, result)?.into());
+                details.people = Some(self.identify_people(key, blocks, rows, result)?.into());
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use fedvar_protocol::file::FieldKey;
 use super::fields::SampleFields;
 use crate::genotypes::{Carrier, Dosage, GenotypeError, Genotypes};
 
-/// Scans GT, or else LGT with LAA (VCF 4.5, section 1.6.2), and returns whether the record has either.
+/// Scans GT, or else LGT with LAA (VCF 4.5, section 1.6.2) or LA, and returns whether the record has either.
 #[inline]
 pub(super) fn scan_calls(samples: &impl SampleFields, genotypes: &mut Genotypes) -> Result<bool, GenotypeError> {
     Ok(samples.scan_genotypes(FieldKey::Genotype, genotypes)? || scan_local_calls(samples, genotypes)?)
@@ -21,13 +21,14 @@ fn scan_local_calls(samples: &impl SampleFields, genotypes: &mut Genotypes) -> R
     if !samples.has_key(FieldKey::LocalGenotype) || !samples.scan_genotypes(FieldKey::LocalGenotype, genotypes)? {
         return Ok(false);
     }
-    if !samples.has_key(FieldKey::LocalAlleles) {
-        // Without LAA, only reference calls have a known meaning.
+    let keys = [(FieldKey::LocalAlleles, 1), (FieldKey::LocalAllelesWithReference, 0)];
+    let Some((key, first_index)) = keys.into_iter().find(|&(key, _)| samples.has_key(key)) else {
+        // Without a list, only reference calls have a known meaning.
         return Ok(genotypes.map_alleles(|_, _| None).is_ok());
-    }
+    };
     let mut alleles = Vec::new();
-    samples.for_each_number(FieldKey::LocalAlleles, |column, index, allele| {
-        alleles.push(((column as u32, index + 1), allele as u16));
+    samples.for_each_number(key, |column, index, allele| {
+        alleles.push(((column as u32, index + first_index), allele as u16));
     });
     let find_allele = |column, local_allele: u16| {
         let index = alleles.binary_search_by_key(&(column, local_allele.into()), |entry| entry.0).ok()?;

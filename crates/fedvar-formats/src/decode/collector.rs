@@ -12,7 +12,7 @@ use fedvar_genome::normalize::{
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_tandem_repeat};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
@@ -559,7 +559,13 @@ fn has_only_unspecified_alleles(site: &impl SiteFields) -> bool {
 }
 
 fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut RecordOutline) {
+    // A repeat genotyper examines only the loci of its catalog, so its alleles show neither kind of caller.
     let class = VariantClass::from_variant(variant, VariantAttributes::default());
+    if get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat)
+        || !class.is_small() && site.get_info_text(FieldKey::RepeatId).is_some()
+    {
+        return;
+    }
     let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
     outline.has_snv |= class == VariantClass::Snv;
     outline.has_indel |= class.is_spelled() && length_change > 0;

@@ -22,6 +22,8 @@ const MAX_RELATED_VARIANT_COUNT: usize = 20;
 pub struct Cohort<'a> {
     pub dataset: &'a Dataset,
     people: Vec<u32>,
+    /// Those of all groups, if the target is a variant or a list.
+    lookup_people: Option<Vec<u32>>,
 }
 
 /// What one cohort shows about one variant.
@@ -52,7 +54,17 @@ fn matches_query(query: &Variant, variant: &Variant) -> bool {
 
 impl Cohort<'_> {
     fn map_variant(&self, variant: &Variant) -> Option<Variant> {
-        if self.dataset.is_lifted { lift_variant(variant) } else { Some(variant.clone()) }
+        let mut local = if self.dataset.is_lifted { lift_variant(variant)? } else { variant.clone() };
+        // A symbolic query spans the existing variants that it matches.
+        if let Some(people) = self.lookup_people.as_ref().filter(|_| is_structural(variant)) {
+            for other in self.dataset.model.list_variants() {
+                let is_match = &|variant: &Variant| *variant == other;
+                if matches_query(&local, &other) && self.dataset.model.count_people(people, &other, is_match).exists() {
+                    local.end = local.end.max(other.end);
+                }
+            }
+        }
+        Some(local)
     }
 
     fn is_covered(&self, interval: Interval, types: &[bool]) -> bool {
@@ -120,7 +132,12 @@ impl<'a> Oracle<'a> {
         consulted_datasets
             .retain(|dataset| (dataset.max_detail != Exists || !discloses_people) && (is_lifted || !dataset.is_lifted));
         let read_datasets = consulted_datasets.iter().filter(|dataset| dataset.site_index != PAUSED_SITE_INDEX);
-        let cohorts = Vec::from_iter(read_datasets.map(|&dataset| Cohort { dataset, people: dataset.people.clone() }));
+        let is_lookup = !matches!(question.target, Target::Regions(_));
+        let cohorts = Vec::from_iter(read_datasets.map(|&dataset| Cohort {
+            dataset,
+            people: dataset.people.clone(),
+            lookup_people: is_lookup.then(|| dataset.people.clone()),
+        }));
         let is_complete = cohorts.len() == consulted_datasets.len();
         let mut oracle = Self { question, cohorts, is_complete, consulted_datasets, common_variants: BTreeSet::new() };
         for (variant, locus) in question
@@ -134,7 +151,14 @@ impl<'a> Oracle<'a> {
                 oracle.common_variants.insert(variant);
             }
         }
-        if question.selects_affected { oracle.select_status(Some("affected")) } else { oracle }
+        if question.selects_affected {
+            oracle = oracle.select_status(Some("affected"));
+            oracle
+                .cohorts
+                .iter_mut()
+                .for_each(|cohort| cohort.lookup_people = is_lookup.then(|| cohort.people.clone()));
+        }
+        oracle
     }
 
     /// Returns whether a dataset is consulted for `query`, or for the regions if it is `None`.
@@ -421,7 +445,7 @@ impl<'a> Oracle<'a> {
 
     fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
         let (kind, types) = (self.question.kind, self.list_types());
-        let has_genotypes = |Cohort { dataset, people }: &Cohort| {
+        let has_genotypes = |Cohort { dataset, people, .. }: &Cohort| {
             let asks_for_snvs = self.question.filter.is_none_or(|filter| filter.can_keep_snv());
             let types = if asks_for_snvs { &[false] } else { types };
             let is_kept = &|variant: &Variant| self.is_kept(variant) && !(asks_for_snvs && is_structural(variant));
@@ -452,7 +476,7 @@ impl<'a> Oracle<'a> {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
         }
         let (mut sample_count, mut carrier_count, mut allele_count, mut uncounted_ids) = (0, 0, 0, Vec::new());
-        for (cohort_index, Cohort { dataset, people }) in self.cohorts.iter().enumerate() {
+        for (cohort_index, Cohort { dataset, people, .. }) in self.cohorts.iter().enumerate() {
             let list_lookups = || kept_lookups.iter().map(|lookups| &lookups[cohort_index]);
             let mut counts = VariantCounts::default();
             list_lookups().for_each(|lookup| counts += lookup.counts);
