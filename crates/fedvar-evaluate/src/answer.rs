@@ -40,9 +40,10 @@ impl RelatedVariant {
         }
     }
 
-    /// Stands for the matching and related variants with [`crate::LineFact::WithdrawnEvidence`], and names none of them.
+    /// Stands for the matching and related variants with [`crate::LineFact::WithdrawnEvidence`], or for a mate without
+    /// a record, and names none of them.
     /// No other variant with this relation lacks both carriers and evidence.
-    pub(crate) fn from_withdrawn_evidence(query: &Variant) -> Self {
+    pub fn from_withdrawn_evidence(query: &Variant) -> Self {
         Self { has_uncounted_evidence: false, ..Self::from_filtered_match(query) }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_protocol::coverage_check::{CoverageFindings, FileFaults};
@@ -38,6 +39,9 @@ pub struct FileDescription {
     pub classification: RecordKinds,
     /// One for each contig name with a record, whether or not it fits the reference.
     pub contigs: Vec<SurveyedContig>,
+    /// For each of `contigs`, the breakends whose mates have no record.
+    #[serde(default)]
+    pub unpaired_links: Vec<Vec<BreakendLink>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,6 +50,9 @@ pub struct DatasetDescription {
     pub reference_digest: Option<Digest>,
     /// It omits the records that were moved from Y to X from the survey of Y.
     pub survey: DatasetSurvey,
+    /// The breakends whose mates have no record in their file, each with its own contig.
+    #[serde(default)]
+    pub unpaired_links: Vec<(ContigKey, BreakendLink)>,
     /// By person number.
     pub people: Vec<NameHash>,
     /// The sorted numbers of the people whom this version leaves out, because they were removed or withdrawn.

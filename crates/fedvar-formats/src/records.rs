@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use fedvar_evaluate::RowKey;
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::get_symbolic_id;
@@ -46,15 +47,17 @@ pub struct Records {
     pub statistics: RecordStatistics,
     /// Every record that was read, if the decoder `measures_spans`.
     pub outlines: Vec<RecordOutline>,
+    /// Those of the records in `outlines`.
+    pub breakend_links: Vec<BreakendLink>,
     pub(crate) batches: Vec<RecordBatch>,
     memory_size: usize,
 }
 
 impl Records {
-    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch, outlines: Vec<RecordOutline>) -> Self {
-        let memory_size = batch.memory_size() + size_of_val(&*outlines);
+    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch, outlines: Vec<RecordOutline>, breakend_links: Vec<BreakendLink>) -> Self {
+        let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*breakend_links);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
-        Self { statistics, outlines, batches, memory_size }
+        Self { statistics, outlines, breakend_links, batches, memory_size }
     }
 
     /// Returns the called spans, if the decoder `keeps_spans`.
@@ -78,6 +81,7 @@ impl Records {
         statistics.has_stopped_early |= next_statistics.has_stopped_early;
         self.batches.extend(next.batches);
         self.outlines.extend(next.outlines);
+        self.breakend_links.extend(next.breakend_links);
         self.memory_size += next.memory_size;
         require_memory_limit(self.memory_size)
     }

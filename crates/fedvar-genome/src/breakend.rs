@@ -3,7 +3,7 @@
 use crate::contig::ContigKey;
 use crate::interval::{Interval, MAX_POSITION};
 use crate::variant::Variant;
-use crate::variant_type::VariantClass;
+use crate::variant_type::{VariantClass, VariantType};
 
 /// Ends the ALT of the variant that [`infer_junction`] returns.
 const JUNCTION_SUFFIX: &str = ":_BND>";
@@ -12,13 +12,21 @@ const JUNCTION_SUFFIX: &str = ":_BND>";
 /// own that has no carrier, so that a region between the two breakends finds it.
 pub fn infer_junction(contig: &ContigKey, breakend: &Variant) -> Option<Variant> {
     let (class, span) = Breakend::parse(&breakend.alternate)?.infer_event(contig, breakend.position)?;
-    let id = match class {
-        VariantClass::SymbolicDeletion => "DEL",
-        VariantClass::Duplication => "DUP",
-        _ => "INV",
-    };
-    let alternate = format!("<{id}{JUNCTION_SUFFIX}").into();
-    (span.end > breakend.end + 1).then(|| Variant { alternate, end: span.end, ..breakend.clone() })
+    create_junction(breakend, convert_event_class(class), span.end)
+}
+
+pub(crate) fn create_junction(breakend: &Variant, event_type: VariantType, end: u64) -> Option<Variant> {
+    let alternate = format!("<{event_type}{JUNCTION_SUFFIX}").into();
+    (end > breakend.end + 1).then(|| Variant { alternate, end, ..breakend.clone() })
+}
+
+/// `class` is a result of [`Breakend::infer_event`].
+pub(crate) fn convert_event_class(class: VariantClass) -> VariantType {
+    match class {
+        VariantClass::SymbolicDeletion => VariantType::Del,
+        VariantClass::Duplication => VariantType::Dup,
+        _ => VariantType::Inv,
+    }
 }
 
 /// Returns whether `alternate` is that of a result of [`infer_junction`].

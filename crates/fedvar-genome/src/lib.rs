@@ -7,6 +7,7 @@ pub mod assembly;
 pub mod assembly_names;
 pub mod bed;
 pub mod breakend;
+pub mod breakend_link;
 pub mod contig;
 pub mod coverage;
 pub mod filter;

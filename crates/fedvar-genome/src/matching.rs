@@ -10,7 +10,7 @@ use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_spelled_inversion};
 
 /// The largest distance between two calls of one breakpoint.
-const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+pub(crate) const MAX_BREAKPOINT_DISTANCE: u64 = 100;
 /// Bound the search for the start of a tandem repeat, where left-alignment puts the indels of that repeat.
 const MAX_REPEAT_PERIOD: u64 = 1000;
 const MAX_REPEAT_LENGTH: usize = 10_000;

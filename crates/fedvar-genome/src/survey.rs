@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::assembly::HumanAssembly;
+use crate::breakend_link::BreakendLink;
 use crate::contig::ContigKey;
 use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
 use crate::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -164,6 +165,9 @@ pub struct ContigSurvey {
     /// of the variants, they give the clusters of `distribution`.
     #[serde(skip)]
     pub residual_clusters: Vec<Interval>,
+    /// Empty in a stored survey.
+    #[serde(skip)]
+    pub breakend_links: Vec<BreakendLink>,
     /// `None` in a stored survey.
     #[serde(skip)]
     pub statistics: Option<Box<RecordStatistics>>,
@@ -215,6 +219,7 @@ impl ContigSurvey {
             details.exchanged_count += other.exchanged_count;
         }
         self.kinds.insert(other.kinds);
+        self.breakend_links.extend_from_slice(&other.breakend_links);
         self.snv_extent = self.snv_extent.into_iter().chain(other.snv_extent).reduce(Interval::enclose);
         self.comparison.merge(other.comparison);
         self.max_left_shift = self.max_left_shift.max(other.max_left_shift);

@@ -12,7 +12,9 @@ use crate::network::are_urls_overlapping;
 use crate::request_order::RecentDeletions;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
-use fedvar_genome::assembly::{AccessionError, resolve_contig, resolve_contig_alias};
+use fedvar_genome::breakend_link::BreakendLink;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::assembly::{HumanAssembly, AccessionError, resolve_contig, resolve_contig_alias};
 use fedvar_genome::contig::ContigKey;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,17 @@ impl Assembly {
     pub fn resolve_alias(&self, key: ContigKey) -> ContigKey {
         let is_in_reference = self.reference.is_some() && self.can_have_contig(&key);
         resolve_contig_alias(&self.id, key, is_in_reference)
+    }
+
+    /// Returns `link` with its mate where queries search for it, unless the assembly lacks that contig.
+    pub fn resolve_mate(&self, mut link: BreakendLink) -> Option<BreakendLink> {
+        link.mate_contig = self.resolve_alias(link.mate_contig);
+        let assembly = HumanAssembly::from_name(&self.id).filter(|_| link.mate_contig.as_str() == "Y");
+        let mut regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
+        if let Some(mate) = regions.find_map(|region| region.move_to_x(link.create_mate().span())) {
+            (link.mate_contig, link.mate_position) = (ContigKey::new("X"), mate.start);
+        }
+        self.can_have_contig(&link.mate_contig).then_some(link)
     }
 
     /// Returns the contig that a file calls `name`.

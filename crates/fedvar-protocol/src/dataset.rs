@@ -9,6 +9,7 @@ use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::request_order::RequestArrival;
 use crate::version::AddedIn;
 use crate::{Digest, Name};
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::VariantType;
@@ -38,7 +39,7 @@ pub struct DatasetContig {
     /// The sorted intervals in which a shard or a chunk seems to be missing. They apply to files without targets.
     #[serde(default)]
     pub gaps: Vec<Interval>,
-    /// No file has a record on this contig, but a single-sample file has targets on it.
+    /// No file has a record on this contig, but a single-sample file has targets on it, or a breakend has its mate there.
     #[serde(default)]
     pub is_targets_only: bool,
 }
@@ -199,15 +200,26 @@ pub struct DatasetFiles {
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default, with = "AddedIn::<3>")]
     pub arrival: Option<RequestArrival>,
+    /// The [`crate::file::FileContig::unpaired_links`] of the sources of `summary`, each with its record's contig.
+    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
+    pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }
 
 impl DatasetFiles {
+    /// Returns the breakends whose mates have no record, each with its own contig.
+    pub fn iter_unpaired_links(&self) -> impl Iterator<Item = (&ContigKey, &BreakendLink)> {
+        let contigs = self.files.iter().flat_map(|file| &file.contigs);
+        let links = contigs.flat_map(|contig| contig.unpaired_links.iter().map(|link| (&contig.key, link)));
+        links.chain(self.summary_links.iter().map(|(key, link)| (key, link)))
+    }
+
     /// Adds the next page of the same dataset.
     pub fn append(&mut self, page: Self) {
         self.files.extend(page.files);
         self.sample_numberings.extend(page.sample_numberings);
         self.targets.extend(page.targets);
         self.withdrawn.extend(page.withdrawn);
+        self.summary_links.extend(page.summary_links);
         self.summary = self.summary.take().or(page.summary);
         self.sheet = self.sheet.take().or(page.sheet);
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
@@ -79,10 +80,12 @@ pub enum FieldKey {
     LocalAllelesWithReference,
     /// TRGT's name of a tandem repeat.
     RepeatId,
+    MateEnd,
+    MatePosition,
 }
 
-const FIELD_NAMES: [&str; 16] =
-    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID"];
+const FIELD_NAMES: [&str; 18] =
+    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID", "END2", "POS2"];
 
 impl FieldKey {
     #[inline(always)]
@@ -127,6 +130,9 @@ pub struct FileContig {
     /// The junctions that are longer than `left_margin`, in ascending order.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
     pub distant_junctions: Box<[JunctionGroup]>,
+    /// The breakends whose mates have no record in the file.
+    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
+    pub unpaired_links: Box<[BreakendLink]>,
 }
 
 /// Consecutive results of [`fedvar_genome::breakend::infer_junction`], whose spans no index stores.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use fedvar_genome::assembly::find_other_assembly;
+use fedvar_genome::breakend_link::remove_paired_links;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
@@ -113,6 +114,12 @@ impl SurveyedContig {
     pub fn fits_reference(&self) -> bool {
         self.survey.comparison.fits_reference(self.survey.get_exchanged_count(&self.key), Some(&self.key))
     }
+}
+
+/// Keeps only the links of `contigs`, which are all of one file, whose mates have no record.
+pub fn keep_unpaired_links(contigs: &mut [SurveyedContig]) {
+    let links = contigs.iter_mut().map(|contig| (ContigKey::new(&contig.name), &mut contig.survey.breakend_links));
+    remove_paired_links(&mut Vec::from_iter(links));
 }
 
 /// Fails if the nuclear ones of `contigs` do not fit the reference. Returns the number of their compared records.

@@ -9,7 +9,7 @@ use fedvar_evaluate::{FileProfile, SampleNumbering, SampleSet};
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SummaryMetadata};
 use fedvar_genome::record_statistics::classify_file;
-use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
+use fedvar_protocol::survey::{keep_unpaired_links, DatasetSurvey, FileSurvey};
 use fedvar_reference::Reference;
 
 use crate::assembly::Assembly;
@@ -71,8 +71,10 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
     let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
     let classification = classify_file(scanned.contigs.iter().map(|contig| &contig.survey));
-    let description =
-        FileDescription { identity, content, modification_time_s, classification, contigs: scanned.contigs };
+    let mut contigs = scanned.contigs;
+    keep_unpaired_links(&mut contigs);
+    let unpaired_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.breakend_links)).collect();
+    let description = FileDescription { identity, content, modification_time_s, classification, contigs, unpaired_links };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),

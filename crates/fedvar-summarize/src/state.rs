@@ -6,6 +6,7 @@ use std::io::{Read, Write};
 use anyhow::Result;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
@@ -45,6 +46,8 @@ pub struct ContigRecords {
     pub has_snvs: bool,
     pub declared_length: Option<u64>,
     pub sample: PositionSample,
+    /// The breakends whose mates have no record in the file.
+    pub unpaired_links: Box<[BreakendLink]>,
     /// Only a run has it.
     pub snv_extent: Option<Interval>,
 }
@@ -163,6 +166,7 @@ pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigR
         has_snvs: contig.survey.snv_extent.is_some(),
         declared_length: contig.survey.get_declared_length(),
         sample: contig.survey.sample.clone(),
+        unpaired_links: contig.survey.breakend_links.as_slice().into(),
         snv_extent: contig.survey.snv_extent,
     }));
     contigs.sort_by(|left, right| left.key.cmp(&right.key));

@@ -82,7 +82,7 @@ impl DatasetDraft {
         Ok(())
     }
 
-    /// Adds those of `keys`, on which a single-sample file has targets, that have no record.
+    /// Adds those of `keys`, on which a single-sample file has targets or a breakend has its mate, that have no record.
     pub fn add_target_contigs(&mut self, keys: impl IntoIterator<Item = ContigKey>) {
         for key in keys.into_iter().filter(|key| self.assembly.can_have_contig(key)) {
             self.dataset.contigs.entry(key).or_insert_with_key(DatasetContig::for_targets);

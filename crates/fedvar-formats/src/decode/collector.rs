@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::breakend::infer_junction;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -18,7 +19,7 @@ use fedvar_protocol::file::FieldKey;
 use super::RecordDecoder;
 use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
-    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
+    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts, parse_symbolic_link,
     restore_brackets,
 };
 use crate::genotypes::{GenotypeError, Genotypes};
@@ -99,6 +100,7 @@ pub(super) struct RecordCollector<'a> {
     statistics: RecordStatistics,
     batch: RecordBatch,
     outlines: Vec<RecordOutline>,
+    breakend_links: Vec<BreakendLink>,
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
@@ -128,6 +130,7 @@ impl<'a> RecordCollector<'a> {
             statistics: RecordStatistics::default(),
             batch: RecordBatch::new(decoder.sample_count),
             outlines: Vec::new(),
+            breakend_links: Vec::new(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
@@ -318,6 +321,7 @@ impl<'a> RecordCollector<'a> {
             outline.span.end = outline.span.end.max(allele.variant.end);
             if decoder.measures_spans {
                 classify_variant(&allele.variant, site, outline);
+                self.store_breakend_link(site, &allele.variant, fields.attributes);
             }
             if self.record.has_symbolic_allele {
                 self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
@@ -331,6 +335,18 @@ impl<'a> RecordCollector<'a> {
             self.add_variant(index, allele.variant, fields.attributes, site);
         }
         Ok(())
+    }
+
+    fn store_breakend_link(&mut self, site: &impl SiteFields, variant: &Variant, attributes: VariantAttributes) {
+        let class = VariantClass::from_variant(variant, attributes);
+        if matches!(class, VariantClass::Breakend | VariantClass::OtherSymbolic)
+            && self.decoder.moved_region.is_none_or(|region| region.on_x.contains(variant.span()))
+        {
+            let name = self.decoder.contig_name;
+            let link = BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate);
+            let link = link.or_else(|| parse_symbolic_link(site, name));
+            self.breakend_links.extend(link.map(|link| BreakendLink { position: variant.position, ..link }));
+        }
     }
 
     /// Returns the junction of `breakend`, or in a moved region its part there. The ALT has the mate's position on Y.
@@ -545,7 +561,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch, self.outlines)
+        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links)
     }
 }
 

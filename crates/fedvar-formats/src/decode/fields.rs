@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::normalize::SpanFields;
@@ -120,6 +121,24 @@ pub(super) fn parse_allele_counts(site: &impl SiteFields) -> Vec<Option<i64>> {
     if is_ambiguous { Vec::new() } else { counts }
 }
 
+fn parse_end_contig(site: &impl SiteFields) -> Option<&str> {
+    str::from_utf8(site.get_info_text(FieldKey::EndContig).filter(|name| parse_number(name) != Some(None))?).ok()
+}
+
+fn is_same_contig(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(ContigKey::new).map(|key| key.resolve_plink_alias().unwrap_or(key));
+    left == right
+}
+
+/// Returns the link to INFO/CHR2 at END2 or POS2, or else at END if that is on another contig than `contig_name`.
+pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> Option<BreakendLink> {
+    let mate_name = parse_end_contig(site)?;
+    let parse_position = |key| to_position((*site.parse_info_values(key)?.first()?)? as f64);
+    let mate_position = [FieldKey::MateEnd, FieldKey::MatePosition].into_iter().find_map(parse_position);
+    let mate_position = mate_position.or_else(|| site.parse_end().filter(|_| !is_same_contig(mate_name, contig_name)))?;
+    Some(BreakendLink { mate_contig: ContigKey::new(mate_name), mate_position, position: site.position(), junction_type: None })
+}
+
 /// The INFO values of a record with a symbolic ALT.
 pub(super) struct SymbolicInfo<'a> {
     end: Option<u64>,
@@ -137,13 +156,7 @@ impl<'a> SymbolicInfo<'a> {
         };
         parse_values(FieldKey::End)?;
         let get_text = |key| str::from_utf8(site.get_info_text(key)?).ok();
-        let resolve_contig = |name| {
-            let key = ContigKey::new(name);
-            key.resolve_plink_alias().unwrap_or(key)
-        };
-        let ends_on_contig = get_text(FieldKey::EndContig).is_none_or(|name| {
-            resolve_contig(name) == resolve_contig(contig_name) || parse_number(name.as_bytes()) == Some(None)
-        });
+        let ends_on_contig = parse_end_contig(site).is_none_or(|name| is_same_contig(name, contig_name));
         Ok(Self {
             end: site.parse_end().filter(|_| ends_on_contig).map(|end| end + position_offset),
             lengths: parse_values(FieldKey::Length)?,

@@ -87,6 +87,7 @@ fn list_changes() -> Vec<CatalogChange> {
             max_left_shift: Some(3),
             moved_region: None,
             distant_junctions: Box::default(),
+            unpaired_links: Box::default(),
         }],
         content: Default::default(),
         is_one_person: false,

@@ -9,7 +9,7 @@ use fedvar_evaluate::{FileProfile, SampleNumbering};
 use fedvar_formats::description::{hash_path, identify_file};
 use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
-use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
+use fedvar_protocol::survey::{keep_unpaired_links, DatasetSurvey, FileSurvey};
 use itertools::Itertools;
 use rayon::ThreadPool;
 
@@ -122,7 +122,8 @@ impl BatchReader<'_> {
         let describe_error = || format!("cannot summarize {}", path.display());
         let index_path = definition.index_path.as_ref().map(|path| root_directory.join(path));
         let file = LocalFile::open(&path, index_path.as_deref())?;
-        let scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
+        let mut scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
+        keep_unpaired_links(&mut scanned.contigs);
         let metadata = path.metadata().with_context(describe_error)?;
         ensure!(source.is_unchanged(&metadata), "{} changed while it was read", path.display());
         let survey = FileSurvey::new(

@@ -12,7 +12,7 @@ struct Node<T> {
 /// Nodes sorted by start. The middle node of a slice is the root of the subtree that the slice forms.
 pub(crate) struct IntervalTree<T>(Vec<Node<T>>);
 
-impl<T: Copy> IntervalTree<T> {
+impl<T: Clone> IntervalTree<T> {
     pub fn new(entries: impl IntoIterator<Item = (Interval, T)>) -> Self {
         let mut nodes: Vec<_> =
             entries.into_iter().map(|(interval, value)| Node { interval, max_end: 0, value }).collect();
@@ -31,7 +31,7 @@ impl<T: Copy> IntervalTree<T> {
     /// Returns the last value that starts at or before `position`, or else the first value.
     pub fn find_nearest(&self, position: u64) -> Option<T> {
         let index = self.0.partition_point(|node| node.interval.start <= position).saturating_sub(1);
-        self.0.get(index).map(|node| node.value)
+        self.0.get(index).map(|node| node.value.clone())
     }
 }
 
@@ -41,14 +41,14 @@ fn update_max_ends<T>(nodes: &mut [Node<T>]) -> u64 {
     root.max_end
 }
 
-fn append_overlapping<T: Copy>(nodes: &[Node<T>], query: Interval, values: &mut Vec<T>) {
+fn append_overlapping<T: Clone>(nodes: &[Node<T>], query: Interval, values: &mut Vec<T>) {
     let (left, [root, right @ ..]) = nodes.split_at(nodes.len() / 2) else { return };
     if root.max_end < query.start {
         return;
     }
     append_overlapping(left, query, values);
     if root.interval.start <= query.end {
-        values.extend(root.interval.overlaps(query).then_some(root.value));
+        values.extend(root.interval.overlaps(query).then(|| root.value.clone()));
         append_overlapping(right, query, values);
     }
 }

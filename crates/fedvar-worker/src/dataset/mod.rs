@@ -6,10 +6,12 @@ pub(crate) mod people;
 pub(crate) mod store;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use fedvar_evaluate::SampleSet;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
@@ -53,6 +55,8 @@ pub(crate) struct LoadedContig {
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
+    /// The breakends whose mates are on this contig and have no record, each with its own contig.
+    pub unpaired_links: IntervalTree<(ContigKey, BreakendLink)>,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -86,6 +90,7 @@ pub(crate) struct LoadedDataset {
     pub reference: Option<Arc<Reference>>,
     /// Sorted by key.
     pub contigs: Vec<LoadedContig>,
+    pub has_unpaired_links: bool,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
@@ -113,6 +118,11 @@ impl LoadedDataset {
                 entries_by_contig.entry(&contig.key).or_default().push((file, contig, part));
             }
         }
+        let mut links_by_contig: foldhash::HashMap<_, BTreeSet<_>> = Default::default();
+        for (key, link) in files.iter_unpaired_links() {
+            links_by_contig.entry(&link.mate_contig).or_default().insert((key, link));
+        }
+        let has_unpaired_links = !links_by_contig.is_empty();
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
@@ -143,6 +153,10 @@ impl LoadedDataset {
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
+                unpaired_links: IntervalTree::new(
+                    (links_by_contig.remove(key).into_iter().flatten())
+                        .map(|(key, link)| (link.get_mate_span(), (key.clone(), link.clone()))),
+                ),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(
                     entries.iter().map(|&(file, contig, part)| (get_interval(file, contig), part)),
@@ -152,6 +166,7 @@ impl LoadedDataset {
         Self {
             load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
             contigs: contigs.collect(),
+            has_unpaired_links,
             definition,
             reference,
             versions: FileVersions::new(

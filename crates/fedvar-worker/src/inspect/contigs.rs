@@ -13,7 +13,7 @@ use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
 use fedvar_protocol::file::{FileContig, JunctionGroup, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
-use fedvar_protocol::survey::{FileSurvey, SurveyedContig};
+use fedvar_protocol::survey::{keep_unpaired_links, FileSurvey, SurveyedContig};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inspection;
@@ -213,6 +213,11 @@ impl ContigInspector<'_> {
             surveys.push(SurveyedContig { name: entry.name.clone(), key: entry.key.clone(), survey });
             entries.push((entry, sizes));
         }
+        keep_unpaired_links(&mut surveys);
+        for ((entry, _), contig) in entries.iter_mut().zip(&mut surveys) {
+            let links = std::mem::take(&mut contig.survey.breakend_links).into_iter();
+            entry.unpaired_links = links.filter_map(|link| self.inspection.assembly.resolve_mate(link)).collect();
+        }
         let survey = FileSurvey::new(
             surveys,
             |key| known_keys.contains(key),
@@ -292,6 +297,7 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
             max_left_shift: None,
             moved_region: None,
             distant_junctions: Box::default(),
+            unpaired_links: Box::default(),
         },
         sizes: ReadSizes {
             source_point_size: point_read_size,

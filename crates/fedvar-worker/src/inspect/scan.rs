@@ -104,6 +104,7 @@ async fn scan_part(
     let (mut scan, mut total) = (ContigScan::default(), Records::default());
     for (&range, mut records) in ranges.iter().zip(decoded_ranges) {
         let outlines = std::mem::take(&mut records.outlines);
+        scan.survey.breakend_links.extend(std::mem::take(&mut records.breakend_links));
         total.append(records)?;
         scan.survey.add_records(&outlines);
         let breakends = outlines.iter().filter(|outline| outline.junction_end > outline.span.start);

@@ -71,7 +71,7 @@ async fn answer_task(
     }
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
     let execution = Execution { task, access, query_id, groups, usage };
-    let PartAnswer { value: answer, max_left_shift } = match &task.operation {
+    let PartAnswer { value: mut answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
         }
@@ -80,6 +80,11 @@ async fn answer_task(
             Box::pin(execution.answer_region(selection)).await?
         }
     };
+    if let Operation::Lookup(lookups) = &task.operation
+        && access.dataset.has_unpaired_links
+    {
+        Box::pin(execution.relate_unpaired_mates(lookups, &mut answer)).await?;
+    }
     let (answer, combined_people) = match task.set_operation {
         Some(operation) => Box::pin(execution.combine_people(answer, operation)).await?,
         None => (answer, Vec::new()),
@@ -96,9 +101,9 @@ async fn answer_task(
     })
 }
 
-struct Execution<'a> {
-    task: &'a Task,
-    access: &'a DatasetAccess,
+pub(super) struct Execution<'a> {
+    pub task: &'a Task,
+    pub access: &'a DatasetAccess,
     query_id: u128,
     groups: Option<PeopleGroups>,
     usage: Arc<SourceUsage>,
@@ -106,7 +111,7 @@ struct Execution<'a> {
 
 impl Execution<'_> {
     /// Returns `None` if the dataset does not have `contig`.
-    async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
+    pub(super) async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
         let Some(contig_number) = self.access.dataset.find_contig_number(contig) else { return Ok(None) };
         // No file is read on a contig without records, so the first one's version stands for the dataset's.
         if self.access.dataset.contigs[contig_number as usize].has_no_parts
@@ -223,9 +228,9 @@ impl Execution<'_> {
         Ok(answer)
     }
 
-    /// Looks for a junction that starts before the read of `selection`, or on Y before its pseudoautosomal region.
+    /// Looks for a mate without a record, and for a junction that starts before the read of `selection`, or on Y before its pseudoautosomal region.
     async fn has_unread_junction(&self, context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
-        if has_distant_junction(context, selection).await? {
+        if has_distant_junction(context, selection).await? || self.has_unpaired_mate(context, selection).await? {
             return Ok(true);
         }
         // Y has no sequence before the first region.

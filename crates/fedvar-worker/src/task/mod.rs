@@ -9,3 +9,4 @@ mod groups;
 mod preemption;
 pub(crate) mod service;
 mod split;
+mod unpaired_breakends;

@@ -1,0 +1,87 @@
+//! Links from breakends to their mates. Many callers write one record for both, so no index has the mate's position.
+
+use serde::{Deserialize, Serialize};
+
+use crate::breakend::{Breakend, convert_event_class, create_junction};
+use crate::contig::ContigKey;
+use crate::interval::Interval;
+use crate::matching::MAX_BREAKPOINT_DISTANCE;
+use crate::variant::Variant;
+use crate::variant_type::VariantType;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BreakendLink {
+    pub mate_contig: ContigKey,
+    pub mate_position: u64,
+    /// The POS of the record.
+    pub position: u64,
+    /// The type of the event between the two, if the mate is at a lower position of the record's contig.
+    pub junction_type: Option<VariantType>,
+}
+
+impl BreakendLink {
+    /// Returns the link of a spelled `alternate` at `position` of `contig`, if it names a mate.
+    pub fn parse(contig: &ContigKey, position: u64, alternate: &str) -> Option<Self> {
+        let breakend = Breakend::parse(alternate)?;
+        let (mate_name, mate_position) = breakend.mate?;
+        let event = breakend.infer_event(contig, position).filter(|_| mate_position < position);
+        let junction_type = event.map(|(class, _)| convert_event_class(class));
+        Some(Self { mate_contig: ContigKey::new(mate_name), mate_position, position, junction_type })
+    }
+
+    /// Returns a breakend that stands for the mate's missing record.
+    pub fn create_mate(&self) -> Variant {
+        let position = self.mate_position;
+        Variant { position, reference: "N".into(), alternate: "<BND>".into(), end: position }
+    }
+
+    /// Returns what [`crate::breakend::infer_junction`] would return for that record.
+    pub fn create_junction(&self) -> Option<Variant> {
+        create_junction(&self.create_mate(), self.junction_type?, self.position)
+    }
+
+    /// Returns the interval that contains the mate and the junction.
+    pub fn get_mate_span(&self) -> Interval {
+        let end = self.junction_type.map_or(self.mate_position, |_| self.position);
+        Interval::new(self.mate_position, end.max(self.mate_position))
+    }
+}
+
+/// Removes the links whose mates have a record that links back. `contigs` are those of one file, with their links.
+pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) {
+    let mut records = Vec::new();
+    for (key, links) in contigs.iter() {
+        records.extend(links.iter().map(|link| (key.clone(), link.mate_contig.clone(), link.position, link.mate_position)));
+    }
+    records.sort_unstable();
+    for (key, links) in contigs {
+        links.retain(|link| {
+            let count_before = |position| {
+                records.partition_point(|record| (&record.0, &record.1, record.2) < (&link.mate_contig, &*key, position))
+            };
+            let start = count_before(link.mate_position.saturating_sub(MAX_BREAKPOINT_DISTANCE));
+            let mut candidates = records[start..count_before(link.mate_position + MAX_BREAKPOINT_DISTANCE + 1)].iter();
+            !candidates.any(|record| {
+                record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE && (&record.0, record.2) != (&*key, link.position)
+            })
+        });
+        links.shrink_to_fit();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_reciprocal_links_are_paired() {
+        let [first_key, second_key] = ["1", "2"].map(ContigKey::new);
+        let parse_links = |key, records: &[(u64, &str)]| {
+            Vec::from_iter(records.iter().filter_map(|&(position, text)| BreakendLink::parse(key, position, text)))
+        };
+        let mut first = parse_links(&first_key, &[(100, "A[2:500["), (900, "A[2:500["), (2000, "A[1:2050[")]);
+        let mut second = parse_links(&second_key, &[(503, "]chr1:100]A")]);
+        remove_paired_links(&mut [(first_key, &mut first), (second_key, &mut second)]);
+        assert_eq!(Vec::from_iter(first.iter().chain(&second).map(|link| link.position)), [900, 2000]);
+    }
+}
