@@ -4,7 +4,8 @@
 
 **Cause.** Any symbolic allele showed a structural caller, and so did a file with only long alleles.
 
-**Fix.** `<*:DEL>` is a placeholder, like `*`. `<STRn>`, `<CNV:TR>` and a structural allele with INFO/TRID show no kind of caller.
+**Fix.** `<*:DEL>` is a placeholder, like `*`. `<STRn>`, `<CNV:TR>` and a record with INFO/TRID or REPID show no kind of caller.
+ExpansionHunter's line for a reference call has END, and made its person's SNVs missing as in a gVCF. It is no block now.
 
 **Cost.** A file with only such alleles covers nothing, unless its dataset declares `variant_types`. Its calls still count. Existing datasets keep their coverage until they are summarized and scanned again.
 

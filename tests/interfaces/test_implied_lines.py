@@ -2,7 +2,7 @@
 
 import pytest
 from known_bugs.harness import format_snv, start_federation
-from test_coverage import check_verdicts, register_source
+from test_coverage import check_verdicts, register_source, write_sources
 
 
 @pytest.fixture
@@ -124,3 +124,28 @@ def test_junction_from_y_into_a_pseudoautosomal_region(federation):
     records = [f"chrY {position} . A {allele} . PASS SVTYPE=BND GT 1" for position, allele in alleles]
     expected = {"chrY:56900000-56901000": "inconclusive", "chrY:57100000-57101000": "absent"}
     check_structural_verdicts(federation, records, expected)
+
+
+def test_row_counts_the_lines_without_alternate_allele_of_another_dataset(federation):
+    records = [format_snv(500), "chr1 500 . A AT . PASS . GT 0/1", format_snv(510), format_snv(520), format_snv(521)]
+    federation.add_dataset(federation.write_vcf("carrier", "P", records), dataset_id="other")
+    records = [
+        "chr1 500 . A . . . . GT 0/0 ./. ./.",
+        format_snv(510, "0/0 0/0 ./."),
+        "chr1 510 . A . . . . GT 0/0 ./. ./.",
+        "chr1 519 . AAA . . . . GT ./. ./. 0/0",
+        "chr1 520 . A . . . . GT 0/0 ./. ./.",
+        format_snv(521, "0/1 0/0 0/0"),
+    ]
+    names = [federation.write_vcf("array", "A B C", records)]
+    fields = ["called_sample_count", "missing_sample_count", "unlisted_sample_count", "carrier_frequency"]
+    for source in write_sources(federation, names):
+        assert register_source(federation, source, "--variant-types", "SNV").returncode == 0
+        for request in ({}, {"filter": {"variant_types": ["SNV", "INS"]}}):
+            rows = federation.get_result(kind="records", region="chr1:400-600", **request)["records"]
+            assert [row["missing_sample_count"] for row in rows] == [0, 2, 1, 1, 0], source
+            for row in rows:
+                result = federation.get_result(variant="chr1:{position}:{ref}:{alt}".format(**row))
+                assert [row[field] for field in fields] == [result[field] for field in fields], (source, row)
+        rare_rows = federation.get_result(kind="records", region="chr1:400-505", filter={"max_carrier_frequency": 0.3})
+        assert rare_rows["variant_count"] == 0

@@ -56,8 +56,49 @@ def test_spanning_deletion_of_gatk_3_is_no_variant(federation):
     ids=["expansion_hunter", "vcf_4.4", "trgt"],
 )
 def test_repeat_genotyper_covers_no_deletion(federation, site):
+    reference_call = "chr1 5000 . A . . PASS END=5030;REPID=AR GT 0/0"
     names = [federation.write_vcf("small", "A", [format_snv(100)])]
-    names.append(federation.write_vcf("repeats", "A", [f"chr1 3000 . A {site} GT 0/1"]))
+    names.append(federation.write_vcf("repeats", "A", [f"chr1 3000 . A {site} GT 0/1", reference_call]))
     expected = {"chr1:50000-90000": "inconclusive", "chr1:2000-4000": "present"}
     check_verdicts(federation, names, expected, filter={"variant_types": ["SV"]})
     assert federation.get_result(variant="chr1:200:A:G")["verdict"] == "absent"
+
+
+@pytest.mark.parametrize(
+    "site",
+    [
+        "A[chr9:900[ . PASS SVTYPE=BND",
+        "<TRA> . PASS CHR2=9;END=900",
+        "<BND> . PASS CHR2=chr9;END=8000;END2=900",
+    ],
+    ids=["spelled", "delly", "gatk_sv"],
+)
+def test_mate_without_a_record_is_inconclusive(federation, site):
+    """The dataset has no record on the mate's contig, which another dataset covers."""
+    records = [format_snv(100, contig="chr9"), "chr9 15000 . A <DEL> . PASS END=16000 GT 0/1"]
+    federation.add_dataset(federation.write_vcf("other", "P", records), dataset_id="other")
+    names = [federation.write_vcf("cohort", "A B", [f"chr22 8000 . A {site} GT 0/1 0/0"])]
+    expected = dict.fromkeys(["chr9:500-1500", "chr9:900:C:<BND>", "chr9:300:C:<INV> END=850"], "inconclusive")
+    expected |= dict.fromkeys(["chr9:901-1500", "chr9:1001:C:<BND>", "chr9:900:C:T"], "absent")
+    check_verdicts(federation, names, expected)
+    federation.write_table("samples.tsv", "sample withdrawn", "A yes")
+    for source in (names, [*names, "--summaries"], ["--summary", "summary"]):
+        for options, verdict in [([], "inconclusive"), (["--samples", "samples.tsv"], "absent")]:
+            assert register_source(federation, source, *options).returncode == 0
+            for variant_type, expected in {"BND": verdict, "SNV": "absent", "DEL": "absent"}.items():
+                result = federation.get_result(region="chr9:500-1500", filter={"variant_types": [variant_type]})
+                assert result["verdict"] == expected, (source, options, variant_type)
+
+
+def test_region_before_the_higher_breakend_is_inconclusive(federation):
+    names = [federation.write_vcf("A", "A", ["chr1 90000 . A ]chr1:10000]A . PASS SVTYPE=BND GT 0/1"])]
+    expected = {"chr1:60000-61000": "inconclusive", "chr1:9000-9999": "absent"}
+    check_verdicts(federation, names, expected, filter={"variant_types": ["DEL"]})
+    assert federation.get_result(region="chr1:60000-61000", filter={"variant_types": ["INV"]})["verdict"] == "absent"
+
+
+def test_mate_in_a_pseudoautosomal_region_of_y_is_on_x(federation):
+    records = ["chr1 8000 . A A[chrY:57000000[ . PASS SVTYPE=BND GT 0/1", "chrX 100 . A <DEL> . PASS END=900 GT 0/1"]
+    federation.add_dataset(federation.write_vcf("A", "A", records))
+    for region, verdict in {"chrY:56999000-57000000": "inconclusive", "chrY:57000001-57001000": "absent"}.items():
+        assert federation.get_result(region=region, filter={"variant_types": ["BND"]})["verdict"] == verdict

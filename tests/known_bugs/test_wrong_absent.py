@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from conftest import write_reference
 
 from .harness import check_promise, mark_known_bug
 
@@ -22,3 +23,11 @@ def test_structural_caller_in_old_summary(federation, summary_name):
     federation.add_dataset("--summary", "summary", "--targets", "panel.bed", whole_genome=False)
     unlisted_sample_count = federation.get_result(variant="chr1:60:A:G")["unlisted_sample_count"]
     check_promise(unlisted_sample_count == 1, unlisted_sample_count)
+
+
+@mark_known_bug("absent-34: a region lacks an indel that is written inside it and left-aligns before it")
+def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
+    reference_url = write_reference(federation.directory / "reference.fa", "chr1", "ACG" * 330 + "T" * 20 + "ACG" * 330)
+    federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
+    federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 1009 . TT T . PASS . GT 0/1"]))
+    federation.check_not_absent(region="chr1:1001-1200")

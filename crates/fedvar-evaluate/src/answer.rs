@@ -229,6 +229,7 @@ impl RegionAnswer {
         self.saturated_intervals.extend(other.saturated_intervals);
         self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);
+        self.baseline.invariant_changes.extend(other.baseline.invariant_changes);
     }
 }
 

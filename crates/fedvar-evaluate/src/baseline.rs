@@ -9,7 +9,9 @@ use crate::answer::LookupResult;
 use crate::call::{Call, Callability};
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
+use crate::key::RowKey;
 use crate::track::{TrackCursor, Tracks};
+use crate::version::OmittedBefore;
 
 /// Returns the baseline of the variant with `span` and `types`. `cursors` are at its first base.
 pub(crate) fn count_baseline(
@@ -44,6 +46,19 @@ pub struct Baseline {
     pub(crate) person_counts: Vec<u32>,
     /// In ascending order of their ends. Empty if no file has reference blocks.
     pub(crate) tracks: Vec<Tracks>,
+    /// In ascending order of position. The first one that applies to a variant is added to its counts.
+    #[serde(with = "OmittedBefore::<3>")]
+    pub(crate) invariant_changes: Vec<InvariantChange>,
+}
+
+/// What the lines without an ALT add to the counts of the variants of `types` that start at `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct InvariantChange {
+    pub position: u64,
+    pub types: TypeSet,
+    /// It applies only to the variant with this [`RowKey::compute_hash`], which has a row.
+    pub variant_hash: Option<u64>,
+    pub counts: VariantCounts,
 }
 
 impl Baseline {
@@ -87,7 +102,12 @@ impl Baseline {
     }
 
     pub fn byte_count(&self) -> usize {
-        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
+        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum::<usize>() + size_of_val(&*self.invariant_changes)
+    }
+
+    fn iter_invariant_changes(&self, positions: Interval) -> impl Iterator<Item = &InvariantChange> {
+        let start = self.invariant_changes.partition_point(|change| change.position < positions.start);
+        self.invariant_changes[start..].iter().take_while(move |change| change.position <= positions.end)
     }
 }
 
@@ -116,6 +136,9 @@ impl BaselineCursor {
     /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
     /// of every variant that starts in `positions`. Returns whether they are.
     pub fn list_uniform_counts(&self, positions: Interval, output: &mut Vec<(TypeSet, u32)>) -> bool {
+        if self.baseline.iter_invariant_changes(positions).next().is_some() {
+            return false;
+        }
         let old_length = output.len();
         for (stratum, &person_count) in (0..).zip(&self.baseline.person_counts) {
             match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| !self.has_blocks) {
@@ -127,6 +150,20 @@ impl BaselineCursor {
             }
         }
         true
+    }
+
+    /// Returns what the dataset adds to its row of the variant `key`, if it has one. `types` are those of `key`.
+    #[inline]
+    pub fn count_variant(&mut self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
+        let mut counts = self.count_people(key.span, types)?;
+        let mut changes = self.baseline.iter_invariant_changes(Interval::new(key.span.start, key.span.start));
+        let applies = |change: &&InvariantChange| {
+            change.types.contains(types) && change.variant_hash.is_none_or(|hash| hash == key.compute_hash())
+        };
+        if let Some(change) = changes.find(applies) {
+            counts += change.counts;
+        }
+        Ok(counts)
     }
 
     /// Fails with [`EvaluateError::MissingBlock`] if the baseline lacks the callability at the start of `span`.
@@ -145,7 +182,7 @@ impl BaselineCursor {
 
     /// Also returns the last position with the same callability as the start of `span`.
     fn compute_counts(&mut self, span: Interval, types: TypeSet) -> Result<(VariantCounts, u64), EvaluateError> {
-        let Baseline { coverage, person_counts, tracks } = &self.baseline;
+        let Baseline { coverage, person_counts, tracks, .. } = &self.baseline;
         if !self.has_blocks {
             return Ok((count_baseline(coverage, person_counts, &[], span, types), u64::MAX));
         }

@@ -24,6 +24,7 @@ pub mod sample_set;
 mod strata;
 mod summed_rows;
 mod track;
+pub mod version;
 
 pub use answer::{
     GenotypeEvidence, GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer,

@@ -277,7 +277,7 @@ impl MergedBlock {
                 totals.counts.unlisted_sample_count += person_count.cast_signed();
             }
             for cursor in &mut cursors {
-                totals.counts += cursor.count_people(key.span, types)?;
+                totals.counts += cursor.count_variant(&key, types)?;
             }
             all_totals.push(totals);
         }

@@ -54,7 +54,12 @@ pub struct Records {
 }
 
 impl Records {
-    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch, outlines: Vec<RecordOutline>, breakend_links: Vec<BreakendLink>) -> Self {
+    pub(crate) fn new(
+        statistics: RecordStatistics,
+        batch: RecordBatch,
+        outlines: Vec<RecordOutline>,
+        breakend_links: Vec<BreakendLink>,
+    ) -> Self {
         let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*breakend_links);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
         Self { statistics, outlines, breakend_links, batches, memory_size }

@@ -51,18 +51,22 @@ impl BreakendLink {
 pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) {
     let mut records = Vec::new();
     for (key, links) in contigs.iter() {
-        records.extend(links.iter().map(|link| (key.clone(), link.mate_contig.clone(), link.position, link.mate_position)));
+        records.extend(
+            links.iter().map(|link| (key.clone(), link.mate_contig.clone(), link.position, link.mate_position)),
+        );
     }
     records.sort_unstable();
     for (key, links) in contigs {
         links.retain(|link| {
             let count_before = |position| {
-                records.partition_point(|record| (&record.0, &record.1, record.2) < (&link.mate_contig, &*key, position))
+                records
+                    .partition_point(|record| (&record.0, &record.1, record.2) < (&link.mate_contig, &*key, position))
             };
             let start = count_before(link.mate_position.saturating_sub(MAX_BREAKPOINT_DISTANCE));
             let mut candidates = records[start..count_before(link.mate_position + MAX_BREAKPOINT_DISTANCE + 1)].iter();
             !candidates.any(|record| {
-                record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE && (&record.0, record.2) != (&*key, link.position)
+                record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE
+                    && (&record.0, record.2) != (&*key, link.position)
             })
         });
         links.shrink_to_fit();

@@ -12,10 +12,10 @@ use crate::network::are_urls_overlapping;
 use crate::request_order::RecentDeletions;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
+use fedvar_genome::assembly::{AccessionError, HumanAssembly, resolve_contig, resolve_contig_alias};
 use fedvar_genome::breakend_link::BreakendLink;
-use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
-use fedvar_genome::assembly::{HumanAssembly, AccessionError, resolve_contig, resolve_contig_alias};
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {

@@ -82,10 +82,14 @@ pub enum FieldKey {
     RepeatId,
     MateEnd,
     MatePosition,
+    /// ExpansionHunter's name of a tandem repeat.
+    ExpansionId,
 }
 
-const FIELD_NAMES: [&str; 18] =
-    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID", "END2", "POS2"];
+const FIELD_NAMES: [&str; 19] = [
+    "GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID",
+    "END2", "POS2", "REPID",
+];
 
 impl FieldKey {
     #[inline(always)]

@@ -27,6 +27,7 @@ pub mod task;
 mod task_error;
 mod task_list;
 pub mod tuning;
-pub mod version;
+
+pub use fedvar_evaluate::version;
 
 pub use fedvar_genome::{Digest, Name};

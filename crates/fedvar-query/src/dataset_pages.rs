@@ -36,7 +36,8 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
         page.withdrawn = definition.withdrawn.clone();
     }
     let files = definition.files.iter().skip(offset);
-    let measure_contig = |contig: &FileContig| 48 + 12 * contig.distant_junctions.len() + 16 * contig.unpaired_links.len();
+    let measure_contig =
+        |contig: &FileContig| 48 + 12 * contig.distant_junctions.len() + 16 * contig.unpaired_links.len();
     let files = files.take_while(|file| {
         has_space(256 + 3 * file.data.path.len() + file.contigs.iter().map(measure_contig).sum::<usize>())
     });
@@ -54,7 +55,8 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
     let first_link_offset = first_targets_offset + definition.targets.len();
     let links = definition.summary_links.iter().skip(offset.saturating_sub(first_link_offset));
     page.summary_links.extend(links.take_while(|_| has_space(20)).cloned());
-    let next_offset = offset + page.files.len() + page.sample_numberings.len() + page.targets.len() + page.summary_links.len();
+    let next_offset =
+        offset + page.files.len() + page.sample_numberings.len() + page.targets.len() + page.summary_links.len();
     let is_last = next_offset >= first_link_offset + definition.summary_links.len();
     Some(DatasetPage {
         dataset: dataset.clone(),

@@ -9,7 +9,7 @@ use fedvar_evaluate::{FileProfile, SampleNumbering, SampleSet};
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SummaryMetadata};
 use fedvar_genome::record_statistics::classify_file;
-use fedvar_protocol::survey::{keep_unpaired_links, DatasetSurvey, FileSurvey};
+use fedvar_protocol::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
 use fedvar_reference::Reference;
 
 use crate::assembly::Assembly;
@@ -74,7 +74,8 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     let mut contigs = scanned.contigs;
     keep_unpaired_links(&mut contigs);
     let unpaired_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.breakend_links)).collect();
-    let description = FileDescription { identity, content, modification_time_s, classification, contigs, unpaired_links };
+    let description =
+        FileDescription { identity, content, modification_time_s, classification, contigs, unpaired_links };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),

@@ -131,7 +131,8 @@ fn apply_description(
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
     }
-    let resolve_mate = |(key, link): &(ContigKey, BreakendLink)| Some((key.clone(), draft.assembly.resolve_mate(link.clone())?));
+    let resolve_mate =
+        |(key, link): &(ContigKey, BreakendLink)| Some((key.clone(), draft.assembly.resolve_mate(link.clone())?));
     draft.files.summary_links = description.unpaired_links.iter().filter_map(resolve_mate).collect();
     target_contigs.extend(draft.files.summary_links.iter().map(|(_, link)| link.mate_contig.clone()));
     // The people of a file whose records on a contig are ignored must not count as reference there.

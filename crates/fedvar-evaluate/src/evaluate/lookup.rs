@@ -20,6 +20,7 @@ use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
 use crate::operation::{Lookup, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+use crate::strata::Group;
 use crate::{EvaluateError, LineFact};
 
 impl Evaluator<'_> {
@@ -166,17 +167,9 @@ impl Evaluator<'_> {
         details: &mut LookupDetails,
     ) -> Result<(), EvaluateError> {
         let (span, types, decoder) = (key.span, key.classify(), &mut SetDecoder::default());
-        let merged_people = if rows.len() > 1 { self.merge_people(key, rows, decoder)? } else { Vec::new() };
+        let counters = self.count_lines(key, rows, decoder)?;
         let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(key, blocks)?);
-        for (group, &group_baseline) in self.list_groups().zip(&group_baselines) {
-            let mut counter = RowCounter::new(self, span, types);
-            if let [row] = rows {
-                counter.add_classes(row, group, decoder)?;
-            }
-            for (person, class) in &merged_people {
-                counter.add_class(class.clone(), group.is_none_or(|group| group.people.contains(person.0)).into());
-            }
-            rows.iter().for_each(|row| counter.add_evidence(row.sites_only_evidence));
+        for (mut counter, &group_baseline) in counters.into_iter().zip(&group_baselines) {
             counter.counts += group_baseline;
             baseline += group_baseline;
             result.counts += counter.counts;
@@ -202,6 +195,28 @@ impl Evaluator<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Counts `rows` as the lines of the variant `key` for each group, minus its baseline.
+    pub(super) fn count_lines(
+        &self,
+        key: &RowKey<'_>,
+        rows: &[Row<'_>],
+        decoder: &mut SetDecoder,
+    ) -> Result<Vec<RowCounter<'_>>, EvaluateError> {
+        let merged_people = if rows.len() > 1 { self.merge_people(key, rows, decoder)? } else { Vec::new() };
+        let count_group = |group: Option<&Group>| {
+            let mut counter = RowCounter::new(self, key.span, key.classify());
+            if let [row] = rows {
+                counter.add_classes(row, group, decoder)?;
+            }
+            for (person, class) in &merged_people {
+                counter.add_class(class.clone(), group.is_none_or(|group| group.people.contains(person.0)).into());
+            }
+            rows.iter().for_each(|row| counter.add_evidence(row.sites_only_evidence));
+            Ok(counter)
+        };
+        self.list_groups().map(count_group).collect()
     }
 
     /// Returns the baseline of `key` for each group.

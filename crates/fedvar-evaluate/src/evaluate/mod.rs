@@ -1,6 +1,7 @@
 //! Answers an operation from blocks.
 
 mod combination;
+mod invariant_lines;
 mod keys;
 mod lookup;
 mod region;

@@ -118,12 +118,18 @@ impl Evaluator<'_> {
             self.add_coverage(coverage_intervals, answer);
         }
         if let Operation::Rows(selection) = operation {
-            answer.baseline = self.create_baseline(selection.interval, std::mem::take(&mut answer.baseline.tracks));
+            let Baseline { tracks, invariant_changes, .. } = std::mem::take(&mut answer.baseline);
+            answer.baseline = Baseline { invariant_changes, ..self.create_baseline(selection.interval, tracks) };
         }
     }
 
     fn create_baseline(&self, interval: Interval, tracks: Vec<Tracks>) -> Baseline {
-        Baseline { coverage: self.coverage.clip(interval), person_counts: self.sum_person_counts(), tracks }
+        Baseline {
+            coverage: self.coverage.clip(interval),
+            person_counts: self.sum_person_counts(),
+            tracks,
+            ..Baseline::default()
+        }
     }
 
     /// Returns, by stratum, the people in all groups.
@@ -265,8 +271,14 @@ impl Evaluator<'_> {
         let table = CallTable::new(self, selection.interval);
         let has_uncovered_stratum = self.has_uncovered_stratum(selection.interval);
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
-        let keeps_every_variant = self.options.keeps_every_variant();
-        visit_rows(blocks, selection, |row| {
+        let (keeps_every_variant, mut invariant_rows) = (self.options.keeps_every_variant(), Vec::new());
+        visit_rows(blocks, Selection::overlapping(selection.interval), |row| {
+            if row.key.is_invariant() {
+                invariant_rows.push(row);
+            }
+            if !selection.selects(row.key.span) {
+                return Ok(ControlFlow::Continue(()));
+            }
             if !keeps_every_variant && !self.options.keeps_variant(&row.key) {
                 return Ok(ControlFlow::Continue(()));
             }
@@ -293,6 +305,10 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
+        if !invariant_rows.is_empty() {
+            let changes = self.list_invariant_changes(selection.interval, blocks, &invariant_rows)?;
+            answer.baseline.invariant_changes.extend(changes);
+        }
         if self.coverage.has_blocks() {
             for block in blocks {
                 answer.baseline.tracks.push(self.compute_tracks(block, interval)?);

@@ -19,8 +19,8 @@ use fedvar_protocol::file::FieldKey;
 use super::RecordDecoder;
 use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
-    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts, parse_symbolic_link,
-    restore_brackets,
+    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
+    parse_symbolic_link, restore_brackets,
 };
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
@@ -169,7 +169,7 @@ impl<'a> RecordCollector<'a> {
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
-        if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
+        if !has_variant && (decoder.keeps_spans || decoder.measures_spans) && !is_repeat_record(site) {
             match parse_block_end(site).filter(|_| reference.len() == 1) {
                 Some(end) => {
                     record.is_reference_block = true;
@@ -574,14 +574,16 @@ fn has_only_unspecified_alleles(site: &impl SiteFields) -> bool {
         && site.alternates().all(|allele| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>"))
 }
 
+/// A repeat genotyper examines only the loci of its catalog, so its records show no kind of caller and are no blocks.
+fn is_repeat_record(site: &impl SiteFields) -> bool {
+    [FieldKey::RepeatId, FieldKey::ExpansionId].into_iter().any(|key| site.get_info_text(key).is_some())
+}
+
 fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut RecordOutline) {
-    // A repeat genotyper examines only the loci of its catalog, so its alleles show neither kind of caller.
-    let class = VariantClass::from_variant(variant, VariantAttributes::default());
-    if get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat)
-        || !class.is_small() && site.get_info_text(FieldKey::RepeatId).is_some()
-    {
+    if get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat) || is_repeat_record(site) {
         return;
     }
+    let class = VariantClass::from_variant(variant, VariantAttributes::default());
     let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
     outline.has_snv |= class == VariantClass::Snv;
     outline.has_indel |= class.is_spelled() && length_change > 0;

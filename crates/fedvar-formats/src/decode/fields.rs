@@ -135,8 +135,14 @@ pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> 
     let mate_name = parse_end_contig(site)?;
     let parse_position = |key| to_position((*site.parse_info_values(key)?.first()?)? as f64);
     let mate_position = [FieldKey::MateEnd, FieldKey::MatePosition].into_iter().find_map(parse_position);
-    let mate_position = mate_position.or_else(|| site.parse_end().filter(|_| !is_same_contig(mate_name, contig_name)))?;
-    Some(BreakendLink { mate_contig: ContigKey::new(mate_name), mate_position, position: site.position(), junction_type: None })
+    let mate_position =
+        mate_position.or_else(|| site.parse_end().filter(|_| !is_same_contig(mate_name, contig_name)))?;
+    Some(BreakendLink {
+        mate_contig: ContigKey::new(mate_name),
+        mate_position,
+        position: site.position(),
+        junction_type: None,
+    })
 }
 
 /// The INFO values of a record with a symbolic ALT.

@@ -145,6 +145,7 @@ impl Dataset {
                         && other.alternate.starts_with(variant.alternate.trim_end_matches('>'))
                 };
                 let context = format!("{variant:?} in form {form}");
+                let variant = &model.extend_query(&people, variant, is_match);
                 assert_eq!(
                     clamp_evidence(result.counts),
                     clamp_evidence(model.count_people(&people, variant, is_match)),

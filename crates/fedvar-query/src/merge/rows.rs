@@ -172,7 +172,7 @@ impl<'a> RowMerger<'a> {
                 totals.counts.unlisted_sample_count += person_count.cast_signed();
             }
             for cursor in &mut varying_cursors {
-                match cursor.find_baseline(variant.position).count_people(key.span, types) {
+                match cursor.find_baseline(variant.position).count_variant(&key, types) {
                     Ok(baseline) => totals.counts += baseline,
                     Err(EvaluateError::MissingBlock { .. }) if is_early && !self.plan.has_early_positions() => {
                         self.lacks_early_baseline = true;

@@ -9,7 +9,7 @@ use fedvar_evaluate::{FileProfile, SampleNumbering};
 use fedvar_formats::description::{hash_path, identify_file};
 use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
-use fedvar_protocol::survey::{keep_unpaired_links, DatasetSurvey, FileSurvey};
+use fedvar_protocol::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
 use itertools::Itertools;
 use rayon::ThreadPool;
 

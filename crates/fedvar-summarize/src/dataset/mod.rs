@@ -242,7 +242,8 @@ fn build_metadata(
     row_clusters: RowClusters<'_>,
 ) -> Result<SummaryMetadata> {
     description.survey = merge.build_survey(row_clusters)?;
-    let contigs = merge.iter_files().filter(|file| !file.is_excluded(merge.excluded_people)).flat_map(|file| &file.contigs);
+    let contigs =
+        merge.iter_files().filter(|file| !file.is_excluded(merge.excluded_people)).flat_map(|file| &file.contigs);
     let links = contigs.flat_map(|contig| contig.unpaired_links.iter().map(|link| (contig.key.clone(), link.clone())));
     description.unpaired_links = links.sorted_unstable().dedup().collect();
     for contig in merge.iter_files().flat_map(|file| &file.contigs) {

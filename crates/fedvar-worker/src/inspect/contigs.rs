@@ -13,7 +13,7 @@ use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
 use fedvar_protocol::file::{FileContig, JunctionGroup, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
-use fedvar_protocol::survey::{keep_unpaired_links, FileSurvey, SurveyedContig};
+use fedvar_protocol::survey::{FileSurvey, SurveyedContig, keep_unpaired_links};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inspection;

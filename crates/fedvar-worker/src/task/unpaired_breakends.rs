@@ -20,23 +20,37 @@ const MAX_CHECKED_LINK_COUNT: usize = 256;
 
 impl Execution<'_> {
     /// Returns whether somebody may carry such a mate, or the junction after it, that the filter can keep in `selection`.
-    pub(super) async fn has_unpaired_mate(&self, context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
+    pub(super) async fn has_unpaired_mate(
+        &self,
+        context: &TaskContext,
+        selection: Selection,
+    ) -> Result<bool, TaskError> {
         let contig = context.get_contig();
         let mut links = contig.unpaired_links.find_overlapping(selection.interval);
         links.retain(|(key, link)| {
-            let mut variants = link.create_junction().filter(|_| *key == contig.key).into_iter().chain([link.create_mate()]);
-            variants.any(|variant| selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant))
+            let mut variants =
+                link.create_junction().filter(|_| *key == contig.key).into_iter().chain([link.create_mate()]);
+            variants.any(|variant| {
+                selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
+            })
         });
         self.has_carried_link(links).await
     }
 
     /// Adds an unnamed related variant to the result of each structural lookup without a hit that is near such a mate.
-    pub(super) async fn relate_unpaired_mates(&self, lookups: &[Lookup], answer: &mut TaskAnswer) -> Result<(), TaskError> {
+    pub(super) async fn relate_unpaired_mates(
+        &self,
+        lookups: &[Lookup],
+        answer: &mut TaskAnswer,
+    ) -> Result<(), TaskError> {
         let (dataset, key) = (&self.access.dataset, &self.task.contig);
-        let (TaskAnswer::Lookup(runs), Some(contig_number)) = (answer, dataset.find_contig_number(key)) else { return Ok(()) };
+        let (TaskAnswer::Lookup(runs), Some(contig_number)) = (answer, dataset.find_contig_number(key)) else {
+            return Ok(());
+        };
         let find_links = |(index, lookup): (usize, &Lookup)| {
             let mut links = dataset.contigs[contig_number as usize].unpaired_links.find_overlapping(lookup.interval);
-            if links.is_empty() || TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify()) {
+            if links.is_empty() || TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
+            {
                 return None;
             }
             let matcher = VariantMatcher::new(key, &lookup.variant, lookup.other_reading.as_deref(), None);
@@ -63,7 +77,8 @@ impl Execution<'_> {
 
     async fn has_carried_link(&self, links: Vec<(ContigKey, BreakendLink)>) -> Result<bool, TaskError> {
         let exceeds_limit = links.len() > MAX_CHECKED_LINK_COUNT;
-        let searches = stream::iter(links).take(MAX_CHECKED_LINK_COUNT).map(|(key, link)| self.has_breakend(key, link.position));
+        let searches =
+            stream::iter(links).take(MAX_CHECKED_LINK_COUNT).map(|(key, link)| self.has_breakend(key, link.position));
         Ok(searches.buffered(MAX_CONCURRENT_LINK_COUNT).try_any(std::future::ready).await? || exceeds_limit)
     }
 

@@ -191,6 +191,14 @@ impl Model {
         (counts, is_covered)
     }
 
+    /// Returns `query` with the last end of the matching variants that exist among `people`.
+    pub fn extend_query(&self, people: &[u32], query: &Variant, is_match: Predicate) -> Variant {
+        let variants = self.list_variants().into_iter().filter(|variant| variant.end > query.end && is_match(variant));
+        let variants =
+            variants.filter(|variant| self.count_people(people, variant, &|other| other == variant).exists());
+        Variant { end: variants.map(|variant| variant.end).fold(query.end, u64::max), ..query.clone() }
+    }
+
     pub fn count_people(&self, people: &[u32], variant: &Variant, is_match: Predicate) -> VariantCounts {
         let uncounted_evidence_count = self
             .list_lines(is_match)

@@ -54,17 +54,11 @@ fn matches_query(query: &Variant, variant: &Variant) -> bool {
 
 impl Cohort<'_> {
     fn map_variant(&self, variant: &Variant) -> Option<Variant> {
-        let mut local = if self.dataset.is_lifted { lift_variant(variant)? } else { variant.clone() };
-        // A symbolic query spans the existing variants that it matches.
-        if let Some(people) = self.lookup_people.as_ref().filter(|_| is_structural(variant)) {
-            for other in self.dataset.model.list_variants() {
-                let is_match = &|variant: &Variant| *variant == other;
-                if matches_query(&local, &other) && self.dataset.model.count_people(people, &other, is_match).exists() {
-                    local.end = local.end.max(other.end);
-                }
-            }
-        }
-        Some(local)
+        let local = if self.dataset.is_lifted { lift_variant(variant)? } else { variant.clone() };
+        Some(match self.lookup_people.as_ref().filter(|_| is_structural(variant)) {
+            Some(people) => self.dataset.model.extend_query(people, &local, &|other| matches_query(&local, other)),
+            None => local,
+        })
     }
 
     fn is_covered(&self, interval: Interval, types: &[bool]) -> bool {

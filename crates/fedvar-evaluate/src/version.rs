@@ -15,7 +15,7 @@ thread_local! {
 }
 
 /// Returns the protocol version of the message that this thread encodes or decodes.
-pub(crate) fn get_message_version() -> u32 {
+pub fn get_message_version() -> u32 {
     MESSAGE_VERSION.get()
 }
 
