@@ -9,13 +9,20 @@ const MIN_READER_SHARE: u32 = 4;
 
 /// Returns the permits of readers whose recent peaks are `demands`, at most `budget` in total.
 ///
-/// Each gets at least twice its demand, or else a max-min fair share.
-pub(crate) fn compute_shares(cap: u32, budget: u32, demands: &[u32]) -> Vec<u32> {
+/// Each gets at least twice its demand, or else a max-min fair share. A site's byte rate is divided like its permits, so
+/// with `has_byte_rate` an idle reader keeps only what the others do not request, and at least one permit.
+pub(crate) fn compute_shares(cap: u32, budget: u32, demands: &[u32], has_byte_rate: bool) -> Vec<u32> {
     let reader_count = demands.len() as u32;
     let min_share = cap.div_ceil(MIN_SHARE_DIVISOR * reader_count.max(1)).max(MIN_READER_SHARE);
     // Every change is a commit, so a share moves in steps.
     let compute_request = |&demand: &u32| (2 * demand.min(cap)).next_multiple_of(min_share).max(min_share);
     let mut shares: Vec<_> = demands.iter().map(compute_request).collect();
+    if has_byte_rate && shares.iter().sum::<u32>() > budget && demands.iter().any(|&demand| demand > 0) {
+        let idle_count = demands.iter().filter(|&&demand| demand == 0).count() as u32;
+        let busy_request: u32 = demands.iter().filter(|&&demand| demand > 0).map(compute_request).sum();
+        let idle_share = (budget.saturating_sub(busy_request) / idle_count.max(1)).max(1);
+        shares.iter_mut().zip(demands).filter(|(_, demand)| **demand == 0).for_each(|(share, _)| *share = idle_share);
+    }
     let mut ascending_shares: Vec<_> = shares.iter_mut().collect();
     ascending_shares.sort();
     let mut remaining_count = budget;
@@ -39,9 +46,26 @@ mod tests {
 
     #[test]
     fn shares_cover_twice_the_demand_within_the_budget() {
-        assert_eq!(compute_shares(300, 270, &[0, 17, 18]), [34, 34, 68]);
-        assert_eq!(compute_shares(300, 270, &[500, 0, 60]), [118, 34, 118]);
-        assert_eq!(compute_shares(300, 16, &[0, 900, 0]), [6, 5, 5]);
-        assert_eq!(compute_shares(2, 2, &[0, 5]), [1, 1]);
+        assert_eq!(compute_shares(300, 270, &[0, 17, 18], false), [34, 34, 68]);
+        assert_eq!(compute_shares(300, 270, &[500, 0, 60], false), [118, 34, 118]);
+        assert_eq!(compute_shares(300, 16, &[0, 900, 0], false), [6, 5, 5]);
+        assert_eq!(compute_shares(2, 2, &[0, 5], false), [1, 1]);
+    }
+
+    /// The second reader has requested one byte within the last 10 s.
+    #[test]
+    #[should_panic(expected = "guard-24")]
+    fn recently_active_reader_yields_its_share_of_a_byte_rate() {
+        assert!(compute_shares(300, 270, &[202, 1, 0], true)[0] >= 260, "guard-24");
+    }
+
+    #[test]
+    fn idle_readers_yield_their_share_of_a_byte_rate() {
+        assert_eq!(compute_shares(300, 270, &[0, 202, 0], true), [1, 268, 1]);
+        assert_eq!(compute_shares(300, 270, &[0, 202, 1], true), [1, 235, 34]);
+        assert_eq!(compute_shares(300, 270, &[0, 17, 18], true), [34, 34, 68]);
+        assert_eq!(compute_shares(40, 36, &[0, 28, 0], true), [1, 34, 1]);
+        assert_eq!(compute_shares(10, 9, &[0, 0, 0], true), [3, 3, 3]);
+        assert_eq!(compute_shares(2, 2, &[0, 5], true), [1, 1]);
     }
 }

@@ -230,7 +230,9 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
             None => pool.grants.get(worker).map_or(0, |grant| grant.permit_count / 2),
         };
         let demands: Vec<_> = members.iter().map(get_demand).collect();
-        for (worker, share) in members.into_iter().zip(compute_shares(pool.cap, budget, &demands)) {
+        let site = find_pool_site(observations.catalog, &key);
+        let has_byte_rate = site.is_some_and(|site| site.max_bytes_per_second.is_some());
+        for (worker, share) in members.into_iter().zip(compute_shares(pool.cap, budget, &demands, has_byte_rate)) {
             let grant = pool.grants.entry(worker).or_default();
             let added_count = share.saturating_sub(grant.held_count).min(free_count);
             free_count -= added_count;

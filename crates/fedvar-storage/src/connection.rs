@@ -78,7 +78,7 @@ pub(crate) type ArrivalTime = Mutex<Option<Instant>>;
 
 pub(crate) struct Progress {
     /// Over the attempts of one read.
-    pub read: ArrivalTime,
+    pub read: Arc<ArrivalTime>,
     /// Over all reads of the site.
     pub site: Arc<ArrivalTime>,
 }

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, Response};
+use crate::connection::{Connection, Progress, Response};
 use crate::endpoint::{Endpoint, has_equal_access};
 use crate::lease::{Epoch, Lease};
 use crate::metrics::SiteMetrics;
@@ -57,10 +57,16 @@ impl PermitPool {
         schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, class, size, now))
     }
 
-    pub fn try_acquire_probe_permit(self: &Arc<Self>, path: &str) -> Option<Permit> {
+    /// The permit's `path` is the one to request, or empty for an absent one.
+    pub fn try_acquire_probe_permit(self: &Arc<Self>, last_path: &str, progress: &Progress) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        schedule.can_start_probe(path, now).then(|| self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now))
+        let path = schedule.health.stalls.select_probe_path(last_path, schedule.permit_count);
+        schedule.can_start_probe(path, now).then(|| {
+            let mut permit = self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now);
+            permit.assign_object(schedule, path, progress);
+            permit
+        })
     }
 
     /// Returns a permit under which to open a connection, if the site should have another one.
@@ -166,7 +172,7 @@ pub(crate) struct Permit {
     pool: Arc<PermitPool>,
     pub epoch: Epoch,
     pub start: RequestStart,
-    /// The requested object. It is empty for a listing.
+    /// The requested object. It is empty for a listing, and for a probe of an absent path.
     pub path: String,
     /// The bytes that were charged to the site's limits, and that it will not send.
     pub unused_byte_count: u64,
@@ -180,6 +186,12 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
+    /// Counts this permit's request as unanswered by the object at `path`.
+    pub fn assign_object(&mut self, schedule: &mut Schedule, path: &str, progress: &Progress) {
+        self.path = path.into();
+        schedule.record_object_request(path, self.start, progress);
+    }
+
     /// The result tells whether this permit was dropped with its request outstanding.
     pub fn watch_withholding(&mut self) -> oneshot::Receiver<bool> {
         let (sender, receiver) = oneshot::channel();

@@ -11,10 +11,10 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::{Dialer, Failure, FailureKind};
-use crate::connection::{ArrivalTime, Progress, Response};
+use crate::connection::{ArrivalTime, INACTIVITY_TIMEOUT, Progress, Response};
 use crate::endpoint::{Endpoint, EndpointCache, Target};
 use crate::first_reads::FirstReads;
 use crate::hedging::Hedging;
@@ -24,6 +24,11 @@ use crate::schedule::{AttemptGuard, Outcome};
 use crate::{ReadContext, ReadError};
 
 pub(crate) const PACING_CAUSE: &str = "the latest requests for the file got no complete response";
+
+/// How often a read checks whether its stalled object may be requested again.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a bulk read checks whether its object hangs, and so puts no load on the link.
+const WINDOW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 const MAX_HEDGE_COUNT: u32 = 4;
 
@@ -52,7 +57,7 @@ pub(crate) struct SiteState {
 
 impl SiteState {
     pub fn create_progress(&self) -> Progress {
-        Progress { read: ArrivalTime::default(), site: self.arrival_time.clone() }
+        Progress { read: Arc::default(), site: self.arrival_time.clone() }
     }
 }
 
@@ -102,27 +107,17 @@ impl Round {
     /// first, because they need protection only from stalls.
     pub async fn run<T>(
         self,
-        mut guard: AttemptGuard,
+        guard: AttemptGuard,
         validate: &impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let round = Arc::new(self);
         let state = &round.state;
-        let (class, size) = (round.context.class, round.target.get_max_body_size());
-        let Admission { mut permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
-        let start_time = permit.start.time;
-        // The object can have lost permits while this round waited.
-        if !guard.is_paced() {
-            let next_guard = state.permits.lock_schedule().start_object_attempt(round.target.get_path(), start_time);
-            let Some(next_guard) = next_guard else {
-                permit.outcome = Outcome::Withdrawn;
-                return Err(Failure::Retryable(FailureKind::Transient, PACING_CAUSE.into()));
-            };
-            guard = next_guard;
-        }
+        let (Admission { permit, mut window_charge }, _guard) = round.acquire_first_permit(guard).await?;
+        let (class, start_time) = (round.context.class, permit.start.time);
         let hedge_delay = state.hedging.lock().start_read(class);
         let delay = hedge_delay.unwrap_or_default();
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
-        let (mut hedge_count, _guard) = (0, guard);
+        let (mut hedge_count, mut window_check_time) = (0, start_time + WINDOW_CHECK_INTERVAL);
         let mut open = OpenAttempts { permits: &state.permits, attempts: vec![round.start_attempt(permit)] };
         let mut pending_hedge = None::<BoxFuture<'_, Option<Permit>>>;
         loop {
@@ -143,7 +138,8 @@ impl Round {
                     let permit = permit.filter(|_| !round.is_object_failing());
                     let age = start_time.elapsed().max(hedge_age);
                     hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
-                    if let Some(permit) = permit {
+                    if let Some(mut permit) = permit {
+                        permit.assign_object(&mut state.permits.lock_schedule(), round.target.get_path(), &round.progress);
                         hedge_count += 1;
                         state.metrics.hedges.inc();
                         open.attempts.push(round.start_attempt(permit));
@@ -155,8 +151,45 @@ impl Round {
                     let body_stall = MIN_BODY_STALL.max(delay * 4);
                     pending_hedge = Some(round.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());
                 }
+                () = sleep_until(window_check_time), if window_charge.is_some() => {
+                    window_check_time = Instant::now() + WINDOW_CHECK_INTERVAL;
+                    window_charge.take_if(|_| round.get_isolated_silence().is_some());
+                }
             }
         }
+    }
+
+    async fn acquire_first_permit(&self, guard: AttemptGuard) -> Result<(Admission, AttemptGuard), Failure> {
+        let (permits, path) = (&self.state.permits, self.target.get_path());
+        let report_pacing = || Failure::Retryable(FailureKind::Transient, PACING_CAUSE.into());
+        loop {
+            let mut admission = permits.acquire_permit(self.context, self.target.get_max_body_size()).await?;
+            {
+                let (permit, schedule) = (&mut admission.permit, &mut *permits.lock_schedule());
+                permit.outcome = Outcome::Withdrawn;
+                if !schedule.is_stalled_object(path, permit.start.time) {
+                    // The object can have lost permits while this round waited.
+                    let guard = match guard.is_paced() {
+                        true => guard,
+                        false => schedule.start_object_attempt(path, permit.start.time).ok_or_else(report_pacing)?,
+                    };
+                    permit.outcome = Outcome::NotSent;
+                    permit.assign_object(schedule, path, &self.progress);
+                    return Ok((admission, guard));
+                }
+            }
+            drop(admission);
+            while permits.lock_schedule().is_stalled_object(path, Instant::now()) {
+                if self.get_isolated_silence() > Some(INACTIVITY_TIMEOUT) {
+                    return Err(report_pacing());
+                }
+                sleep(STALL_CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    fn get_isolated_silence(&self) -> Option<Duration> {
+        self.state.permits.lock_schedule().health.stalls.get_isolated_silence(self.target.get_path(), Instant::now())
     }
 
     /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
@@ -177,9 +210,8 @@ impl Round {
         Some(permits.acquire_permit(self.context.for_follow_up(), size).await.ok()?.permit)
     }
 
-    /// A hedge for such an object would probably lose another permit.
     fn is_object_failing(&self) -> bool {
-        self.state.permits.lock_schedule().is_failing_object(self.target.get_path())
+        self.state.permits.lock_schedule().is_failing_object(self.target.get_path(), &self.progress)
     }
 
     fn start_attempt(self: &Arc<Self>, permit: Permit) -> Attempt {

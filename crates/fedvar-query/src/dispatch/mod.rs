@@ -46,6 +46,8 @@ const SILENT_SITE_TIMEOUT: Duration = Duration::from_millis(350);
 /// Each variant of a list adds this much for each dataset, up to [`MAX_CACHED_LIST_DURATION`].
 const CACHED_LOOKUP_DURATION: Duration = Duration::from_micros(5);
 const MAX_CACHED_LIST_DURATION: Duration = Duration::from_secs(15);
+/// The share of a site's byte rate that a reader has before its grant grows.
+const MIN_READER_RATE_SHARE: f64 = 0.1;
 const MAX_TASKS_PER_CALL: usize = 1024;
 /// The most workers that run one task at the same time.
 const MAX_ATTEMPT_COUNT: u8 = 4;
@@ -216,6 +218,13 @@ impl<'a> Dispatcher<'a> {
         let is_interactive = self.plan.class == WorkClass::Interactive;
         let site = &self.plan.sites[self.get_site_index(attempt)].site.id;
         Some(&self.table.get_group(site).filter(|_| is_interactive)?.load)
+    }
+
+    /// Returns whether the site's `max_bytes_per_second` can explain an attempt's `age`. A hedge would spend the same limit.
+    fn may_wait_for_byte_rate(&self, attempt: Attempt, age: Duration) -> bool {
+        let site = &self.plan.sites[self.get_site_index(attempt)];
+        site.site.max_bytes_per_second.is_some()
+            && age.as_secs_f64() * MIN_READER_RATE_SHARE < self.plan.estimate_transfer_time_s(site)
     }
 
     fn start_ready_attempts(&mut self) {
@@ -453,7 +462,8 @@ impl<'a> Dispatcher<'a> {
                 if group.workers.iter().all(|worker| worker.id == call.worker.id || group.is_avoided(worker, class)) {
                     continue;
                 }
-                let take_hedge = |load: &SiteLoad| load.take_hedge(now - call.start_time);
+                let age = now - call.start_time;
+                let take_hedge = |load: &SiteLoad| !self.may_wait_for_byte_rate(attempt, age) && load.take_hedge(age);
                 if group.is_avoided(&call.worker, class) {
                     self.ready_attempts.push(attempt);
                 } else if is_late(call) && !task.is_hedged && self.find_site_load(attempt).is_some_and(take_hedge) {

@@ -24,7 +24,7 @@ impl Plan {
         }
     }
 
-    fn estimate_transfer_time_s(&self, site: &PlannedSite) -> f64 {
+    pub(crate) fn estimate_transfer_time_s(&self, site: &PlannedSite) -> f64 {
         let byte_count: u64 =
             self.datasets[site.datasets.clone()].iter().map(|dataset| self.get_required_bytes(dataset)).sum();
         let rate = site.site.max_bytes_per_second.unwrap_or(MAX_SITE_RATE).clamp(1, MAX_SITE_RATE);

@@ -226,6 +226,17 @@ async fn slow_worker_is_hedged_for_as_long_as_it_is_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn task_that_waits_for_the_byte_rate_is_not_hedged() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    let site = Site { id: "s7".into(), max_bytes_per_second: Some(1_000), ..Site::default() };
+    cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
+    cluster
+        .set_reaction(|_, site, _| if site == "s7" { Reaction::AnswerAfter(Duration::from_secs(2)) } else { ANSWER });
+    time_complete_query(&cluster).await;
+    assert_eq!(cluster.workers.lock().received_tasks.len(), 30);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_site_gets_few_hedges() {
     let cluster = Cluster::start(create_many_datasets()).await;
     cluster

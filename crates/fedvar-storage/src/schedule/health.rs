@@ -10,6 +10,7 @@ use std::time::Duration;
 use fedvar_protocol::monitoring::SiteCondition;
 use tokio::time::Instant;
 
+use super::stalls::ObjectStalls;
 use crate::connection::ArrivalTime;
 use crate::{Allowance, SiteContact};
 
@@ -45,6 +46,7 @@ pub(crate) struct SiteHealth {
     previous_start: (Instant, Duration),
     pub arrival_time: Arc<ArrivalTime>,
     pub median_latency: Option<Duration>,
+    pub stalls: ObjectStalls,
     /// The failures since the last valid response, and the latest of them.
     failure_count: usize,
     pub last_error: Option<String>,
@@ -66,6 +68,7 @@ impl SiteHealth {
             previous_start: (Instant::now(), Duration::ZERO),
             arrival_time: Arc::default(),
             median_latency: None,
+            stalls: ObjectStalls::default(),
             failure_count: 0,
             last_error: None,
             candidate_response_count: None,
@@ -83,6 +86,7 @@ impl SiteHealth {
 
     pub fn undo_start(&mut self, start_time: Instant) {
         self.record_unsent_request(false);
+        self.unanswered_since.take_if(|time| *time == start_time && self.unanswered_count == 0);
         if self.last_start_time == start_time {
             (self.last_start_time, self.last_interval) = self.previous_start;
         }
@@ -148,8 +152,12 @@ impl SiteHealth {
         self.unanswered_since.map_or(Duration::ZERO, |time| now - self.arrival_time.lock().unwrap_or(time).max(time))
     }
 
-    fn is_overdue(&self, now: Instant) -> bool {
-        self.get_silence(now) > MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.median_latency.unwrap_or(INITIAL_LATENCY)
+    pub(super) fn get_overdue_time(&self) -> Duration {
+        MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.median_latency.unwrap_or(INITIAL_LATENCY)
+    }
+
+    pub(super) fn is_overdue(&self, now: Instant) -> bool {
+        self.get_silence(now) > self.get_overdue_time()
     }
 
     pub fn is_failing(&self, now: Instant) -> bool {
@@ -172,6 +180,7 @@ impl SiteHealth {
         let describe_silence = || format!("no response for {} s", silence.as_secs());
         (self.last_error.clone())
             .or_else(|| (silence > REPORTED_SILENCE && self.is_overdue(now)).then(describe_silence))
+            .or_else(|| Some(format!("no response for {:?}", self.stalls.find_silent_path(REPORTED_SILENCE, now)?)))
             .or_else(|| self.invalid_objects.values().next().cloned())
             .or_else(|| {
                 let recent_error = self.content_errors.values().find(|(_, time)| now < *time + CONTENT_ERROR_LIFETIME);
@@ -179,10 +188,12 @@ impl SiteHealth {
             })
     }
 
-    /// Coordinators send no tasks to a failing reader, so it must notice the recovery by itself.
+    /// Coordinators send no tasks to a failing reader, so it must notice the recovery by itself. Only a response
+    /// clears `last_error`, which a request from before the recovery can set after it.
     pub fn needs_probe(&self, now: Instant) -> bool {
         let interval = MIN_PROBE_INTERVAL.mul_f64(1.0 + self.failure_count as f64 / 30.0).min(MAX_PROBE_INTERVAL);
-        (self.is_failing(now) || self.candidate_response_count.is_some()) && now >= self.last_start_time + interval
+        (self.is_failing(now) || self.last_error.is_some() || self.candidate_response_count.is_some())
+            && now >= self.last_start_time + interval
     }
 
     /// Returns whether a hedge must leave the `free_count` permits to probes.

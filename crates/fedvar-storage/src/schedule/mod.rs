@@ -7,6 +7,7 @@ mod idle;
 mod latency;
 mod losses;
 mod quota;
+mod stalls;
 mod window;
 
 use std::collections::BTreeMap;
@@ -30,7 +31,7 @@ pub(crate) use self::losses::{AttemptGuard, RequestStart};
 use self::losses::{PacingInput, PermitLosses, SMALL_SHARE_SIZE, compute_withholding_time};
 use self::quota::ByteQuota;
 use self::window::BulkWindow;
-use crate::connection::{Connection, INACTIVITY_TIMEOUT};
+use crate::connection::{Connection, INACTIVITY_TIMEOUT, Progress};
 use crate::permits::Admission;
 use crate::{Allowance, PermitUsage, ReadContext, ReadError};
 
@@ -101,6 +102,8 @@ pub(crate) struct Schedule {
     request_count: u64,
     losses: PermitLosses,
     is_latest_loss_prompt: bool,
+    /// The site has been overdue since its last complete response.
+    was_site_overdue: bool,
     pub idle_connections: IdleConnections,
     pub handshakes: Handshakes,
     pub window: BulkWindow,
@@ -124,6 +127,7 @@ impl Schedule {
             request_count: 0,
             losses: PermitLosses::default(),
             is_latest_loss_prompt: false,
+            was_site_overdue: false,
             idle_connections: IdleConnections::default(),
             handshakes: Handshakes::default(),
             window: BulkWindow::default(),
@@ -281,8 +285,24 @@ impl Schedule {
         self.losses.start_attempt(path, self.build_pacing_input(now))
     }
 
-    pub fn is_failing_object(&self, path: &str) -> bool {
-        self.losses.is_failing_object(path)
+    /// Returns whether a hedge for `path` would probably lose another permit.
+    pub fn is_failing_object(&self, path: &str, progress: &Progress) -> bool {
+        self.losses.is_failing_object(path) || !self.health.stalls.allows_hedge(path, progress, self.permit_count)
+    }
+
+    /// Returns whether a read of `path` must wait, because too many requests for it are unanswered.
+    pub fn is_stalled_object(&self, path: &str, now: Instant) -> bool {
+        !self.site.paused
+            && self.permit_count > 0
+            && !self.health.stalls.allows_read(path, self.health.is_overdue(now), self.build_pacing_input(now))
+    }
+
+    /// A request for an object that is known to hang is no part of the site's silence.
+    pub fn record_object_request(&mut self, path: &str, start: RequestStart, progress: &Progress) {
+        if self.health.stalls.get_isolated_silence(path, start.time).is_some() {
+            self.health.undo_start(start.time);
+        }
+        self.health.stalls.record_start(path, start, progress);
     }
 
     /// Returns whether the site's cap gives this reader several permits, but so few that one burst can lose them all.
@@ -347,6 +367,7 @@ impl Schedule {
         self.active_counts_by_duration.entry(start.max_read_duration_ms).and_modify(|count| *count -= 1);
         if matches!(outcome, Outcome::NotSent | Outcome::Withdrawn | Outcome::Unreachable) {
             self.losses.record_unsent_request();
+            self.health.stalls.record_end(path, start, None);
             self.release_times.extend(Some(start.settled_time).filter(|&time| time > now));
         }
         match outcome {
@@ -356,14 +377,17 @@ impl Schedule {
             Outcome::Unreachable => self.health.record_unsent_request(true),
             Outcome::Outstanding => {
                 start.max_read_duration_ms = start.max_read_duration_ms.max(self.site.max_read_duration_ms);
-                self.release_times.push(self.losses.record_loss(start, path, self.permit_count, now));
+                let release_time = self.losses.record_loss(start, path, self.permit_count, now);
+                self.release_times.push(release_time);
                 self.is_latest_loss_prompt = now < start.time + MAX_PROMPT_LOSS_TIME;
+                self.health.stalls.record_end(path, start, (!self.is_latest_loss_prompt).then_some(release_time));
                 if self.is_latest_loss_prompt && *self.health.arrival_time.lock() >= Some(start.time) {
                     self.health.end_silence();
                 }
             }
             Outcome::Finished(connection) => {
                 self.losses.record_response(path);
+                self.health.stalls.record_response(path, start, std::mem::take(&mut self.was_site_overdue));
                 self.health.record_response();
                 self.handshakes.is_site_closing = connection.is_none();
                 match connection {
@@ -386,6 +410,8 @@ impl Schedule {
     pub fn expire_entries(&mut self, now: Instant) {
         self.release_times.retain(|&time| time > now);
         self.losses.expire_entries(now);
+        self.health.stalls.update_objects(self.health.get_overdue_time(), now);
+        self.was_site_overdue |= self.health.is_overdue(now);
         self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }

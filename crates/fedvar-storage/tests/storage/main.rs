@@ -7,4 +7,5 @@ mod hedging;
 mod model;
 mod permits;
 mod scheduling;
+mod stalls;
 mod withholding;

@@ -21,7 +21,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const BAD_GATEWAY: Action = Action::FailAtGateway { status: 502, latency: Duration::from_millis(5), duration: SECOND };
 
 /// Returns three readers that share the assignable part of `cap`.
-fn open_reader_group(site: &ModelSite, cap: u32) -> [SiteReader; 3] {
+pub fn open_reader_group(site: &ModelSite, cap: u32) -> [SiteReader; 3] {
     [0, 1, 2].map(|reader_index| {
         let storage = create_storage(&StorageTuning::default(), site.clone());
         let permit_count = (cap - (cap / 10).max(1) + 2 - reader_index) / 3;

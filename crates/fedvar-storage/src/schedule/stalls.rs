@@ -1,0 +1,183 @@
+//! The requests that each object has left unanswered, and a limit on the permits that one hung object takes.
+//!
+//! `losses` learns of a hung request only at its timeout, and `health` only if the whole site is silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::health::{MIN_SUSPECT_COUNT, compute_reserve_count};
+use super::losses::{PacingInput, RequestStart};
+use crate::connection::{ArrivalTime, INACTIVITY_TIMEOUT, Progress};
+
+/// The time in which a probe shows that the rest of the site answers. Without that, `health` paces the whole site.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// With more overdue objects, and half of the permits held by them, the site counts as hung whatever else it answers.
+const MAX_ISOLATED_OBJECT_COUNT: usize = 2;
+
+/// The key of a probe for an absent path.
+const ABSENT_PATH_KEY: &str = "";
+
+struct UnansweredRequest {
+    number: u64,
+    arrival_time: Arc<ArrivalTime>,
+    /// Present once the request has ended, and its permit is withheld.
+    release_time: Option<Instant>,
+}
+
+struct UnansweredObject {
+    /// Those that started after the object's last complete response, and still hold a permit.
+    requests: Vec<UnansweredRequest>,
+    /// The start of the first request, or else the latest arrival of bytes.
+    silence_start: Instant,
+    latest_start_time: Instant,
+    overdue_since: Option<Instant>,
+    /// A response for another object has ended the site's silence, during which `health` limits a burst.
+    has_other_response: bool,
+    /// The site has answered a request for another object that started after `overdue_since`.
+    is_isolated: bool,
+    /// The start of the first request since `is_isolated`. Earlier ones may have met a hang of the whole site.
+    isolated_start_time: Option<Instant>,
+    /// The site may have recovered since the latest request, so the next one is not paced.
+    is_retry_due: bool,
+}
+
+/// By path.
+#[derive(Default)]
+pub(crate) struct ObjectStalls(BTreeMap<String, UnansweredObject>);
+
+/// Returns the number of unanswered requests at which an object gets no hedge, and no further read once it is overdue.
+fn compute_stall_limit(permit_count: usize) -> usize {
+    (permit_count / 4).max(MIN_SUSPECT_COUNT)
+}
+
+impl ObjectStalls {
+    pub fn record_start(&mut self, path: &str, start: RequestStart, progress: &Progress) {
+        let arrival_time = progress.read.clone();
+        let object = self.0.entry(path.into()).or_insert(UnansweredObject {
+            requests: Vec::new(),
+            silence_start: start.time,
+            latest_start_time: start.time,
+            overdue_since: None,
+            has_other_response: false,
+            is_isolated: false,
+            isolated_start_time: None,
+            is_retry_due: false,
+        });
+        object.requests.push(UnansweredRequest { number: start.number, arrival_time, release_time: None });
+        (object.latest_start_time, object.is_retry_due) = (start.time, false);
+        object.isolated_start_time = object.isolated_start_time.or(object.is_isolated.then_some(start.time));
+    }
+
+    /// A request without a response counts until `release_time`, or no longer if that is `None`.
+    pub fn record_end(&mut self, path: &str, start: RequestStart, release_time: Option<Instant>) {
+        let Some(object) = self.0.get_mut(path) else { return };
+        object.requests.retain_mut(|request| {
+            if request.number == start.number {
+                request.release_time = release_time;
+            }
+            request.number != start.number || release_time.is_some()
+        });
+        if object.requests.is_empty() {
+            self.0.remove(path);
+        }
+    }
+
+    pub fn record_response(&mut self, path: &str, start: RequestStart, was_site_overdue: bool) {
+        self.0.remove(path);
+        self.0.remove(ABSENT_PATH_KEY);
+        for object in self.0.values_mut() {
+            let is_isolated = object.overdue_since.is_some_and(|time| start.time >= time);
+            object.is_retry_due |= was_site_overdue || (is_isolated && !object.is_isolated);
+            object.is_isolated |= is_isolated;
+            object.has_other_response = true;
+        }
+    }
+
+    /// An object becomes overdue after a silence of `overdue_time`.
+    pub fn update_objects(&mut self, overdue_time: Duration, now: Instant) {
+        self.0.retain(|_, object| {
+            object.requests.retain(|request| request.release_time.is_none_or(|time| time > now));
+            let open_requests = object.requests.iter().filter(|request| request.release_time.is_none());
+            let arrival_times = open_requests.filter_map(|request| *request.arrival_time.lock());
+            object.silence_start = arrival_times.fold(object.silence_start, Instant::max);
+            if now > object.silence_start + overdue_time {
+                object.overdue_since.get_or_insert(now);
+            }
+            !object.requests.is_empty()
+        });
+    }
+
+    /// Returns for how long the object has been silent while the site answers for other ones, or `None` unless it does.
+    pub fn get_isolated_silence(&self, path: &str, now: Instant) -> Option<Duration> {
+        let object = self.0.get(path).filter(|object| object.is_isolated)?;
+        Some(now - object.isolated_start_time.unwrap_or(now).max(object.silence_start))
+    }
+
+    /// Returns the path of an object that has been silent for over `duration`, while the site answers for other ones.
+    pub fn find_silent_path(&self, duration: Duration, now: Instant) -> Option<&String> {
+        self.0.keys().find(|path| self.get_isolated_silence(path, now) > Some(duration))
+    }
+
+    /// Returns whether `path` has few unanswered requests, or none of the read with `progress` among them.
+    pub fn allows_hedge(&self, path: &str, progress: &Progress, permit_count: usize) -> bool {
+        self.0.get(path).is_none_or(|object| {
+            object.requests.len() < compute_stall_limit(permit_count)
+                || !object.requests.iter().any(|request| Arc::ptr_eq(&request.arrival_time, &progress.read))
+        })
+    }
+
+    /// Returns whether a read of `path` may start now.
+    ///
+    /// An object without a response leaves the last quarter of the permits. Once it is overdue, its
+    /// attempts are paced so that they hold as many permits as remain to the others, and never the last one.
+    pub fn allows_read(&self, path: &str, is_site_overdue: bool, input: PacingInput) -> bool {
+        let PacingInput { allowance, withholding_time, now, .. } = input;
+        let permit_count = allowance.permit_count as usize;
+        let Some(object) = self.0.get(path).filter(|object| object.requests.len() >= compute_stall_limit(permit_count))
+        else {
+            return true;
+        };
+        let Some(overdue_since) = object.overdue_since else {
+            return !object.has_other_response
+                || object.requests.len() + compute_reserve_count(allowance) < permit_count;
+        };
+        if !object.is_isolated {
+            // The next turn of a silent site belongs to the probe.
+            let awaits_probe = is_site_overdue && self.needs_absent_probe(permit_count);
+            let timeout = if awaits_probe { INACTIVITY_TIMEOUT } else { ISOLATION_TIMEOUT };
+            return object.is_retry_due || now > overdue_since + timeout;
+        }
+        let remaining_count = permit_count.saturating_sub(self.count_held_permits()) as u32;
+        let interval = ((INACTIVITY_TIMEOUT + withholding_time) / remaining_count.max(1)).max(MIN_ATTEMPT_INTERVAL);
+        object.is_retry_due || (remaining_count > 1 && now >= object.latest_start_time + interval)
+    }
+
+    /// Returns `last_path`, or the empty path if an absent one can show that only the overdue objects hang.
+    pub fn select_probe_path<'a>(&self, last_path: &'a str, permit_count: usize) -> &'a str {
+        if self.is_overdue(last_path) && self.needs_absent_probe(permit_count) { ABSENT_PATH_KEY } else { last_path }
+    }
+
+    fn needs_absent_probe(&self, permit_count: usize) -> bool {
+        let is_isolable = self.list_overdue_objects().count() <= MAX_ISOLATED_OBJECT_COUNT
+            || 2 * self.count_held_permits() < permit_count;
+        is_isolable && !self.is_overdue(ABSENT_PATH_KEY)
+    }
+
+    fn is_overdue(&self, path: &str) -> bool {
+        self.0.get(path).is_some_and(|object| object.overdue_since.is_some())
+    }
+
+    fn list_overdue_objects(&self) -> impl Iterator<Item = &UnansweredObject> {
+        self.0.values().filter(|object| object.overdue_since.is_some())
+    }
+
+    fn count_held_permits(&self) -> usize {
+        self.list_overdue_objects().map(|object| object.requests.len()).sum()
+    }
+}

@@ -1,0 +1,151 @@
+//! A file whose requests hang, at a site that answers all others.
+
+use std::time::Duration;
+
+use fedvar_protocol::tuning::StorageTuning;
+use fedvar_storage::{SiteReader, Storage};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
+use crate::model::{Action, ModelSite, build_model_site, start_load, time_path_read, time_read, time_reads};
+use crate::withholding::open_reader_group;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HANG: Action = Action::Respond(Duration::from_secs(60));
+
+/// Returns one of three readers, which has measured the site's latency.
+async fn open_warm_reader(permit_count: u32, faulty_path_action: Action) -> (ModelSite, Storage, SiteReader) {
+    let site = ModelSite::with_latency(10);
+    site.0.lock().faulty_path_action = Some(faulty_path_action);
+    let storage = create_storage(&StorageTuning::default(), site.clone());
+    let reader = grant_permits(&storage, &build_model_site(permit_count * 10 / 3), permit_count, 3600 * SECOND);
+    time_reads(&reader, 100, 50, 1, INTERACTIVE).await;
+    (site, storage, reader)
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_file_leaves_other_files_readable_and_the_site_responsive() {
+    for (permit_count, burst_size) in [(8, 1), (12, 1), (12, 5), (34, 1), (34, 30), (90, 1)] {
+        for (action, idle_duration_s) in [(HANG, 3), (HANG, 14), (Action::StallBody(60 * SECOND), 14)] {
+            let (site, storage, reader) = open_warm_reader(permit_count, action).await;
+            for second in 0..130 {
+                let case =
+                    format!("{permit_count} permits, bursts of {burst_size}, idle {idle_duration_s} s, at {second} s");
+                for _ in 0..burst_size {
+                    tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+                }
+                sleep(SECOND).await;
+                // After a burst at an idle site, the probe waits for its turn.
+                if second >= idle_duration_s + if burst_size > 1 { 25 } else { 0 } {
+                    let result = time_read(reader.clone(), 1, INTERACTIVE).await;
+                    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "{case}: {result:?}");
+                }
+                let silence_ms = storage.list_site_conditions().get("site").map_or(0, |site| site.silence_ms);
+                assert!(silence_ms < 10_000, "{case}: {silence_ms}");
+            }
+            assert!(site.0.lock().max_concurrency <= permit_count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_for_a_hung_file_leaves_permits_to_a_busy_one() {
+    let (_site, _storage, reader) = open_warm_reader(12, HANG).await;
+    let healthy_reader = reader.clone();
+    let healthy_reads = tokio::spawn(async move { time_reads(&healthy_reader, 20_000, 100, 1, INTERACTIVE).await });
+    for _ in 0..200 {
+        sleep(SECOND).await;
+        for _ in 0..20 {
+            tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+        }
+    }
+    let max_time = *healthy_reads.await.unwrap().last().unwrap();
+    assert!(max_time < 2 * SECOND, "{max_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_of_a_hung_file_does_not_close_the_bulk_window() {
+    let (_site, _storage, reader) = open_warm_reader(34, HANG).await;
+    tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 64 << 20, SCAN));
+    sleep(SECOND).await;
+    assert!(time_read(reader, 16 << 20, SCAN).await.unwrap() < 10 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_file_is_reported_and_fails_its_reads_until_it_recovers() {
+    let (site, storage, reader) = open_warm_reader(34, HANG).await;
+    let read_faulty_file = || time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE);
+    let reads = tokio::spawn(join_all((0..5).map(|_| read_faulty_file())));
+    sleep(5 * SECOND).await;
+    tokio::spawn(read_faulty_file());
+    sleep(11 * SECOND).await;
+    assert_eq!(storage.list_site_reports().await[0].error.as_deref(), Some("no response for \"faulty\""));
+    assert!(reads.await.unwrap().iter().all(Result::is_err));
+    site.0.lock().faulty_path_action = None;
+    sleep(10 * SECOND).await;
+    assert!(read_faulty_file().await.unwrap() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_slow_file_wait_for_its_first_response() {
+    let (_site, _storage, reader) = open_warm_reader(12, Action::Respond(8 * SECOND)).await;
+    let mut reads = tokio::task::JoinSet::new();
+    for _ in 0..30 {
+        reads.spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+        sleep(2 * SECOND).await;
+    }
+    assert!(reads.join_all().await.into_iter().all(|result| result.unwrap() < 16 * SECOND));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_file_is_read_within_the_promised_time_after_a_hang_of_the_site() {
+    for (cap, file_count) in [40, 300].into_iter().flat_map(|cap| [(cap, 1), (cap, 2), (cap, 6)]) {
+        for fault_duration_s in [1, 3, 8, 20, 45, 80, 100] {
+            let site = ModelSite::with_latency(10);
+            let readers = open_reader_group(&site, cap);
+            let start_read = |index: usize| {
+                let path = (index / 3 % file_count).to_string();
+                tokio::spawn(time_path_read(readers[index % 3].clone(), path, 1, INTERACTIVE))
+            };
+            join_all((0..60).map(start_read)).await;
+            site.set_action(HANG);
+            for index in 0..6 * fault_duration_s {
+                start_read(index);
+                sleep(SECOND / 6).await;
+            }
+            site.set_action(Action::Respond(SECOND / 100));
+            sleep((5 * 91 * SECOND / cap).max(10 * SECOND) - SECOND / 2).await;
+            let results = join_all((0..3 * file_count).map(|index| timeout(SECOND / 2, start_read(index)))).await;
+            let is_read = results.chunks(3).all(|results| results.iter().any(|result| matches!(result, Ok(Ok(Ok(_))))));
+            assert!(is_read, "cap {cap}, {file_count} files, a fault of {fault_duration_s} s");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_is_reported_as_healthy_after_its_hang_without_a_read() {
+    let late_failure = Action::FailAtGateway { status: 504, latency: 5 * SECOND / 2, duration: SECOND };
+    for (action, fault_duration_s) in (1..15).flat_map(|duration_s| [(HANG, duration_s), (late_failure, duration_s)]) {
+        let (site, storage, reader) = open_warm_reader(90, HANG).await;
+        site.set_action(action);
+        let load = start_load(&reader, 1, 1, INTERACTIVE);
+        sleep(fault_duration_s * SECOND).await;
+        drop(load);
+        site.set_action(Action::Respond(SECOND / 100));
+        for delay in [20 * SECOND, 20 * SECOND] {
+            sleep(delay).await;
+            assert_eq!(storage.list_site_reports().await[0].error, None, "after {fault_duration_s} s");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-32")]
+async fn hung_file_leaves_other_files_readable_at_a_cap_of_ten() {
+    let (_site, _storage, reader) = open_warm_reader(3, HANG).await;
+    tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+    sleep(5 * SECOND).await;
+    let result = time_read(reader, 1, INTERACTIVE).await;
+    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "outage-32: {result:?}");
+}
