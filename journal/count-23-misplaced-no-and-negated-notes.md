@@ -12,7 +12,8 @@ Rejected: any `no` beside the word as a negation, which loses `withdrawn: no con
 
 The tester of this fix found two regressions. `withdrawn 2024-03-01 consent: no` counted as denied, so only four exact questions can be
 denied now, and none in a cell with `yes`. A column of yes and no with the codes 88 and 99 was refused, so any number is a code if three
-quarters of the column are yes and no.
+quarters of the column are yes and no. The next tester had a column of mostly `not tested` refused; such values now count as missing.
+Accepting every column with one other value was rejected, because a constant column, such as the cohort, would hide a misplaced `yes`.
 
 Cost: a column of categories in which yes and no are at most a tenth, or occur only in a minority of rows that lack `withdrawn`,
 needs `no` in the `withdrawn` of its rows with `yes`. A column in which misplaced values are more frequent cannot be told from one of yes, no and other answers.

@@ -27,6 +27,10 @@ fn is_false_word(text: &str) -> bool {
     is_any(text, &["false", "no"])
 }
 
+fn is_undetermined(text: &str) -> bool {
+    is_any(text, &["not tested", "untested", "not assessed", "not done", "not determined", "not asked", "pending"])
+}
+
 fn list_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
     text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
 }
@@ -117,7 +121,9 @@ impl<'a> ColumnValues<'a> {
     pub fn collect(cells: impl Iterator<Item = (&'a str, bool)>) -> Self {
         let (mut values, mut is_boolean) = (HashSet::new(), false);
         let (mut cell_count, mut true_count, mut false_count, mut full_row_count) = (0, 0, 0, 0);
-        for (value, has_withdrawn_cell) in cells.filter(|(value, _)| !is_missing_value(value)) {
+        for (value, has_withdrawn_cell) in
+            cells.filter(|(value, _)| !is_missing_value(value) && !is_undetermined(value))
+        {
             values.insert(value);
             cell_count += 1;
             true_count += usize::from(is_true(value));

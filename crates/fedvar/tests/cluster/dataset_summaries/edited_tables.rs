@@ -100,6 +100,7 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
         "sample,sex,withdrawn\na0,1,\nb0,2,",
         "sample,withdrawn,smoker\na0,,yes\nb0,,no\nc0,,-9",
         "sample,smoker,withdrawn\na0,yes,\nb0,no,\nc0,no,\nc1,88,",
+        "sample,msi,withdrawn\na0,yes,\nb0,no,\nc0,not tested,no\nc1,not tested,no",
         "sample,ill,withdrawn\na0,yes,no\na0,yes,\nb0,no,\nb0,no",
         "sample,note\na0,alcohol withdrawal\nb0,consent not withdrawn",
         "sample,note\na0,no withdrawal of consent\nb0,Withdrawn: no\nc0,withdrew from study? No.",
