@@ -3,6 +3,7 @@
 import io
 
 import pandas
+from conftest import write_dataset
 
 VARIANTS = ["17-101-A-G", "17-101-A-C", "nonsense", "chr17:101:A:G"]
 
@@ -26,3 +27,13 @@ def test_records_of_a_list_have_one_layout(service):
     for format in ("tsv", "vcf"):
         process = service.run_command("--id", document["id"], "--format", format)
         assert process.stdout.encode() == download_export(service, document, format).read()
+
+
+def test_symbolic_allele_is_exported_with_only_its_own_end(service):
+    records = [(100, "A", "<DEL>", ".", "0/1"), (500, "A", "<DEL>", "END=900", "0/1")]
+    write_dataset(service.directory / "ends.vcf", records)
+    dataset = {"site": "a", "assembly": "ends", "files": [{"path": "ends.vcf.gz"}], "whole_genome": True}
+    with service.register_temporarily({"assemblies/ends": {"allow_missing_reference": True}, "datasets/ends": dataset}):
+        process = service.run_command("records", "17:1-1000", "--assembly", "ends", "--format", "vcf")
+    lines = [line for line in process.stdout.splitlines() if not line.startswith("#")]
+    assert [line.partition(";END=")[2].split(";")[0] for line in lines] == ["", "900"]
