@@ -27,6 +27,7 @@ pub struct BedIntervals<'a> {
 /// A line of BED12 stands for its blocks.
 pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+    let has_depths = is_depth_track(lines.clone());
     let (mut intervals, mut is_excluding_track) = (BedIntervals::default(), false);
     for (line, line_number) in lines.zip(1..) {
         let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
@@ -37,12 +38,34 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
             continue;
         };
         let fields: Vec<_> = split_bed_fields(line).take(12).collect();
-        let is_excluded = is_excluding_track || fields.get(3).is_some_and(|name| is_uncallable_name(name));
+        let is_excluded = is_excluding_track
+            || fields.get(3).is_some_and(|name| is_uncallable_name(name))
+            || has_depths && fields.last().is_some_and(|depth| depth.parse() == Ok(0.0));
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
         let blocks = parse_blocks(&fields, interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
     Ok(intervals)
+}
+
+/// Returns whether the last field of each line is a depth, and not a number that names or scores a target.
+///
+/// mosdepth gives each region a mean with two decimals. In its per-base output, and in bedGraph, a 0 adjoins another line.
+fn is_depth_track<'a>(lines: impl Iterator<Item = &'a str>) -> bool {
+    let (mut has_reads, mut has_only_means, mut has_adjoining_zero) = (false, true, false);
+    let mut previous = None;
+    for line in lines {
+        let Ok(Some((contig, interval))) = parse_bed_line(line) else { continue };
+        let fields: Vec<_> = split_bed_fields(line).skip(3).take(3).collect();
+        let ([text] | [_, text]) = fields[..] else { return false };
+        let Ok(depth) = text.parse::<f64>() else { return false };
+        has_reads |= depth > 0.0;
+        has_only_means &= text.split_once('.').is_some_and(|(_, decimals)| decimals.len() == 2);
+        let is_zero = fields.len() == 1 && depth == 0.0;
+        has_adjoining_zero |= previous == Some((contig, interval.start, !is_zero));
+        previous = Some((contig, interval.end + 1, is_zero));
+    }
+    has_reads && (has_only_means || has_adjoining_zero)
 }
 
 /// Without labels, mosdepth names a bin by its range of depths. That of `0:4` includes the bases without reads.
@@ -151,6 +174,17 @@ mod tests {
         let intervals = parse_bed("1\t0\t10\t0:4\n1\t10\t20\t4:10\n1\t20\t30\t10:inf\n1\t30\t40\t0:1").unwrap();
         assert_eq!(intervals.excluded, [("1", Interval::new(1, 10)), ("1", Interval::new(31, 40))]);
         assert_eq!(intervals.included.len(), 2);
+    }
+
+    #[test]
+    fn depth_of_zero_is_excluded() {
+        for text in ["1 0 10 0\n1 10 20 31", "1 0 10 0.00\n1 50 60 31.20", "1 0 10 A 0.00\n1 50 60 B 0.25"] {
+            assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
+        }
+        // Placeholders, exon numbers, scores and names.
+        for text in ["1 0 10 0\n1 10 20 0", "1 0 10 0\n1 50 60 1", "1 0 10 A 0\n1 10 20 B 5", "1 0 10 0\n1 10 20 B"] {
+            assert_eq!(parse_included(text).unwrap().len(), 2, "{text}");
+        }
     }
 
     #[test]
