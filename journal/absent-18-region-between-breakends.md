@@ -18,14 +18,14 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 
 | How it showed | Fix |
 | --- | --- |
-| The junction was longer than the margin of a large file. | Registration lists those junctions, in at most 64 groups for each file and contig. A region without a hit reads the first breakends of the groups that reach it. |
+| The junction was longer than the margin of a large file. | Registration lists those junctions. A region without a hit reads the first breakends of those that reach it. [Groups of them](found-junction-search-read-the-contig.md) cost too many reads. |
 | Its file had a summary, and was read by its index beside a file without one. | The summaries are also asked for the region's first base. |
 | It lay in a pseudoautosomal region of Y, whose decoder inferred none, because the ALT has the mate's position on Y. | It is inferred on Y, and its part in the region moves to X. |
 | It started on Y before the second such region. | A region there without a hit also searches Y. That search applies only the filter's types and lengths. |
 
 **Options.** Answering "inconclusive" from the list alone needs no read, but would ignore withdrawals, `people` and the filter.
 
-**Cost.** A field of the catalog and of protocol 3. Those reads are not cached, and a dataset has no hot block inside such a junction. Workers [derive the junctions](count-16-old-summaries.md) of a summary of 0.2.
+**Cost.** A field of the catalog and of protocol 3. A dataset has no hot block inside such a junction. Workers [derive the junctions](count-16-old-summaries.md) of a summary of 0.2.
 A file that 0.2 registered without a summary has none until it is registered again: its entry does not tell breakends from other structural calls, so each region
 without a hit would have to read the file from the start of the contig. That was not attempted.
 

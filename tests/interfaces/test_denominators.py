@@ -67,3 +67,14 @@ def test_pseudoautosomal_regions_of_another_assembly_make_no_gap(federation):
         federation.add_dataset(*source, "--replace", "--assembly", "other")
         for region in ("chrX:1-5000", "chrX:5000000-5001000"):
             assert federation.get_result(assembly="other", region=region)["sample_count"] == 2, source
+
+
+def test_reference_call_of_a_withdrawn_person_puts_no_indel_on_target(federation):
+    snvs = [format_snv(position) for position in range(100, 200_000, 100)]
+    calls = {"A": "0/1", "B": "0/0"}
+    names = [federation.write_vcf(name, name, [f"chr1 50 . AC A . PASS . GT {calls[name]}", *snvs]) for name in calls]
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    for source in write_sources(federation, names):
+        for options, expected in [([], 0.5), (["--samples", "samples.tsv"], None)]:
+            assert register_source(federation, source, *options).returncode == 0
+            assert federation.get_result(variant="chr1:50:AC:A")["carrier_frequency"] == expected, source

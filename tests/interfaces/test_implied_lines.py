@@ -149,3 +149,14 @@ def test_row_counts_the_lines_without_alternate_allele_of_another_dataset(federa
                 assert [row[field] for field in fields] == [result[field] for field in fields], (source, row)
         rare_rows = federation.get_result(kind="records", region="chr1:400-505", filter={"max_carrier_frequency": 0.3})
         assert rare_rows["variant_count"] == 0
+
+
+def test_uncalled_region_with_a_variant_of_somebody_else_is_inconclusive(federation):
+    records = {position: f"chr1 {position} . A . . . . GT ./. 0/0" for position in range(500, 520)}
+    records |= {510: format_snv(510, "./. 0/1"), 5000: "chr1 5000 . A <DEL> . PASS END=9000 GT 0/1 0/0"}
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    for source in write_sources(federation, [federation.write_vcf("cohort", "A B", records.values())]):
+        assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+        for request in ({}, {"filter": {"variant_types": ["INDEL"]}}):
+            for region, verdict in {"chr1:500-519": "inconclusive", "chr1:500-520": "absent"}.items():
+                assert federation.get_result(region=region, **request)["verdict"] == verdict, (source, request)

@@ -102,3 +102,28 @@ def test_mate_in_a_pseudoautosomal_region_of_y_is_on_x(federation):
     federation.add_dataset(federation.write_vcf("A", "A", records))
     for region, verdict in {"chrY:56999000-57000000": "inconclusive", "chrY:57000001-57001000": "absent"}.items():
         assert federation.get_result(region=region, filter={"variant_types": ["BND"]})["verdict"] == verdict
+
+
+def test_junction_of_which_only_the_higher_breakend_passes(federation):
+    records = ["chr1 10000 . A A[chr1:90000[ . LowQual . GT 0/1", "chr1 90000 . A ]chr1:10000]A . PASS . GT 0/1"]
+    names, request = [federation.write_vcf("A", "A", records)], {"filter": {"variant_types": ["DEL"]}}
+    check_verdicts(federation, names, {"chr1:50000-51000": "inconclusive"}, pass_only=True, **request)
+
+
+def test_region_under_distant_junctions_reads_at_most_one_of_their_records(federation):
+    starts = range(250, 8_000_000, 40_000)
+    records = {position: format_snv(position) for position in range(500, 10_000_000, 100)}
+    records |= {start: f"chr1 {start} . A A[chr1:9000000[ . PASS SVTYPE=BND GT 0/1" for start in starts}
+    name = federation.write_vcf("A", "A", [records[position] for position in sorted(records)], compression_level=0)
+    federation.add_dataset(name)
+
+    def measure_query(expected_verdict, **request):
+        initial_byte_count = federation.get_counters()["byte_count"]
+        assert federation.get_result(region="chr1:8000000-8001000", **request)["verdict"] == expected_verdict
+        return federation.get_counters()["byte_count"] - initial_byte_count
+
+    measure_query("present")
+    max_byte_count = (federation.directory / name).stat().st_size // 6
+    assert measure_query("absent", filter={"variant_types": ["INDEL"]}) < max_byte_count
+    assert measure_query("present", kind="records") < max_byte_count
+    assert measure_query("inconclusive", filter={"variant_types": ["DEL"]}) < max_byte_count

@@ -15,18 +15,20 @@ pub struct BreakendLink {
     pub mate_position: u64,
     /// The POS of the record.
     pub position: u64,
-    /// The type of the event between the two, if the mate is at a lower position of the record's contig.
+    /// The type of the event between the two, if the mate is on the record's contig.
     pub junction_type: Option<VariantType>,
+    /// The record passes FILTER.
+    pub is_passing: bool,
 }
 
 impl BreakendLink {
     /// Returns the link of a spelled `alternate` at `position` of `contig`, if it names a mate.
-    pub fn parse(contig: &ContigKey, position: u64, alternate: &str) -> Option<Self> {
+    pub fn parse(contig: &ContigKey, position: u64, alternate: &str, is_passing: bool) -> Option<Self> {
         let breakend = Breakend::parse(alternate)?;
         let (mate_name, mate_position) = breakend.mate?;
-        let event = breakend.infer_event(contig, position).filter(|_| mate_position < position);
+        let event = breakend.infer_event(contig, position);
         let junction_type = event.map(|(class, _)| convert_event_class(class));
-        Some(Self { mate_contig: ContigKey::new(mate_name), mate_position, position, junction_type })
+        Some(Self { mate_contig: ContigKey::new(mate_name), mate_position, position, junction_type, is_passing })
     }
 
     /// Returns a breakend that stands for the mate's missing record.
@@ -35,24 +37,28 @@ impl BreakendLink {
         Variant { position, reference: "N".into(), alternate: "<BND>".into(), end: position }
     }
 
-    /// Returns what [`crate::breakend::infer_junction`] would return for that record.
+    /// Returns what [`crate::breakend::infer_junction`] returns for the lower of the two breakends.
     pub fn create_junction(&self) -> Option<Variant> {
-        create_junction(&self.create_mate(), self.junction_type?, self.position)
+        let Interval { start, end } = self.get_mate_span();
+        create_junction(&Variant { position: start, end: start, ..self.create_mate() }, self.junction_type?, end)
     }
 
     /// Returns the interval that contains the mate and the junction.
     pub fn get_mate_span(&self) -> Interval {
-        let end = self.junction_type.map_or(self.mate_position, |_| self.position);
-        Interval::new(self.mate_position, end.max(self.mate_position))
+        let position = self.junction_type.map_or(self.mate_position, |_| self.position);
+        Interval::new(position.min(self.mate_position), position.max(self.mate_position))
     }
 }
 
-/// Removes the links whose mates have a record that links back. `contigs` are those of one file, with their links.
+/// Removes the links whose mates have a record that links back, and that passes FILTER if their own does.
+/// `contigs` are those of one file, with their links.
 pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) {
     let mut records = Vec::new();
     for (key, links) in contigs.iter() {
         records.extend(
-            links.iter().map(|link| (key.clone(), link.mate_contig.clone(), link.position, link.mate_position)),
+            links.iter().map(|link| {
+                (key.clone(), link.mate_contig.clone(), link.position, link.mate_position, link.is_passing)
+            }),
         );
     }
     records.sort_unstable();
@@ -65,7 +71,8 @@ pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) 
             let start = count_before(link.mate_position.saturating_sub(MAX_BREAKPOINT_DISTANCE));
             let mut candidates = records[start..count_before(link.mate_position + MAX_BREAKPOINT_DISTANCE + 1)].iter();
             !candidates.any(|record| {
-                record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE
+                (record.4 || !link.is_passing)
+                    && record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE
                     && (&record.0, record.2) != (&*key, link.position)
             })
         });
@@ -81,7 +88,9 @@ mod tests {
     fn only_reciprocal_links_are_paired() {
         let [first_key, second_key] = ["1", "2"].map(ContigKey::new);
         let parse_links = |key, records: &[(u64, &str)]| {
-            Vec::from_iter(records.iter().filter_map(|&(position, text)| BreakendLink::parse(key, position, text)))
+            Vec::from_iter(
+                records.iter().filter_map(|&(position, text)| BreakendLink::parse(key, position, text, true)),
+            )
         };
         let mut first = parse_links(&first_key, &[(100, "A[2:500["), (900, "A[2:500["), (2000, "A[1:2050[")]);
         let mut second = parse_links(&second_key, &[(503, "]chr1:100]A")]);

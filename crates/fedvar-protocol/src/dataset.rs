@@ -200,16 +200,16 @@ pub struct DatasetFiles {
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default, with = "AddedIn::<3>")]
     pub arrival: Option<RequestArrival>,
-    /// The [`crate::file::FileContig::unpaired_links`] of the sources of `summary`, each with its record's contig.
+    /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
     pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }
 
 impl DatasetFiles {
-    /// Returns the breakends whose mates have no record, each with its own contig.
-    pub fn iter_unpaired_links(&self) -> impl Iterator<Item = (&ContigKey, &BreakendLink)> {
+    /// Returns all [`crate::file::FileContig::breakend_links`] and `summary_links`, each with its own contig.
+    pub fn iter_breakend_links(&self) -> impl Iterator<Item = (&ContigKey, &BreakendLink)> {
         let contigs = self.files.iter().flat_map(|file| &file.contigs);
-        let links = contigs.flat_map(|contig| contig.unpaired_links.iter().map(|link| (&contig.key, link)));
+        let links = contigs.flat_map(|contig| contig.breakend_links.iter().map(|link| (&contig.key, link)));
         links.chain(self.summary_links.iter().map(|(key, link)| (key, link)))
     }
 

@@ -131,21 +131,9 @@ pub struct FileContig {
     /// This entry is for the records of Y inside the region. Its `key` and its `extent` are on X.
     #[serde(default)]
     pub moved_region: Option<PseudoautosomalRegion>,
-    /// The junctions that are longer than `left_margin`, in ascending order.
+    /// The breakends whose mates have no record in the file, or whose junctions are longer than `left_margin`.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
-    pub distant_junctions: Box<[JunctionGroup]>,
-    /// The breakends whose mates have no record in the file.
-    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
-    pub unpaired_links: Box<[BreakendLink]>,
-}
-
-/// Consecutive results of [`fedvar_genome::breakend::infer_junction`], whose spans no index stores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct JunctionGroup {
-    /// Contains the first breakend of each.
-    pub starts: Interval,
-    /// The last of their ends.
-    pub end: u64,
+    pub breakend_links: Box<[BreakendLink]>,
 }
 
 impl FileContig {

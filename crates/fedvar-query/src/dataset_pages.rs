@@ -36,8 +36,7 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
         page.withdrawn = definition.withdrawn.clone();
     }
     let files = definition.files.iter().skip(offset);
-    let measure_contig =
-        |contig: &FileContig| 48 + 12 * contig.distant_junctions.len() + 16 * contig.unpaired_links.len();
+    let measure_contig = |contig: &FileContig| 48 + 16 * contig.breakend_links.len();
     let files = files.take_while(|file| {
         has_space(256 + 3 * file.data.path.len() + file.contigs.iter().map(measure_contig).sum::<usize>())
     });

@@ -213,7 +213,7 @@ fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: Da
         let targets = digest.map(|digest| &draft.files.targets[&digest]).or(draft.dataset.targets.as_ref());
         draft.add_target_contigs(targets.into_iter().flat_map(Targets::keys).cloned().collect::<Vec<ContigKey>>());
     }
-    let links = files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.unpaired_links);
+    let links = files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.breakend_links);
     draft.add_target_contigs(links.map(|link| link.mate_contig.clone()));
     Ok(())
 }

@@ -158,17 +158,29 @@ impl Evaluator<'_> {
     }
 
     /// Returns whether the carriers of `row` would be its whole denominator: nobody is covered, or called without it.
+    /// Withdrawn people do not count, and those outside the query's groups do.
     #[cold]
-    fn has_only_uncovered_carriers(&self, row: &Row<'_>) -> Result<bool, EvaluateError> {
-        let mut strata = (0..).zip(self.strata.person_counts()).filter(|(_, count)| **count > 0);
-        let mut has_denominator = strata
-            .any(|(stratum, _)| self.coverage.cover_variant(stratum, row.key.span, row.key.classify()).is_covered);
-        row.visit_classes(|class, _| {
-            let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
-            has_denominator |= genotype.called_count > 0 && genotype.copy_count == 0;
-            Ok(())
-        })?;
-        Ok(!has_denominator)
+    fn has_only_uncovered_carriers(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<bool, EvaluateError> {
+        let withdrawn = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref());
+        let has_people = |&(stratum, &count): &(u32, &u32)| {
+            count > withdrawn.map_or(0, |group| group.person_counts[stratum as usize])
+        };
+        let mut strata = (0..).zip(self.strata.person_counts()).filter(has_people);
+        if strata.any(|(stratum, _)| self.coverage.cover_variant(stratum, row.key.span, row.key.classify()).is_covered)
+        {
+            return Ok(false);
+        }
+        let mut count_noncarriers = |group| {
+            let mut total = 0i32;
+            row.count_classes(group, self.strata, decoder, |class, person_count| {
+                let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
+                if genotype.called_count > 0 && genotype.copy_count == 0 {
+                    total = total.wrapping_add(person_count);
+                }
+            })
+            .map(|()| total)
+        };
+        Ok(count_noncarriers(None)? == withdrawn.map_or(Ok(0), |group| count_noncarriers(Some(group)))?)
     }
 
     /// Returns the counts of `row` over all groups, minus their baseline.
@@ -273,7 +285,10 @@ impl<'a> RowCounter<'a> {
         let earlier_counts = self.counts;
         self.add_group_classes(row, group, decoder)?;
         // Few rows have calls of the other type, so only those are examined, and counted again.
-        if self.has_other_type && !self.excludes_other_type && self.evaluator.has_only_uncovered_carriers(row)? {
+        if self.has_other_type
+            && !self.excludes_other_type
+            && self.evaluator.has_only_uncovered_carriers(row, decoder)?
+        {
             (self.counts, self.excludes_other_type) = (earlier_counts, true);
             self.add_group_classes(row, group, decoder)?;
         }

@@ -15,6 +15,7 @@ use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
 use crate::baseline::{Baseline, BaselineCursor};
 use crate::block::{Block, Row, Totals};
 use crate::coverage::Coverage;
+use crate::key::RowKey;
 use crate::operation::{Operation, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
@@ -346,18 +347,6 @@ impl Evaluator<'_> {
         })
     }
 
-    /// Returns whether somebody may carry a junction of `selection` that the filter can keep.
-    pub fn has_related_junction(&self, selection: Selection, blocks: &[Block]) -> Result<bool, EvaluateError> {
-        let (mut is_found, mut decoder) = (false, SetDecoder::default());
-        visit_rows(blocks, selection, |row| {
-            is_found = is_junction(row.key.alternate)
-                && (self.options.keeps_variant(&row.key) || self.options.may_keep_variant(self.contig, &row.key))
-                && self.has_junction_carrier(&row, &mut decoder)?;
-            Ok(if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(is_found)
-    }
-
     /// Looks for somebody who is called or assumed to be reference.
     fn find_genotypes(
         &self,
@@ -437,33 +426,42 @@ impl Evaluator<'_> {
     fn has_unlisted_person(&self, blocks: &[Block], interval: Interval, types: TypeSet) -> Result<bool, EvaluateError> {
         let (coverage, person_counts) = (self.coverage, self.sum_person_counts());
         let list_strata = || (0..).zip(&person_counts).filter(|(_, count)| **count > 0).map(|(stratum, _)| stratum);
-        let (small_types, structural_types) = (types.intersect(TypeSet::SMALL), types.intersect(TypeSet::STRUCTURAL));
-        if list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, structural_types)) {
-            return Ok(true);
-        }
-        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, small_types)) {
+        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, types)) {
             return Ok(false);
         }
-        let mut uncalled_spans = self.list_uncalled_spans(blocks, interval, small_types, &person_counts)?;
+        let small_types = types.intersect(TypeSet::SMALL);
+        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, small_types)) {
+            return Ok(true);
+        }
+        let list_spans =
+            |is_selected| self.list_uncalled_spans(blocks, interval, small_types, &person_counts, is_selected);
+        let mut uncalled_spans = list_spans(|key| key.is_invariant())?;
+        // A file with a line for each base has no such line where somebody has a variant.
+        if !uncalled_spans.is_empty() {
+            for (stratum, spans) in list_spans(|key| !key.is_invariant() && TypeSet::SMALL.contains(key.classify()))? {
+                uncalled_spans.entry(stratum).and_modify(|total| total.extend(spans));
+            }
+        }
         Ok(list_strata().any(|stratum| {
             let other_spans = complement(&merge_intervals(uncalled_spans.remove(&stratum).unwrap_or_default()));
             let mut parts = other_spans.into_iter().filter_map(|span| span.intersect(interval));
-            parts.any(|part| coverage.assumes_reference(stratum, part, small_types))
+            parts.any(|part| coverage.assumes_reference(stratum, part, types))
         }))
     }
 
-    /// Returns, by stratum, the spans of the lines without an ALT on which none of its `person_counts` people is called.
+    /// Returns, by stratum, the spans of the selected rows on which none of its `person_counts` people is called.
     fn list_uncalled_spans(
         &self,
         blocks: &[Block],
         interval: Interval,
         types: TypeSet,
         person_counts: &[u32],
+        is_selected: fn(&RowKey<'_>) -> bool,
     ) -> Result<BTreeMap<u32, Vec<Interval>>, EvaluateError> {
         let (mut spans, mut decoder) = (BTreeMap::<_, Vec<_>>::new(), SetDecoder::default());
         visit_rows(blocks, Selection::overlapping(interval), |row| {
             let mut missing_counts = BTreeMap::<_, i32>::new();
-            for group in self.list_groups().take_while(|_| row.key.is_invariant()) {
+            for group in self.list_groups().take_while(|_| is_selected(&row.key)) {
                 row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
                     let class = self.remove_uncovered_call(&row.key, class, row.key.span, types);
                     if class.call.get_genotype(false).is_some_and(|genotype| genotype.called_count == 0) {

@@ -343,7 +343,8 @@ impl<'a> RecordCollector<'a> {
             && self.decoder.moved_region.is_none_or(|region| region.on_x.contains(variant.span()))
         {
             let name = self.decoder.contig_name;
-            let link = BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate);
+            let link =
+                BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate, site.is_passing());
             let link = link.or_else(|| parse_symbolic_link(site, name));
             self.breakend_links.extend(link.map(|link| BreakendLink { position: variant.position, ..link }));
         }

@@ -142,6 +142,7 @@ pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> 
         mate_position,
         position: site.position(),
         junction_type: None,
+        is_passing: site.is_passing(),
     })
 }
 

@@ -55,8 +55,8 @@ pub(crate) struct LoadedContig {
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
-    /// The breakends whose mates are on this contig and have no record, each with its own contig.
-    pub unpaired_links: IntervalTree<(ContigKey, BreakendLink)>,
+    /// The linked breakends whose mates are on this contig, each with its own contig.
+    pub breakend_links: IntervalTree<(ContigKey, BreakendLink)>,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -90,7 +90,7 @@ pub(crate) struct LoadedDataset {
     pub reference: Option<Arc<Reference>>,
     /// Sorted by key.
     pub contigs: Vec<LoadedContig>,
-    pub has_unpaired_links: bool,
+    pub has_breakend_links: bool,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
@@ -119,10 +119,10 @@ impl LoadedDataset {
             }
         }
         let mut links_by_contig: foldhash::HashMap<_, BTreeSet<_>> = Default::default();
-        for (key, link) in files.iter_unpaired_links() {
+        for (key, link) in files.iter_breakend_links() {
             links_by_contig.entry(&link.mate_contig).or_default().insert((key, link));
         }
-        let has_unpaired_links = !links_by_contig.is_empty();
+        let has_breakend_links = !links_by_contig.is_empty();
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
@@ -153,7 +153,7 @@ impl LoadedDataset {
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
-                unpaired_links: IntervalTree::new(
+                breakend_links: IntervalTree::new(
                     (links_by_contig.remove(key).into_iter().flatten())
                         .map(|(key, link)| (link.get_mate_span(), (key.clone(), link.clone()))),
                 ),
@@ -166,7 +166,7 @@ impl LoadedDataset {
         Self {
             load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
             contigs: contigs.collect(),
-            has_unpaired_links,
+            has_breakend_links,
             definition,
             reference,
             versions: FileVersions::new(

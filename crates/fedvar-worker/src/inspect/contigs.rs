@@ -6,12 +6,13 @@ use std::sync::Arc;
 use fedvar_formats::summary::PagedSummary;
 use fedvar_formats::{Header, Index, IndexContig, VirtualRange};
 use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
-use fedvar_protocol::file::{FileContig, JunctionGroup, PinnedObject};
+use fedvar_protocol::file::{FileContig, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
 use fedvar_protocol::survey::{FileSurvey, SurveyedContig, keep_unpaired_links};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,8 +33,6 @@ const MAX_GAP_SIZE: u64 = 1 << 20;
 /// The compressed bytes of the margin for junctions, in a file with small variants and in one without.
 const MAX_MIXED_MARGIN_SIZE: u64 = 64 << 10;
 const MAX_STRUCTURAL_MARGIN_SIZE: u64 = 1 << 20;
-/// Bounds the catalog entry of one contig of one file.
-const MAX_JUNCTION_GROUP_COUNT: usize = 64;
 
 /// The source of what is known about a file's records.
 pub(super) enum Evidence {
@@ -216,7 +215,8 @@ impl ContigInspector<'_> {
         keep_unpaired_links(&mut surveys);
         for ((entry, _), contig) in entries.iter_mut().zip(&mut surveys) {
             let links = std::mem::take(&mut contig.survey.breakend_links).into_iter();
-            entry.unpaired_links = links.filter_map(|link| self.inspection.assembly.resolve_mate(link)).collect();
+            let links = links.filter_map(|link| self.inspection.assembly.resolve_mate(link));
+            entry.breakend_links = links.chain(std::mem::take(&mut entry.breakend_links)).collect();
         }
         let survey = FileSurvey::new(
             surveys,
@@ -296,8 +296,7 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
             left_margin: 0,
             max_left_shift: None,
             moved_region: None,
-            distant_junctions: Box::default(),
-            unpaired_links: Box::default(),
+            breakend_links: Box::default(),
         },
         sizes: ReadSizes {
             source_point_size: point_read_size,
@@ -313,19 +312,21 @@ fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), Fil
     Ok(())
 }
 
-/// Extends the extent and the left margin of `entry` for the sorted `junctions`, and lists those beyond the margin.
+/// Extends the extent and the left margin of `entry` for the sorted `junctions`, and links those beyond the margin.
 fn apply_junctions(entry: &mut FileContig, survey: &ContigSurvey, mut junctions: Vec<Interval>) {
     let measure_length = |junction: &Interval| junction.end - junction.start;
     entry.extent.end = junctions.iter().map(|junction| junction.end).fold(entry.extent.end, u64::max);
     let max_length = junctions.iter().map(measure_length).max().unwrap_or(0);
     entry.left_margin = entry.left_margin.max(max_length.min(compute_max_junction_margin(entry, survey)));
     junctions.retain(|junction| measure_length(junction) > entry.left_margin);
-    let create_group = |junctions: &[Interval]| JunctionGroup {
-        starts: Interval::new(junctions[0].start, junctions[junctions.len() - 1].start),
-        end: junctions.iter().map(|junction| junction.end).fold(0, u64::max),
-    };
-    let group_size = junctions.len().div_ceil(MAX_JUNCTION_GROUP_COUNT).max(1);
-    entry.distant_junctions = junctions.chunks(group_size).map(create_group).collect();
+    let mut links = Vec::new();
+    for link in survey.breakend_links.iter().filter(|link| link.junction_type.is_some()) {
+        let later_junctions = &junctions[junctions.partition_point(|junction| junction.start < link.position)..];
+        for junction in later_junctions.iter().take_while(|junction| junction.start == link.position) {
+            links.push(BreakendLink { mate_contig: entry.key.clone(), mate_position: junction.end, ..link.clone() });
+        }
+    }
+    entry.breakend_links = links.into();
 }
 
 /// Returns the bases before its region that each query may read to find the first of two breakends.

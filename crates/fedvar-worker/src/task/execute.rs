@@ -19,6 +19,7 @@ use futures::future::try_join_all;
 use crate::source::file::junctions::{has_distant_junction, may_have_junction};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
+use crate::task::breakend_links::select_links;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::list_rows_by_position;
 use crate::task::groups::{PeopleGroups, divide_people};
@@ -81,7 +82,7 @@ async fn answer_task(
         }
     };
     if let Operation::Lookup(lookups) = &task.operation
-        && access.dataset.has_unpaired_links
+        && access.dataset.has_breakend_links
     {
         Box::pin(execution.relate_unpaired_mates(lookups, &mut answer)).await?;
     }
@@ -216,7 +217,7 @@ impl Execution<'_> {
                 !answer.has_hit() || matches!(operation, Operation::Rows(_)) && context.is_unrestricted();
             if needs_junctions
                 && !answer.genotypes.has_related_variant()
-                && Box::pin(self.has_unread_junction(&context, selection)).await?
+                && Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
             {
                 answer.genotypes.add_related_variant();
             }
@@ -229,8 +230,18 @@ impl Execution<'_> {
     }
 
     /// Looks for a mate without a record, and for a junction that starts before the read of `selection`, or on Y before its pseudoautosomal region.
-    async fn has_unread_junction(&self, context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
-        if has_distant_junction(context, selection).await? || self.has_unpaired_mate(context, selection).await? {
+    async fn has_unread_junction(
+        &self,
+        context: &TaskContext,
+        selection: Selection,
+        has_hit: bool,
+    ) -> Result<bool, TaskError> {
+        // Beside a hit, the result only prevents a hot block, so no link is read.
+        let links = select_links(context, selection);
+        if has_hit && !links.is_empty()
+            || self.has_carried_link(links).await?
+            || has_distant_junction(context, selection).await?
+        {
             return Ok(true);
         }
         // Y has no sequence before the first region.
@@ -257,7 +268,9 @@ impl Execution<'_> {
             let position = part.start - region.on_x.start + region.on_y.start;
             let selection = Selection::overlapping(Interval::new(position, position));
             let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;
-            return Ok(may_have_junction(&answer.value) || has_distant_junction(&y_context, selection).await?);
+            return Ok(may_have_junction(&answer.value)
+                || self.has_carried_link(select_links(&y_context, selection)).await?
+                || has_distant_junction(&y_context, selection).await?);
         }
         Ok(false)
     }

@@ -1,5 +1,6 @@
 //! Receives tasks, and splits them into parts that one source answers.
 
+mod breakend_links;
 pub(crate) mod calls;
 pub(crate) mod context;
 mod early_rows;
@@ -9,4 +10,3 @@ mod groups;
 mod preemption;
 pub(crate) mod service;
 mod split;
-mod unpaired_breakends;

@@ -1,4 +1,6 @@
-//! Finds the breakends whose mates lie in a target and have no record, by reading the record that names each mate.
+//! Finds the mates and the junctions in a target that its own read lacks, by reading the record that names each.
+
+use std::collections::BTreeSet;
 
 use fedvar_evaluate::{EvaluationOptions, RelatedVariant, RowKey};
 use fedvar_genome::breakend_link::BreakendLink;
@@ -18,26 +20,21 @@ const MAX_CONCURRENT_LINK_COUNT: usize = 8;
 /// Among more breakends than this, somebody is assumed to carry one.
 const MAX_CHECKED_LINK_COUNT: usize = 256;
 
-impl Execution<'_> {
-    /// Returns whether somebody may carry such a mate, or the junction after it, that the filter can keep in `selection`.
-    pub(super) async fn has_unpaired_mate(
-        &self,
-        context: &TaskContext,
-        selection: Selection,
-    ) -> Result<bool, TaskError> {
-        let contig = context.get_contig();
-        let mut links = contig.unpaired_links.find_overlapping(selection.interval);
-        links.retain(|(key, link)| {
-            let mut variants =
-                link.create_junction().filter(|_| *key == contig.key).into_iter().chain([link.create_mate()]);
-            variants.any(|variant| {
-                selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
-            })
-        });
-        self.has_carried_link(links).await
-    }
+/// Returns the links whose mate, or whose junction, the filter can keep in `selection`.
+pub(super) fn select_links(context: &TaskContext, selection: Selection) -> Vec<(ContigKey, BreakendLink)> {
+    let contig = context.get_contig();
+    let mut links = contig.breakend_links.find_overlapping(selection.interval);
+    links.retain(|(key, link)| {
+        let junction = link.create_junction().filter(|_| *key == contig.key);
+        junction.into_iter().chain([link.create_mate()]).any(|variant| {
+            selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
+        })
+    });
+    links
+}
 
-    /// Adds an unnamed related variant to the result of each structural lookup without a hit that is near such a mate.
+impl Execution<'_> {
+    /// Adds an unnamed related variant to the result of each structural lookup without a hit that is near a mate.
     pub(super) async fn relate_unpaired_mates(
         &self,
         lookups: &[Lookup],
@@ -48,7 +45,7 @@ impl Execution<'_> {
             return Ok(());
         };
         let find_links = |(index, lookup): (usize, &Lookup)| {
-            let mut links = dataset.contigs[contig_number as usize].unpaired_links.find_overlapping(lookup.interval);
+            let mut links = dataset.contigs[contig_number as usize].breakend_links.find_overlapping(lookup.interval);
             if links.is_empty() || TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
             {
                 return None;
@@ -75,11 +72,17 @@ impl Execution<'_> {
         Ok(())
     }
 
-    async fn has_carried_link(&self, links: Vec<(ContigKey, BreakendLink)>) -> Result<bool, TaskError> {
-        let exceeds_limit = links.len() > MAX_CHECKED_LINK_COUNT;
-        let searches =
-            stream::iter(links).take(MAX_CHECKED_LINK_COUNT).map(|(key, link)| self.has_breakend(key, link.position));
-        Ok(searches.buffered(MAX_CONCURRENT_LINK_COUNT).try_any(std::future::ready).await? || exceeds_limit)
+    /// Returns whether one of the task's people may carry one of `links`.
+    pub(super) async fn has_carried_link(&self, links: Vec<(ContigKey, BreakendLink)>) -> Result<bool, TaskError> {
+        let links = links.into_iter().filter(|(_, link)| link.is_passing || !self.task.options.pass_only);
+        let mut loci = BTreeSet::from_iter(links.map(|(key, link)| (key, link.position)));
+        // Somebody usually carries the first, so it is read alone.
+        let Some((key, position)) = loci.pop_first() else { return Ok(false) };
+        if loci.len() >= MAX_CHECKED_LINK_COUNT || self.has_breakend(key, position).await? {
+            return Ok(true);
+        }
+        let searches = stream::iter(loci).map(|(key, position)| self.has_breakend(key, position));
+        searches.buffered(MAX_CONCURRENT_LINK_COUNT).try_any(std::future::ready).await
     }
 
     /// Returns whether one of the task's people may carry a breakend at `position` of `contig`.
