@@ -7,8 +7,11 @@ named no file. At a sole voter, or at two of three, every request got 503. The s
 
 **Cause.** Only a failed checksum counted as damage. The rule of loss-2 for lost sectors had been applied to `results/` alone.
 
-**Fix.** After a failed start, each store's files are read before it is opened. A block that fails every time for 60 s, while a new file
-in the same directory can be written and read, is damage, and the ordinary repair follows.
+**Fix.** After a failed start, each store's files are read before it is opened. A block that fails every time for 60 s, while at most three
+of the ledger's files are unreadable and a new one can be synced, is damage, and the ordinary repair follows.
+
+**A first fix set intact stores aside,** as its tester showed with two minutes in which every read failed and writes worked. It had probed the disk by
+reading its own new file, which the page cache answers. The test had passed because its injected fault ignored that cache.
 
 | Option, rejected by argument | Reason |
 | --- | --- |

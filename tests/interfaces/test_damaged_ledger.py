@@ -23,8 +23,10 @@ READ_FAULTS = r"""
 
 static ssize_t limit_size(int descriptor, off_t offset, size_t size) {
     char link[64], path[4096] = {0}, *directory = getenv("FAULT_DIRECTORY");
-    struct stat status;
-    if (fstat(descriptor, &status) || !S_ISREG(status.st_mode) || access(getenv("FAULT_PATH"), F_OK)) return size;
+    struct stat status, fault;
+    if (fstat(descriptor, &status) || !S_ISREG(status.st_mode) || stat(getenv("FAULT_PATH"), &fault)) return size;
+    /* The page cache has what was written during the fault. */
+    if (status.st_mtime > fault.st_mtime) return size;
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (!*directory || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, directory, strlen(directory))) {
         if (status.st_ino != atol(getenv("FAULT_INODE")) || offset >= 8192 || offset + size <= 4096) return size;
@@ -125,7 +127,7 @@ def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(t
         monkeypatch.setenv("FAULT_PATH", str(fault_path))
         for index in (2, 1, 0):
             monkeypatch.setenv("FAULT_INODE", str(inodes[index]))
-            monkeypatch.setenv("FAULT_DIRECTORY", str(directories[index]) if index == 2 else "")
+            monkeypatch.setenv("FAULT_DIRECTORY", str(next(directories[index].glob("state-*"))) if index == 2 else "")
             stack.enter_context(restart_node(nodes[index]))
         wait_until(lambda: all(any(directory.glob("damaged-state-*")) for directory in directories[:2]), 240)
         assert not any(directories[2].glob("damaged-*"))

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 import urllib3
@@ -152,3 +153,18 @@ def test_worker_that_was_frozen_during_a_pause_purges_its_cache(federation):
         service.administer("PATCH", "/v1/sites/a", {"paused": False})
     wait_until(lambda: get_site_status(federation)["reader_count"] > 0)
     assert "does not exist" in str(federation.run_query(variant=VARIANT))
+
+
+def test_check_of_a_move_keeps_its_reservation_for_100_ms_after_the_last_response(federation, gateway):
+    request_times = []
+
+    class MissingFileHandler(SiteHandler):
+        def do_GET(self):
+            request_times.append(time.monotonic())
+            self.send_body(404, b"")
+
+    gateway.RequestHandlerClass = MissingFileHandler
+    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+    body = {"url": gateway.url, "max_concurrent_reads": 1, "ca_file": str(federation.directory / "server.pem")}
+    response = federation.service.send_request("PUT", "/v1/sites/a", body, token=federation.service.admin_token)
+    assert response.status == 409 and time.monotonic() - request_times[-1] >= 0.1, response.data

@@ -14,6 +14,7 @@ use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::permits::PermitPool;
 use crate::round::SiteState;
+use crate::schedule::SETTLING_TIME;
 use crate::validation::{validate_probe, validate_range};
 use crate::{ReadContext, ReadError, Storage, validate_path};
 
@@ -45,6 +46,10 @@ impl Storage {
             Err(error) => return SiteCheckReport { problem: Some(error.to_string()), ..Default::default() },
         };
         let problem = check.read_objects(request.objects).await.err().map(describe_failure);
+        // The report ends the reservation, so it waits as a permit does before a new connection.
+        if check.reserved_pool.is_some() {
+            tokio::time::sleep(SETTLING_TIME).await;
+        }
         check.latencies.sort();
         let median_latency = check.latencies.get(check.latencies.len() / 2).filter(|_| problem.is_none());
         let median_latency_ms = median_latency.map(|time| time.as_secs_f64() * 1e3);

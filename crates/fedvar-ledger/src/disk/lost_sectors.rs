@@ -15,6 +15,8 @@ use super::create_corruption_error;
 /// A sector is lost once all of its reads have failed for this long, and at least [`MIN_FAILURE_COUNT`] times.
 pub const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(60);
 pub const MIN_FAILURE_COUNT: u32 = 8;
+/// The disk itself counts as failing if more of its files are unreadable.
+pub const MAX_UNREADABLE_FILE_COUNT: usize = 3;
 const BLOCK_SIZE: usize = 64 << 10;
 /// A start removes every name with this prefix.
 const PROBE_DIRECTORY: &str = "partial-probe";
@@ -45,15 +47,17 @@ fn find_unreadable_blocks(path: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     Ok(blocks)
 }
 
-/// Fails unless `directory` stores and returns a new file.
+/// Fails unless nearly all files in `directory` are readable, and it stores a new one.
 fn probe_disk(directory: &Path) -> io::Result<()> {
+    let file_count = find_unreadable_blocks(directory)?.len();
+    if file_count > MAX_UNREADABLE_FILE_COUNT {
+        return Err(io::Error::other(format!("{file_count} files in {} are unreadable", directory.display())));
+    }
     let probe_directory = directory.join(PROBE_DIRECTORY);
-    let path = probe_directory.join("probe");
     fs::create_dir_all(&probe_directory)?;
-    let mut file = fs::File::create(&path)?;
+    let mut file = fs::File::create(probe_directory.join("probe"))?;
     file.write_all(&[1; 4096])?;
     file.sync_data()?;
-    fs::read(path)?;
     fs::remove_dir_all(probe_directory)
 }
 

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use fjall_disk::FjallDisk;
-pub use lost_sectors::{MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
+pub use lost_sectors::{MAX_UNREADABLE_FILE_COUNT, MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
 pub use memory_disk::MemoryDisk;
 
 /// A key space. The variant's name and its index are on disk, so add new ones at the end.

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fedvar_ledger::disk::{MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
+use fedvar_ledger::disk::{MAX_UNREADABLE_FILE_COUNT, MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -15,8 +15,6 @@ use crate::directory::Directory;
 const SECTOR_SIZE: u64 = 4 << 10;
 const BLOCK_SIZE: u64 = 256 << 10;
 const PROBE_READ_COUNT: usize = 16;
-/// The disk itself counts as failing if more of the probed files are unreadable.
-const MAX_UNREADABLE_FILE_COUNT: usize = 3;
 
 /// Returns whether `error` comes from a limit of the process, and therefore shows nothing about the file.
 pub fn is_resource_error(error: &io::Error) -> bool {

@@ -56,10 +56,11 @@ async fn read_during_reloads(
     let read_repeatedly = async |_| {
         loop {
             let result = reader.pin_object("ca.pem", CONTEXT).await.map(drop);
-            if result.is_err() {
+            let has_failed = result.is_err();
+            check_result(result);
+            if has_failed {
                 sleep(Duration::from_millis(10)).await;
             }
-            check_result(result);
         }
     };
     let reload_repeatedly = async {
