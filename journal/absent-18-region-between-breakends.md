@@ -26,7 +26,29 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 **Options.** Answering "inconclusive" from the list alone needs no read, but would ignore withdrawals, `people` and the filter.
 
 **Cost.** A field of the catalog and of protocol 3. A dataset has no hot block inside such a junction. Workers [derive the junctions](count-16-old-summaries.md) of a summary of 0.2.
-A file that 0.2 registered without a summary has none until it is registered again: its entry does not tell breakends from other structural calls, so each region
-without a hit would have to read the file from the start of the contig. That was not attempted.
 
 **Tests.** The last four of `test_implied_lines.py`.
+
+## Files that 0.2 registered without a summary
+
+**Cause.** Their entries list no junctions, and do not tell breakends from other structural calls.
+
+**Fix.** The catalog marks each contig whose stored survey shows a structural caller. For the first region without a hit, a worker scans the marked files' contig and keeps the links of its junctions.
+If that would take over 128 MiB beyond 64 KiB of each file, such a region is inconclusive unless its filter keeps no structural variant.
+
+**Options.** Without a cache, each empty region would read the contig from its start. Without a bound, each worker would read a large cohort's chromosomes.
+
+**Cost.** One scan for each worker and contig. Above the bound, those regions are inconclusive and the contig has no hot block until the dataset is registered again. A mate on another contig that has no record is not found before that either.
+
+**Test.** `test_region_between_breakends_of_a_file_is_inconclusive` in `tests/upgrade`.
+
+## Regions below many breakends of a summary of 0.2 were inconclusive and slow
+
+**Found by** the tester of summaries; a regression, with `pass_only` below 70 filtered breakends.
+
+**Cause.** At most 64 breakends were checked for a carrier, one after the other.
+
+**Fix.** Up to 1,024 are checked, 32 at a time. A lookup of the breakends themselves would need their bases, which must not outlive the site's TTL. A region is therefore
+still inconclusive above that limit, or if somebody has another structural variant at a breakend's position.
+
+**Test.** `test_region_below_many_filtered_breakends_is_absent`.

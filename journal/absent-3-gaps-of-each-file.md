@@ -41,9 +41,7 @@ Dropping the gaps for all structural variants would have made a deletion "absent
 
 **Found by** the tester of this fix; a regression. One of ten genomes ended early, and nobody was covered there, because a stratum got the union of its people's gaps.
 
-**Fix.** It gets the gaps of the majority, so at least half of the people behind an "absent" are covered. A query of a subset, `combine`, and a dataset with a withdrawal
-that its summary lacks, keep the union. Counts stay inexact until the summary is updated: the case has 10 people, as in 0.2, where 9 is right.
-The pages hold counts by stratum, so exact ones need each person's calls; that was not attempted.
+**Fix.** The gaps of the majority left counts inexact, and were replaced by [refined strata](count-21-refined-strata.md).
 
 **Test.** `summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file`.
 
@@ -101,8 +99,17 @@ Gaps in the loaded head would be wrong, because a worker passes the head on to t
 
 **Cost.** About 60 bytes for each file and contig, and one read for each contig after such a withdrawal.
 
-**Limit.** A stratum can mix people with sparse and dense files. It gets only the gaps that all have, so the verdict is right and the count can be too high; a subset gets the gaps of each.
-That is count-21, in `tests/known_bugs/test_withdrawal_counts.py`. Separate strata for both kinds would fix it, and were not attempted.
-
 **Tests.** `test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap`, whose control without a withdrawal is restored, and
 `test_withdrawn_person_hides_no_gap_of_structural_files_beside_genomes` in `test_coverage.py`; `test_withdrawn_person_hides_no_gap` in `test_version_3_summaries.py`.
+
+## The same withdrawal still hid a gap of genomes
+
+**Found by** the tester of summaries. 20 genomes lacked 400 kb that a withdrawn one had, and an SNV there was "absent".
+
+**Cause.** The dataset's gaps are shorter than a single file's. The page was written only beside a sparse file, held only a dense file's own gaps, and gave no gaps beside a gVCF.
+
+**Fix.** Each contig with several files has the page, with the clusters of all of them. The intervals in which over 1,000 files have records are stored once, and left out of each dense file.
+
+**Cost.** About 40 bytes for each file and contig, and the clusters of at most 1,000 files at any position. A withdrawal in only the sheet of more than 1,000 files opens no gap that all of them closed.
+
+**Tests.** `test_withdrawn_genome_hides_no_gap_of_dense_files` and `gap_that_few_files_close_opens_without_them`.

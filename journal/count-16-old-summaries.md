@@ -7,10 +7,12 @@
 | A line without GT stayed "present" after a person of its file was withdrawn. | Version 3 gives each person of the file their own evidence. | A reader turns it into shared evidence, which the withdrawn person's presence on the row cancels. | Another multi-sample file's line of the same variant becomes inconclusive too. |
 | A breakend in two spellings was two equal rows. | Respelling skipped collisions. | A reader merges both rows by person. | Such a page is read with its calls. |
 | A region between two breakends was "absent" (absent-18). | Version 3 has no junction rows. | A worker lists the contig's breakends from the Keys pages, and checks those above the region for a carrier. | One read of those pages for each worker and contig with structural variants, and a read for each breakend above a region without a hit. |
+| A person with both spellings counted twice in the `allele_count` of a large region. | Stored totals sum both rows. | The same pass over the Keys pages lists the positions with two spellings, and a count reads their rows in place of totals. | The first count with totals reads those pages too, and each such position costs a page of calls. |
+| People had the gaps of their stratum's majority. | Pages count by stratum. | [Refined strata](count-21-refined-strata.md). | See there. |
 
 A first guess was that the line without GT lacked its file. The people on its row identify it well enough.
 
-**Tests.** `test_version_3_summaries.py`.
+**Tests.** `test_version_3_summaries.py`, and `test_person_with_both_spellings_counts_once_in_stored_totals` in `tests/upgrade`.
 
 ## No fix is possible
 
@@ -20,8 +22,3 @@ A first guess was that the line without GT lacked its file. The people on its ro
 | A line without GT stays for a structural variant, or if 0.2 itself left the person out. | The first has the same bits as a copy number. In the second, the row no longer has the person, and equals the line of another file of the same remaining people. |
 | Dosages of several symbolic ALTs are estimated. | The rows do not say which ALTs shared a record. |
 | The files can enter a second dataset under other paths. | Only a hash of each whole relative path is stored. |
-
-## Open, and not attempted
-
-People get the gaps of their majority, because pages count by stratum; exact counts need each page rebuilt from its calls. A person with both spellings of a breakend
-counts twice in the `allele_count` of a region that is large enough to use stored totals.

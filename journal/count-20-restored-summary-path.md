@@ -6,6 +6,14 @@
 
 **Fix.** A summary continues the previous one only if it has the same head, or one of its people.
 
-**Cost.** If two restored datasets have equal file identities, an updated summary of one is refused until either is registered again unchanged. The error says so.
+**Cost.** If two restored datasets have equal file identities, a summary of one that gains a person, or is written to a new directory, is refused until either is registered again unchanged. The error says so.
 
 **Test.** `test_restored_datasets_with_equal_file_identities_are_registered_again`.
+
+## Two restored cohorts blocked each other's withdrawals
+
+**Found by** the tester of summaries; a regression. Summaries of 0.2 have no file identities, so equal relative paths sufficed for that refusal.
+
+**Fix.** A version lists the head digests of the earlier ones that knew all its people, and continues each of them.
+
+**Test.** `test_restored_datasets_with_equal_file_identities_accept_updated_summaries`.

@@ -18,9 +18,22 @@ record marks. A first version lacked that condition, so an undeclared panel pass
 **Fix.** A withdrawal is one that the sheet or the summary states. The check then runs on the files that are new, changed or have other targets. A summary's description
 lists each file with a fault for that, and marks the files with their own targets.
 
-**Limits.** A withdrawal that also adds an undeclared panel is refused for that file, and the error says that the active files are accepted. Accepting it without coverage would have
-uncovered a whole summary. In a dataset that was sparse before, or that 0.2 registered, a withdrawal can rewrite any file of a summary unchecked, because the catalog lacks its columns.
+**Limits.** A withdrawal that also adds an undeclared panel is refused for that file, and the error says how to withdraw without it. Accepting it without coverage would have
+uncovered a whole summary.
 
 **Cost.** About 40 bytes of description for each panel or exome. The removal of a file from an undeclared panel of 0.2 needs targets or `whole_genome`.
 
 **Tests.** `test_withdrawal_coverage.py`.
+
+## The refusal read as a success, and an erased column could not be withdrawn
+
+**Found by** the tester of summaries.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The refusal said "The withdrawal is accepted with the files of the active dataset", and the person still counted. | Its wording. | It says that nobody was withdrawn, and names the active version of the summary. |
+| After a person's column was erased from a sparse file, the sheet's line was refused as a typing error, and the request without it as a panel. | Without a summary, a sheet could name only the people of the new files. | It can name those of the active dataset, unless the registration adds a person, who can be the same one renamed. |
+
+**Limit.** The next registration no longer knows the erased person, and asks to delete the line.
+
+**Tests.** `test_withdrawal_can_drop_a_column_of_a_sparse_file` and `test_withdrawn_name_of_a_renamed_column_is_refused`.

@@ -89,6 +89,23 @@ def test_restored_datasets_with_equal_file_identities_are_registered_again(sourc
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
 
 
+def test_restored_datasets_with_equal_file_identities_accept_updated_summaries(source):
+    def summarize_cohort(name, *options):
+        source.run_command("summarize", "--manifest", "files.tsv", "--root", name, "--output", f"{name}/s", *options)
+        return ["--summary", f"{name}/s", *options]
+
+    source.write_table("files.tsv", "calls.vcf.gz")
+    for name in "AB":
+        (source.directory / name).mkdir()
+        source.write_vcf(f"{name}/calls", f"{name}1 {name}2", [format_snv(100, "0/1 0/1")], compression_level=0)
+        source.write_table(f"{name}.tsv", "sample withdrawn", f"{name}1 yes")
+        source.add_dataset(*summarize_cohort(name), dataset_id=name)
+    with restore_backup(source) as restored:
+        for name in "AB":
+            restored.add_dataset(*summarize_cohort(name, "--samples", f"{name}.tsv"), dataset_id=name)
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+
+
 def test_restored_sheet_without_queryable_columns_allows_group_by(source):
     paths = [source.write_vcf(name, f"{name}1 {name}2", [format_snv(100, "0/1 0/1")]) for name in "AB"]
     source.write_table("A.tsv", "sample sex", "A1 f", "A2 m")

@@ -62,3 +62,70 @@ def test_withdrawal_from_sparse_files_can_add_a_genome_but_no_panel(federation, 
     assert "--whole-genome" not in register_rows([*names, write_genome(federation, "E")], *SHEET_OPTIONS)
     assert count_carriers(federation) == 3
     assert federation.get_result(variant="chr1:200:A:G")["carrier_count"] == 1
+
+
+def test_genome_beside_sparse_files_cannot_become_a_panel(federation, register_rows):
+    names = [write_panel(federation, "A"), write_panel(federation, "B"), write_genome(federation, "C")]
+    register_rows(names, whole_genome=True)
+    write_panel(federation, "C")
+    assert "--whole-genome" in register_rows(names, *SHEET_OPTIONS)
+
+
+def test_withdrawal_can_drop_a_column_of_a_sparse_file(federation, register_rows):
+    names = [federation.write_vcf("cohort", "A B C", [format_snv(100, "0/1 0/1 0/1")])]
+    register_rows(names, whole_genome=True)
+    federation.write_vcf("cohort", "B C", [format_snv(100, "0/1 0/1")])
+    assert "--whole-genome" not in register_rows(names, *SHEET_OPTIONS)
+    assert count_carriers(federation) == 2
+
+
+def collect_counts(federation):
+    """Returns what each kind of query counts inside and outside the gap from 100,000 to 900,000."""
+    fields = ("verdict", "sample_count", "called_sample_count", "carrier_count", "allele_number", "records")
+    targets = ["chr1:500001:A:G", "chr1:500250:A:G", "chr1:500001-500100", "chr1:500001-501000", "chr1:100:A:G", "chr1"]
+    requests = [{"kind": kind, "target": target} for kind in ("exists", "count", "records") for target in targets]
+    requests.append({"variants": ["chr1:500250:A:G", "chr1:500001:A:G"], "combine": "any"})
+    results = [federation.get_result(**request) for request in requests]
+    return [{field: result.get(field) for field in fields} for result in results]
+
+
+def test_sparse_files_beside_a_dense_one_do_not_count_in_their_gap(federation, register_rows):
+    """All files have the same stored gaps, because the records of B, C and D end at the same position."""
+    positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
+    names = [federation.write_vcf(name, name, map(format_snv, positions)) for name in "BC"]
+    indels = [f"chr1 {position} . AC A . PASS . GT 0/1" for position in range(250, 100_000, 500)]
+    names.append(federation.write_vcf("D", "D", [*indels, *map(format_snv, range(100_250, 1_000_000, 500))]))
+    names.append(federation.write_vcf("A", "A", map(format_snv, range(150, 1_000_000, 2000))))
+    federation.add_dataset(*names, *SHEET_OPTIONS)
+    expected = collect_counts(federation)
+    register_rows(names, *SHEET_OPTIONS, whole_genome=True)
+    assert federation.get_result(variant="chr1:500001:A:G")["sample_count"] == 1
+    assert collect_counts(federation) == expected
+
+
+@pytest.mark.parametrize("has_gvcf", [False, True])
+def test_withdrawn_genome_hides_no_gap_of_dense_files(federation, register_rows, has_gvcf):
+    """The gap has under 1,000 mean distances of one file's records, and over 1,000 of all files' records."""
+    positions = [*range(100, 1_000_000, 700), *range(1_400_000, 3_000_000, 700)]
+    names = [federation.write_vcf(name, name, map(format_snv, positions)) for name in "BCDE"]
+    names.append(federation.write_vcf("A", "A", map(format_snv, range(100, 3_000_000, 700))))
+    if has_gvcf:
+        names.append(federation.write_vcf("G", "G", ["chr1 1 . A <NON_REF> . . END=5000 GT:DP 0/0:9"]))
+    for options, expected in [([], ("absent", 5 + has_gvcf)), (SHEET_OPTIONS, ("inconclusive", 0))]:
+        register_rows(names, *options, whole_genome=True)
+        result = federation.get_result(variant="chr1:1200001:A:G")
+        assert (result["verdict"], result["sample_count"]) == expected
+
+
+def test_panel_whose_person_loses_a_genome_is_refused(federation, register_rows):
+    names = [federation.write_vcf("panel", "C", [format_snv(100)]), *(write_genome(federation, name) for name in "ABC")]
+    assert "error" not in register_rows(names)
+    error = register_rows(names[:-1], *SHEET_OPTIONS)
+    assert "--whole-genome" in error and "Nobody was withdrawn" in error
+    assert count_carriers(federation) == 3
+
+
+def test_withdrawn_name_of_a_renamed_column_is_refused(federation):
+    federation.add_dataset(federation.write_vcf("cohort", "A B", [format_snv(100, "0/1 0/1")]))
+    name = federation.write_vcf("cohort", "Z B", [format_snv(100, "0/1 0/1")])
+    assert "is not in the dataset" in federation.add_dataset(name, "--replace", *SHEET_OPTIONS, check=False).stderr

@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from .harness import check_promise, mark_known_bug
+from .harness import check_promise, format_snv, mark_known_bug
 
 
 def copy_summary(federation, name):
@@ -28,3 +28,15 @@ def test_call_without_reads_beside_a_carrier_is_missing(federation):
     federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     federation.check_not_absent(variant="chr1:100:A:G")
+
+
+@mark_known_bug("absent-39: beside a withdrawal, the first update of a summary of 0.2 can turn a genome into a panel")
+def test_rewritten_file_of_an_old_summary_is_checked(federation):
+    """The summary has the genomes `A.vcf.gz` and `B.vcf.gz`, with an SNV in every 100 bases up to 200,000."""
+    copy_summary(federation, "two-genomes")
+    federation.add_dataset("--summary", "summary", whole_genome=False)
+    federation.write_table("files.tsv", *(federation.write_vcf(name, name, [format_snv(100)]) for name in "AB"))
+    federation.write_table("samples.tsv", "sample withdrawn", "A yes")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    arguments = ["--summary", "summary", "--samples", "samples.tsv"]
+    check_promise(federation.is_refused(*arguments, whole_genome=False), "an accepted panel")

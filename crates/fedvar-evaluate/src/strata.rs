@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use fedvar_genome::Digest;
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::gaps::FileGaps;
-use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
 use crate::sample_set::{MAX_SAMPLE_COUNT, PersonNumber, SampleSet};
@@ -89,14 +89,25 @@ struct StrataDefinition {
     runs: Vec<(u32, u32)>,
 }
 
+impl StrataDefinition {
+    fn push_person(&mut self, stratum: u32) {
+        match self.runs.last_mut() {
+            Some((last_stratum, length)) if *last_stratum == stratum => *length += 1,
+            _ => self.runs.push((stratum, 1)),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "StrataDefinition", into = "StrataDefinition")]
 pub struct Strata {
     definition: StrataDefinition,
     /// Not a part of the stored form.
     pub gaps: StrataGaps,
-    /// The gaps for an evaluation of only some people, if the people of a stratum differ. See [`Self::adopt_gaps`].
-    pub subset_gaps: Option<StrataGaps>,
+    /// Set if the people of a stratum have different gaps. `gaps` then has those of each. See [`Self::add_gaps`].
+    pub refinement: Option<Arc<StrataRefinement>>,
+    /// These are the strata of a [`StrataRefinement`], so stored blocks need [`crate::Block::refine_strata`].
+    pub is_refined: bool,
     /// A reference call can have had DP 0, as in a summary of version 3. Not a part of the stored form.
     pub has_calls_without_reads: bool,
     /// By stratum.
@@ -104,6 +115,14 @@ pub struct Strata {
     number_count: u32,
     /// By person. Evaluation on counts alone never needs it.
     strata_by_person: OnceLock<Vec<u32>>,
+}
+
+/// Divides the strata of stored blocks by gaps that were derived later.
+#[derive(Debug)]
+pub struct StrataRefinement {
+    pub strata: Arc<Strata>,
+    /// The sorted intervals in which the people of a stored stratum differ, without and with targets of the dataset.
+    pub intervals: [Vec<Interval>; 2],
 }
 
 impl TryFrom<StrataDefinition> for Strata {
@@ -123,7 +142,8 @@ impl TryFrom<StrataDefinition> for Strata {
         Ok(Self {
             definition,
             gaps: StrataGaps::default(),
-            subset_gaps: None,
+            refinement: None,
+            is_refined: false,
             has_calls_without_reads: false,
             person_counts,
             number_count,
@@ -223,79 +243,103 @@ impl Strata {
         self.get_profiles(stratum).iter().any(|profile| profile.has_records)
     }
 
-    /// Gives each stratum the gaps that most of its people have in `finer`, the strata of the same files with gaps.
-    /// A subset can consist of the other people, so [`Self::subset_gaps`] gets every gap that one of them has.
-    pub fn adopt_gaps(&mut self, finer: &Self) {
-        let create_gaps = |strata| StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
-        let majorities = self.combine_finer_gaps(finer, |_, _, lists| FileGaps::select_majority(lists));
-        let unions = self.combine_finer_gaps(finer, |_, _, lists| unite_gaps(FileGaps::NONE, lists));
-        self.gaps = create_gaps(majorities);
-        self.subset_gaps = Some(create_gaps(unions)).filter(|gaps| *gaps != self.gaps);
-    }
-
-    /// Replaces `gaps` by `subset_gaps`, which hold whoever is withdrawn.
-    pub fn apply_subset_gaps(&mut self) {
-        if let Some(gaps) = self.subset_gaps.take() {
-            self.gaps = gaps;
+    /// Adds the gaps that each person has in `finer`, the strata of the same files without the withdrawn people.
+    pub fn add_gaps(&mut self, finer: &Self) {
+        let refinement = self.refinement.take();
+        let current = refinement.as_ref().map_or(&*self, |refinement| &*refinement.strata);
+        let unite_gaps = |stratum: Option<u32>, finer_stratum: Option<u32>| -> Vec<FileGaps> {
+            let profiles = stratum.map_or(current.sites_only_profiles(), |stratum| current.get_profiles(stratum));
+            let finer_profiles =
+                finer_stratum.map_or(finer.sites_only_profiles(), |stratum| finer.get_profiles(stratum));
+            let unite_profile = |(index, profile): (usize, &FileProfile)| {
+                let finer_index = finer_profiles.iter().position(|other| other == profile);
+                let added_gaps = finer_index.map_or(FileGaps::NONE, |index| finer.gaps.get_list(finer_stratum, index));
+                current.gaps.get_list(stratum, index).union(added_gaps)
+            };
+            profiles.iter().enumerate().map(unite_profile).collect()
+        };
+        let iter_keys = || {
+            let finer_strata = finer.iter_strata_by_person().chain(std::iter::repeat(NO_STRATUM));
+            self.iter_strata_by_person().zip(current.iter_strata_by_person()).zip(finer_strata)
+        };
+        // By stratum, the distinct gaps of its people, and for each key the index among them.
+        let (mut parts, mut part_indexes) = (vec![Vec::new(); self.person_counts.len()], HashMap::new());
+        let mut has_finer_people = vec![false; parts.len()];
+        let sorted_keys =
+            iter_keys().filter(|key| key.1 != NO_STRATUM).chain(iter_keys().filter(|key| key.1 == NO_STRATUM));
+        for key @ ((stratum, current_stratum), finer_stratum) in sorted_keys.filter(|key| key.0.0 != NO_STRATUM) {
+            has_finer_people[stratum as usize] |= finer_stratum != NO_STRATUM;
+            part_indexes.entry(key).or_insert_with(|| {
+                let gaps = match finer_stratum {
+                    // The gaps of a withdrawn person decide nothing.
+                    NO_STRATUM if has_finer_people[stratum as usize] => return 0,
+                    NO_STRATUM => (0..current.get_profiles(current_stratum).len())
+                        .map(|index| current.gaps.get_list(Some(current_stratum), index).clone())
+                        .collect(),
+                    _ => unite_gaps(Some(current_stratum), Some(finer_stratum)),
+                };
+                let parts: &mut Vec<Vec<FileGaps>> = &mut parts[stratum as usize];
+                parts.iter().position(|other| *other == gaps).unwrap_or_else(|| {
+                    parts.push(gaps);
+                    parts.len() - 1
+                })
+            });
+        }
+        let sites_only = unite_gaps(None, None);
+        let (mut definition, mut first_parts) = (self.definition.clone(), Vec::new());
+        (definition.profiles, definition.runs) = Default::default();
+        for (profiles, parts) in self.definition.profiles.iter().zip(&parts) {
+            first_parts.push(definition.profiles.len());
+            definition.profiles.extend(std::iter::repeat_n(profiles.clone(), parts.len()));
+        }
+        for key in iter_keys() {
+            definition.push_person(
+                part_indexes.get(&key).map_or(NO_STRATUM, |index| (first_parts[key.0.0 as usize] + index) as u32),
+            );
+        }
+        let unite_parts = |parts: &Vec<Vec<FileGaps>>| {
+            let unite_pair =
+                |left: Vec<FileGaps>, right| left.iter().zip(&right).map(|(left, right)| left.union(right)).collect();
+            parts.iter().cloned().reduce(unite_pair).unwrap_or_default()
+        };
+        self.gaps = StrataGaps { strata: parts.iter().map(unite_parts).collect(), sites_only: sites_only.clone() };
+        if parts.iter().any(|parts| parts.len() > 1) {
+            let intervals = [false, true].map(|has_targets| self.find_differences(&parts, has_targets));
+            let strata = Self {
+                gaps: StrataGaps { strata: parts.concat(), sites_only },
+                is_refined: true,
+                has_calls_without_reads: self.has_calls_without_reads,
+                ..definition.try_into().expect("both strata have the same people")
+            };
+            self.refinement = Some(StrataRefinement { strata: strata.into(), intervals }.into());
         }
     }
 
-    /// Adds to each stratum the gaps that all its people have in `finer`, the strata of the remaining people.
-    /// [`Self::subset_gaps`] also gets every gap that one of them has.
-    pub fn add_gaps(&mut self, finer: &Self) {
-        self.apply_subset_gaps();
-        let get_own_gaps = |stratum, index| self.gaps.get_list(Some(stratum), index);
-        let intersections = self.combine_finer_gaps(finer, |stratum, index, lists| {
-            let shared = lists.iter().map(|&(gaps, _)| gaps.clone()).reduce(|left, right| left.intersect(&right));
-            get_own_gaps(stratum, index).union(&shared.unwrap_or_default())
-        });
-        let unions =
-            self.combine_finer_gaps(finer, |stratum, index, lists| unite_gaps(get_own_gaps(stratum, index), lists));
-        let unite_sites_only_gaps = |(index, profile): (usize, &FileProfile)| {
-            let finer_index = finer.sites_only_profiles().iter().position(|other| other == profile);
-            self.gaps
-                .get_list(None, index)
-                .union(finer_index.map_or(FileGaps::NONE, |index| finer.gaps.get_list(None, index)))
-        };
-        let sites_only: Vec<_> = self.sites_only_profiles().iter().enumerate().map(unite_sites_only_gaps).collect();
-        self.gaps = StrataGaps { strata: intersections, sites_only: sites_only.clone() };
-        self.subset_gaps = Some(StrataGaps { strata: unions, sites_only }).filter(|gaps| *gaps != self.gaps);
-    }
-
-    /// Calls `combine` with each stratum, each index of its profiles, and the gaps of its people in `finer` with their counts.
-    fn combine_finer_gaps(
-        &self,
-        finer: &Self,
-        combine: impl Fn(u32, usize, &[(&FileGaps, u32)]) -> FileGaps,
-    ) -> Vec<Vec<FileGaps>> {
-        let mut finer_counts = vec![BTreeMap::<u32, u32>::new(); self.person_counts.len()];
-        for (stratum, finer_stratum) in self.iter_strata_by_person().zip(finer.iter_strata_by_person()) {
-            if stratum != NO_STRATUM && finer_stratum != NO_STRATUM {
-                *finer_counts[stratum as usize].entry(finer_stratum).or_default() += 1;
+    /// Returns the intervals that are gaps of a stratum, and not of one of its `parts`. Those are by stratum, part and profile.
+    fn find_differences(&self, parts: &[Vec<Vec<FileGaps>>], has_dataset_targets: bool) -> Vec<Interval> {
+        let mut intervals = Vec::new();
+        for (stratum, parts) in (0..).zip(parts).filter(|(_, parts)| parts.len() > 1) {
+            for (index, profile) in self.get_profiles(stratum).iter().enumerate() {
+                let has_targets = has_dataset_targets || profile.targets.is_some();
+                let unions = self.gaps.get_list(Some(stratum), index).select_lists(has_targets);
+                for part in parts {
+                    for (union, gaps) in unions.iter().zip(part[index].select_lists(has_targets)) {
+                        intervals.extend(intersect_intervals(union, &complement(&gaps)));
+                    }
+                }
             }
         }
-        let combine_stratum = |(stratum, counts): (u32, &BTreeMap<u32, u32>)| {
-            let combine_profile = |(profile_index, profile): (usize, &FileProfile)| {
-                let find_list = |(&stratum, &person_count)| {
-                    let index = finer.get_profiles(stratum).iter().position(|other| other == profile)?;
-                    Some((finer.gaps.get_list(Some(stratum), index), person_count))
-                };
-                combine(stratum, profile_index, &Vec::from_iter(counts.iter().filter_map(find_list)))
-            };
-            self.get_profiles(stratum).iter().enumerate().map(combine_profile).collect()
-        };
-        (0..).zip(&finer_counts).map(combine_stratum).collect()
+        merge_intervals(intervals)
     }
 
     pub fn memory_size(&self) -> usize {
-        let lists = self.subset_gaps.iter().chain([&self.gaps]).flat_map(StrataGaps::iter_lists);
-        let gaps_size: usize = lists.map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
-        size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>() + gaps_size
+        let gaps_size: usize = self.gaps.iter_lists().map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
+        let refined_size = self.refinement.as_ref().map_or(0, |refinement| refinement.strata.memory_size());
+        size_of_val(&*self.definition.runs)
+            + self.person_counts.len() * 2 * size_of::<FileProfile>()
+            + gaps_size
+            + refined_size
     }
-}
-
-fn unite_gaps(first: &FileGaps, lists: &[(&FileGaps, u32)]) -> FileGaps {
-    lists.iter().fold(first.clone(), |union, (gaps, _)| union.union(gaps))
 }
 
 /// The profiles of some files, each with the gaps that all its files have.
@@ -371,10 +415,7 @@ impl StrataBuilder {
                     definition.profiles.len() as u32 - 1
                 }),
             };
-            match definition.runs.last_mut() {
-                Some((last_stratum, length)) if *last_stratum == stratum => *length += 1,
-                _ => definition.runs.push((stratum, 1)),
-            }
+            definition.push_person(stratum);
         }
         Strata { gaps, ..definition.try_into().expect("a dataset has at most MAX_SAMPLE_COUNT people") }
     }

@@ -88,10 +88,22 @@ pub struct DatasetDescription {
     /// `None` if the release that wrote the summary did not examine each file.
     #[serde(default)]
     pub coverage_findings: Option<CoverageFindings>,
-    /// Each file with a fault: its index in the manifest, and the [`identify_file`] of its whole path. `None` if the
-    /// release that wrote the summary stored only `coverage_findings`.
+    /// `None` if the release that wrote the summary stored only `coverage_findings`.
     #[serde(default)]
-    pub file_faults: Option<Vec<(usize, NameHash, FileFaults)>>,
+    pub faulty_files: Option<Vec<FaultyFile>>,
+    /// The hashes of the heads of the last versions before this one that knew all of its `people`, newest first.
+    #[serde(default)]
+    pub earlier_head_digests: Vec<Digest>,
+}
+
+/// A source file that registration can refuse.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FaultyFile {
+    pub manifest_index: usize,
+    /// The [`identify_file`] of its whole path.
+    pub identity: NameHash,
+    pub column_count: u32,
+    pub faults: FileFaults,
 }
 
 /// Identifies a source file without its path, which can name a patient.

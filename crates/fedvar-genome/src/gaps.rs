@@ -87,27 +87,6 @@ impl FileGaps {
         Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted, ..Self::default() }
     }
 
-    /// Returns the gaps that more than half of the people have. `lists` has each list with its number of people.
-    pub fn select_majority(lists: &[(&Self, u32)]) -> Self {
-        let person_count: u64 = lists.iter().map(|&(_, count)| u64::from(count)).sum();
-        let select_intervals = |get_list: &dyn Fn(&Self) -> &[Interval]| {
-            select_weighted_intervals(
-                lists.iter().map(|&(gaps, count)| (get_list(gaps), count.into())),
-                person_count / 2,
-            )
-        };
-        Self {
-            untargeted: select_intervals(&|gaps| &gaps.untargeted),
-            targeted: select_intervals(&|gaps| &gaps.targeted),
-            structural: select_intervals(&|gaps| &gaps.structural),
-            by_type: lists.iter().any(|(gaps, _)| gaps.by_type.is_some()).then(|| {
-                Box::new(
-                    [0, 1].map(|row| [0, 1].map(|index| select_intervals(&|gaps| gaps.get_type_lists(row)[index]))),
-                )
-            }),
-        }
-    }
-
     /// Returns the gaps for each of [`LIST_TYPES`]. The first list contains the others.
     pub fn select_lists(&self, has_targets: bool) -> [Vec<Interval>; 4] {
         let structural =
@@ -169,27 +148,6 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
     }
     limit_distinct_lists(&mut lists, groups);
     lists
-}
-
-/// Returns the intervals in which the weights of the sorted, disjoint `lists` add up to more than `max_weight`.
-fn select_weighted_intervals<'a>(lists: impl Iterator<Item = (&'a [Interval], u64)>, max_weight: u64) -> Vec<Interval> {
-    let mut changes = BTreeMap::<u64, i64>::new();
-    for (list, weight) in lists {
-        for interval in list {
-            *changes.entry(interval.start).or_default() += weight as i64;
-            *changes.entry(interval.end + 1).or_default() -= weight as i64;
-        }
-    }
-    let (mut intervals, mut start, mut weight) = (Vec::new(), None, 0);
-    for (position, change) in changes {
-        weight += change;
-        if weight > max_weight as i64 {
-            start.get_or_insert(position);
-        } else {
-            intervals.extend(start.take().map(|start| Interval::new(start, position - 1)));
-        }
-    }
-    intervals
 }
 
 /// Returns the gaps of `total`, with the edges of `shared_gaps` where those are near. The genomes of a lab then have

@@ -227,6 +227,7 @@ pub struct CoverageResolver {
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
     keeps_extents: bool,
+    gvcf_extents: BTreeMap<ContigKey, BTreeMap<usize, FileExtent>>,
 }
 
 impl CoverageResolver {
@@ -261,6 +262,16 @@ impl CoverageResolver {
         // Outside its reference blocks, the people of a gVCF are missing anyway.
         if !file.content.has_reference_blocks || person_count == 0 {
             self.people_files[people_index].plain_files.push((file_index, file));
+        } else if self.keeps_extents {
+            for (key, mut distribution) in file.distributions {
+                let extent = self.gvcf_extents.entry(key).or_default().entry(file_index).or_default();
+                extent.distribution.iter().for_each(|other| distribution.merge(other));
+                extent.distribution = Some(distribution);
+            }
+            for (key, distribution) in file.mixed_distributions {
+                let extent = self.gvcf_extents.entry(key).or_default().entry(file_index).or_default();
+                extent.mixed_clusters = merge_intervals([&*extent.mixed_clusters, &distribution.clusters].concat());
+            }
         }
     }
 
@@ -326,7 +337,7 @@ impl CoverageResolver {
         assemblies: &[HumanAssembly],
         get_length: impl Fn(&ContigKey) -> Option<u64>,
     ) -> ResolvedCoverage {
-        let mut coverage = ResolvedCoverage::default();
+        let mut coverage = ResolvedCoverage { extents: std::mem::take(&mut self.gvcf_extents), ..Default::default() };
         let has_file_pairs =
             self.people_files.iter().any(|files| files.kinds[0] && (files.kinds[1] || !files.empty_files.is_empty()));
         let all_kinds = [0, 1].map(|index| self.kinds_by_caller.values().any(|kinds| kinds[index]));

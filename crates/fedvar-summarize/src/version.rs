@@ -10,6 +10,7 @@ use bytes::Bytes;
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE, Version3File, decode_version_3_files};
+use fedvar_protocol::Digest;
 use tempfile::NamedTempFile;
 
 use crate::local_file::read_range;
@@ -17,6 +18,7 @@ use crate::state::{FileState, decode_files};
 
 /// A query that started before a registration can still read the version before the newest.
 const KEPT_VERSION_COUNT: usize = 2;
+const MAX_EARLIER_HEAD_COUNT: usize = 256;
 
 pub struct Version {
     pub path: PathBuf,
@@ -65,6 +67,16 @@ impl Version {
         }
         let files = decode_files(&state)?;
         Ok(Self { path: path.into(), file, head, description, files })
+    }
+
+    /// Returns [`DatasetDescription::earlier_head_digests`] for the next version, which knows `person_count` people.
+    pub fn list_head_digests(&self, person_count: usize) -> Result<Vec<Digest>> {
+        if person_count > self.description.people.len() {
+            return Ok(Vec::new());
+        }
+        let digest = blake3::hash(&read_head_bytes(&self.file)?).into();
+        let digests = std::iter::once(digest).chain(self.description.earlier_head_digests.iter().copied());
+        Ok(digests.take(MAX_EARLIER_HEAD_COUNT).collect())
     }
 
     pub fn read_page(&self, location: &PageLocation) -> Result<Bytes> {

@@ -2,16 +2,18 @@
 
 use std::collections::{HashMap, HashSet};
 
-use fedvar_formats::description::{DatasetDescription, mark_targeted_identity};
+use fedvar_formats::description::{DatasetDescription, FaultyFile, mark_targeted_identity};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::merge_intervals;
 use fedvar_protocol::coverage_check::{CoverageFindings, DensityCounter, DensityFault, PositionSamples, shows_density};
 use fedvar_protocol::dataset::Targets;
+use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::SurveyedContig;
 use fedvar_reference::{Annotation, Feature};
+use itertools::Itertools;
 
 use super::draft::DatasetDraft;
 use super::record::RegistrationRecord;
@@ -76,15 +78,38 @@ impl DatasetDraft {
         let previous_files = self.previous.iter().flat_map(|(_, files)| &files.files);
         let previous_files: HashMap<_, _> = previous_files.map(|file| (&file.data.path, file)).collect();
         let had_fault = self.can_have_previous_fault();
+        let affected_paths = if had_fault { HashSet::new() } else { self.collect_affected_paths() };
         let is_new = |index: usize| {
             let file = &self.files.files[index];
             !previous_files.get(&file.data.path).is_some_and(|previous| {
                 // A withdrawal can drop a column of a multi-sample file.
                 let is_rewritten = had_fault && (1..previous.sample_count).contains(&file.sample_count);
-                previous.targets == file.targets && (previous.data == file.data || is_rewritten)
+                previous.targets == file.targets
+                    && (previous.data == file.data || is_rewritten)
+                    && !affected_paths.contains(&file.data.path)
             })
         };
         Some(CoverageFault { message, new_files_message: self.check_file_coverage(coverage, is_new).err() })
+    }
+
+    /// Returns the active dataset's paths whose people lose a file, or its content or targets. A fault is that of all their files.
+    fn collect_affected_paths(&self) -> HashSet<&String> {
+        let Some((_, previous)) = &self.previous else { return HashSet::new() };
+        let kept_files: HashSet<_> = self.files.files.iter().map(|file| (&file.data, file.targets)).collect();
+        let iter_people = |file: &FileEntry| {
+            let (numbering, column_count) = (
+                previous.sample_numberings.get(&file.sample_list_digest).filter(|_| file.has_people()),
+                file.sample_count,
+            );
+            numbering
+                .into_iter()
+                .flat_map(move |numbering| (0..column_count).map(|column| numbering.get_person(column).0))
+        };
+        let lost_files = previous.files.iter().filter(|file| !kept_files.contains(&(&file.data, file.targets)));
+        let people: HashSet<_> = lost_files.unique_by(|file| file.sample_list_digest).flat_map(iter_people).collect();
+        let affected_files =
+            previous.files.iter().filter(|file| iter_people(file).all(|person| people.contains(&person)));
+        affected_files.filter(|file| file.has_people()).map(|file| &file.data.path).collect()
     }
 
     /// `is_checked` selects files by index.
@@ -121,26 +146,36 @@ impl DatasetDraft {
         };
         let paths: HashSet<_> = record.paths.iter().collect();
         let is_known_path = |hash: &NameHash| paths.contains(&record.create_pseudonym(hash));
-        let Some(file_faults) = &description.file_faults else {
+        let Some(faulty_files) = &description.faulty_files else {
             let has_new_file = !description.file_hashes.iter().all(is_known_path);
             return Some(CoverageFault { new_files_message: has_new_file.then(|| message.clone()), message });
         };
         let identities: Option<HashSet<_>> = record.file_identities.as_ref().map(|list| list.iter().collect());
         let is_known_identity =
             |hash: &NameHash| identities.as_ref().map(|list| list.contains(&record.create_pseudonym(hash)));
-        // The catalog lacks the columns and the targets of a summary's files, so any of them can be rewritten.
-        let allows_rewrite = self.can_have_previous_fault() && self.withdraws_somebody();
-        let new_faults = file_faults.iter().filter(|(index, identity, faults)| {
+        // A withdrawal can drop columns of a multi-sample file.
+        let max_dropped_count = match self.withdraws_somebody() {
+            true => (self.withdrawn_people.len() + self.summary_withdrawals.len()) as u32,
+            false => 0,
+        };
+        let is_rewritten = |path: &NameHash, column_count: u32| {
+            let mut previous_counts = (1..=max_dropped_count).map(|count| column_count.saturating_add(count));
+            let has_count =
+                |count| identities.as_ref().is_some_and(|list| list.contains(&record.identify_columns(path, count)));
+            column_count > 0 && previous_counts.any(has_count)
+        };
+        let new_faults = faulty_files.iter().filter(|FaultyFile { manifest_index, identity, column_count, faults }| {
             let had_targets = is_known_identity(&mark_targeted_identity(*identity)) == Some(true);
             let is_unchanged = match faults.is_mistargeted {
                 true => had_targets && self.can_have_previous_fault(),
-                false => is_known_identity(identity).unwrap_or(true),
+                // A known file that had no fault gets one if its people lose another file.
+                false => is_known_identity(identity).is_none_or(|is_known| is_known && self.can_have_previous_fault()),
             };
             let has_lost_targets = had_targets && !faults.is_mistargeted;
-            let has_known_path = description.file_hashes.get(*index).is_some_and(is_known_path);
-            has_lost_targets || !has_known_path || !(is_unchanged || allows_rewrite)
+            let known_path = description.file_hashes.get(*manifest_index).filter(|path| is_known_path(path));
+            has_lost_targets || !known_path.is_some_and(|path| is_unchanged || is_rewritten(path, *column_count))
         });
-        let findings = new_faults.map(|&(index, _, faults)| (index, faults)).collect();
+        let findings = new_faults.map(|file| (file.manifest_index, file.faults)).collect();
         let new_files_message = self.check_findings(&findings, &samples, describe_manifest_file).err();
         Some(CoverageFault { message, new_files_message })
     }
@@ -203,9 +238,13 @@ impl DatasetDraft {
         if !has_same_scope || !(is_declared || self.withdraws_somebody()) {
             return Err(reject_dataset(message));
         }
-        let note = match self.withdraws_somebody() {
-            true => ". The withdrawal is accepted with the files or the summary version of the active dataset",
-            false => "",
+        let note = match self.previous.as_ref().and_then(|(dataset, _)| dataset.summary_version_path.as_ref()) {
+            _ if !self.withdraws_somebody() => String::new(),
+            Some(path) => format!(
+                ". Nobody was withdrawn; to withdraw now, register the active version {path:?} as summary_path \
+                 (--summary) with the sheet"
+            ),
+            None => ". Nobody was withdrawn; to withdraw now, register only the active dataset's unchanged files with the sheet".into(),
         };
         new_files_message.map_or(Ok(()), |message| Err(reject_dataset(format!("{message}{note}"))))
     }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
@@ -29,7 +30,9 @@ pub struct DatasetDraft {
     pub previous_record: Option<RegistrationRecord>,
     /// The people whom `fedvar summarize --samples` has withdrawn.
     pub summary_withdrawals: Vec<Pseudonym>,
-    withdrawn_people: Vec<Pseudonym>,
+    pub withdrawn_people: Vec<Pseudonym>,
+    /// See [`fedvar_formats::description::DatasetDescription::earlier_head_digests`].
+    pub earlier_head_digests: Vec<Digest>,
 }
 
 impl DatasetDraft {
@@ -58,6 +61,7 @@ impl DatasetDraft {
             previous,
             previous_record,
             summary_withdrawals: Vec::new(),
+            earlier_head_digests: Vec::new(),
             withdrawn_people,
         }
     }
@@ -116,7 +120,9 @@ impl DatasetDraft {
     fn continues_previous_summary(&self, files: &DatasetFiles, record: &RegistrationRecord) -> bool {
         let Some((previous, summary)) = files.summary.as_ref().zip(self.files.summary.as_ref()) else { return true };
         let people: HashSet<_> = self.record.people.iter().chain(&self.withdrawn_people).collect();
-        previous.head_digest == summary.head_digest || record.people.iter().any(|person| people.contains(person))
+        previous.head_digest == summary.head_digest
+            || self.earlier_head_digests.contains(&previous.head_digest)
+            || record.people.iter().any(|person| people.contains(person))
     }
 
     /// Applies the sample sheet to `people`, which are by person number. `excluded_numbers` are in no answer anyway.
@@ -137,11 +143,27 @@ impl DatasetDraft {
                 self.record.people.push(self.record.create_pseudonym(person));
             }
         }
-        self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, other_people)).transpose()?;
+        let erased_people = self.list_erased_people();
+        let other_people = [other_people, &erased_people].concat();
+        self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, &other_people)).transpose()?;
         self.dataset.sample_count = people.len() as u32;
         self.dataset.excluded_count = (people.len() - self.record.people.len()) as u32;
         self.dataset.withdrawn_count = self.withdrawn_people.len() as u32;
+        self.withdrawn_people.extend(erased_people.iter().map(|person| self.record.create_pseudonym(person)));
         Ok(())
+    }
+
+    /// Returns the withdrawn people whom the active dataset has, and the draft's files lack. It is empty if the draft
+    /// adds a person, who can be one of them under another name.
+    fn list_erased_people(&self) -> Vec<NameHash> {
+        let Some((sheet, record)) = self.sheet.as_ref().zip(self.previous_record.as_ref()) else { return Vec::new() };
+        let mut previous_people: HashSet<_> = record.people.iter().collect();
+        if !self.record.people.iter().all(|person| previous_people.contains(person)) {
+            return Vec::new();
+        }
+        self.withdrawn_people.iter().for_each(|person| _ = previous_people.remove(person));
+        let is_erased = |person: &NameHash| previous_people.contains(&record.create_pseudonym(person));
+        sheet.iter_withdrawn_people().copied().filter(is_erased).collect()
     }
 
     pub fn finish(mut self, limits_removals: bool) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {

@@ -44,7 +44,8 @@ pub struct RegistrationRecord {
     pub coverage_fault_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
-    /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
+    /// See [`fedvar_formats::description::DatasetDescription::file_identities`]. It also has the
+    /// [`Self::identify_columns`] of each multi-sample file with a coverage fault.
     #[serde(with = "AddedIn::<3>")]
     pub file_identities: Option<Vec<Pseudonym>>,
     /// See [`super::exclusivity::SourceHashes::header_hashes`].
@@ -122,6 +123,11 @@ impl RegistrationRecord {
 
     pub fn create_pseudonym(&self, hash: &[u8]) -> Pseudonym {
         *self.hash_with_key(hash).first_chunk().expect("a digest has 32 bytes")
+    }
+
+    /// Returns a pseudonym that states that the file with `path_hash` has `column_count` columns.
+    pub fn identify_columns(&self, path_hash: &[u8], column_count: u32) -> Pseudonym {
+        self.create_pseudonym(&[path_hash, &column_count.to_le_bytes()].concat())
     }
 
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.

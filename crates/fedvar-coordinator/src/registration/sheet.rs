@@ -62,6 +62,10 @@ impl SampleSheet {
         self.withdrawn_people.contains(person)
     }
 
+    pub fn iter_withdrawn_people(&self) -> impl Iterator<Item = &NameHash> {
+        self.withdrawn_people.iter()
+    }
+
     /// Fails if a withdrawn person is neither in `people`, which are by number, nor in `other_people`.
     pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
         let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();

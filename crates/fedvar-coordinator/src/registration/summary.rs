@@ -149,8 +149,14 @@ fn apply_description(
         |hashes: &Vec<NameHash>| hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
     (draft.record.paths, draft.record.file_identities) =
         (create_pseudonyms(&description.file_hashes), description.file_identities.as_ref().map(create_pseudonyms));
+    for file in description.faulty_files.iter().flatten().filter(|file| file.column_count > 1) {
+        let path_hash = description.file_hashes.get(file.manifest_index);
+        let pseudonym = path_hash.map(|hash| draft.record.identify_columns(hash, file.column_count));
+        draft.record.file_identities.get_or_insert_default().extend(pseudonym);
+    }
     (draft.sources.paths, draft.sources.identities) = (description.file_hashes, description.file_identities);
     draft.sources.header_hashes = description.header_hashes;
+    draft.earlier_head_digests = description.earlier_head_digests;
     draft.record.summary_description_offset = Some(summary.description_offset);
     draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
     (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));

@@ -3,6 +3,7 @@
 //! `docs/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
 
 mod callability;
+mod refinement;
 mod row;
 mod slices;
 mod spelling;

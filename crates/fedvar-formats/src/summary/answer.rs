@@ -11,7 +11,7 @@ use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
     Operation, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, TaskAnswer, Totals, visit_rows,
 };
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, merge_intervals};
 
 use super::head::describe_invalid_summary;
 use super::legacy::lines::LegacyLine;
@@ -78,7 +78,14 @@ impl<'a> LoadedPlan<'a> {
         for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
             block.slice_totals.clone_from(totals);
         }
-        if source_plans.iter().all(|plan| plan.totals.is_empty()) {
+        if let (Some(plan), [PageSource { contig: SourceContig::Paged(contig), .. }]) = (dataset_plan, self.sources)
+            && evaluator.strata.is_refined
+        {
+            let intervals = merge_intervals(plan.selections.iter().map(|selection| selection.interval).collect());
+            let refine_block = |block: &Block| block.refine_strata(&contig.strata, evaluator.strata, &intervals);
+            blocks = blocks.iter().map(refine_block).collect::<Result<_, _>>()?;
+        }
+        if !self.plan.has_totals() {
             let mut answer = evaluator.evaluate(operation, &blocks)?;
             if let (Operation::Rows(selection), TaskAnswer::Region(answer), None) =
                 (operation, &mut answer, evaluator.groups)

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, complement};
 use fedvar_protocol::codec;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
-use fedvar_protocol::file_extents::{FileExtent, can_open_gap, find_shared_gaps};
+use fedvar_protocol::file_extents::{FileExtent, can_open_gap, find_common_clusters, find_shared_gaps, is_bounded};
 use serde::{Deserialize, Serialize};
 
 use super::PageLocation;
@@ -51,7 +52,11 @@ pub fn encode_files_page(
     files: impl Iterator<Item = (usize, ContigFile)>,
 ) -> Option<Bytes> {
     let extents = coverage.extents.get(key).filter(|extents| can_open_gap(extents.values()))?;
-    Some(codec::encode(&Vec::from_iter(files.map(|(index, file)| (file, extents.get(&index))))).into())
+    let common_clusters = find_common_clusters(extents.values());
+    let other_intervals = complement(&common_clusters);
+    let restrict_extent = |index| Some(extents.get(&index)?.restrict_clusters(&other_intervals));
+    let files = Vec::from_iter(files.map(|(index, file)| (file, restrict_extent(index))));
+    Some(codec::encode(&(files, common_clusters)).into())
 }
 
 /// Returns `strata` with the gaps that the files of `page` have without those of the `withdrawn` people.
@@ -67,15 +72,17 @@ pub fn derive_remaining_strata(
         has_known_people(&file.numbering, file.column_count, number_count)
             && extent.as_ref().is_none_or(FileExtent::is_valid)
     };
-    let files = codec::decode::<Vec<_>>(page).ok().filter(|files| files.iter().all(is_valid));
-    let mut files = files.ok_or_else(|| describe_invalid_summary("a contig's list of files is malformed"))?;
+    let content = codec::decode::<(Vec<_>, Vec<Interval>)>(page).ok();
+    let content = content.filter(|(files, clusters)| files.iter().all(is_valid) && clusters.iter().all(is_bounded));
+    let (mut files, common_clusters) =
+        content.ok_or_else(|| describe_invalid_summary("a contig's list of files is malformed"))?;
     let mut people = strata.select_people(|_| true);
     let withdrawn: SampleSet = withdrawn.iter().copied().collect();
     people.remove_all(&withdrawn);
     files.retain(|(file, _)| file.column_count == 0 || file.iter_people().any(|person| people.contains(person.0)));
     let extents = Vec::from_iter(files.iter().map(|(_, extent)| extent.as_ref()));
     let mut builder = StrataBuilder::default();
-    for ((file, _), gaps) in files.iter().zip(find_shared_gaps(&extents, base_count)) {
+    for ((file, _), gaps) in files.iter().zip(find_shared_gaps(&extents, &common_clusters, base_count)) {
         match file.column_count {
             0 => builder.add_sites_only_file_with_gaps(file.profile, &gaps),
             _ => builder.add_people_with_gaps(file.profile, &gaps, file.iter_people()),

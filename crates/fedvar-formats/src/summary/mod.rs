@@ -29,7 +29,7 @@ pub use self::head::{
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::key_search::search_keys;
-pub use self::keys::{find_breakends, find_keys};
+pub use self::keys::{find_keys, find_structural_variants};
 pub use self::legacy::*;
 pub use self::page::{AnySummary, PageRead, PageSource, SourceContig};
 pub use self::part::{DosageCheckpoint, EncodedPart};

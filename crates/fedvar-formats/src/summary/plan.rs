@@ -19,6 +19,9 @@ pub struct Precision {
 impl Precision {
     pub fn predict(evaluator: &Evaluator<'_>, operation: &Operation) -> Self {
         let has_totals = matches!(operation, Operation::Exists(_) | Operation::Count(_));
+        if evaluator.strata.is_refined {
+            return Self { detail: Detail::Calls, uses_totals: false };
+        }
         let uses_totals =
             has_totals && evaluator.options.keeps_every_variant() && !evaluator.options.is_single_position;
         Self { detail: evaluator.predict_detail(operation), uses_totals }
@@ -69,9 +72,27 @@ impl PagePlan {
         operation: &Operation,
         precision: Precision,
     ) -> Option<Self> {
+        Self::with_shared_positions(sources, evaluator, operation, precision, &[])
+    }
+
+    /// Like [`Self::new`], but a count uses no totals of `shared_positions`, where two rows can be one variant.
+    pub fn with_shared_positions(
+        sources: &[PageSource<'_>],
+        evaluator: &Evaluator<'_>,
+        operation: &Operation,
+        precision: Precision,
+        shared_positions: &[Interval],
+    ) -> Option<Self> {
         let is_count = matches!(operation, Operation::Count(_));
-        let shared_intervals =
-            if is_count && precision.uses_totals { find_shared_intervals(sources) } else { Vec::new() };
+        let shared_intervals = if is_count && precision.uses_totals {
+            merge_intervals([&find_shared_intervals(sources), shared_positions].concat())
+        } else {
+            Vec::new()
+        };
+        let is_selected = |position: &Interval| {
+            operation.get_selection().is_some_and(|selection| selection.interval.overlaps(*position))
+        };
+        let merges_rows = shared_positions.iter().any(is_selected);
         let mut plan = Self {
             reads: Vec::new(),
             precision,
@@ -79,7 +100,7 @@ impl PagePlan {
             source_plans: Vec::with_capacity(sources.len()),
         };
         for (source_index, &source) in sources.iter().enumerate() {
-            let planner = SourcePlanner { source_index, source, evaluator, is_count };
+            let planner = SourcePlanner { source_index, source, evaluator, is_count, merges_rows };
             let mut source_plan = SourcePlan {
                 selections: Vec::new(),
                 detail: if source.file.is_some_and(FileColumns::needs_calls) {
@@ -118,6 +139,11 @@ impl PagePlan {
         }
     }
 
+    /// Returns whether stored totals stand for some rows.
+    pub fn has_totals(&self) -> bool {
+        self.source_plans.iter().any(|plan| !plan.totals.is_empty())
+    }
+
     /// Returns the bytes of all reads.
     pub fn measure_size(&self) -> u64 {
         self.reads.iter().map(|read| read.range.end - read.range.start).sum()
@@ -129,6 +155,8 @@ struct SourcePlanner<'a> {
     source: PageSource<'a>,
     evaluator: &'a Evaluator<'a>,
     is_count: bool,
+    /// Counts pages lack the people by which rows are merged.
+    merges_rows: bool,
 }
 
 impl SourcePlanner<'_> {
@@ -174,7 +202,7 @@ impl SourcePlanner<'_> {
     /// Returns everybody with records, if the page index shows that they are the carriers of a count of `selection`.
     fn find_all_carriers(&self, selection: Selection) -> Option<SampleSet> {
         let SourceContig::Paged(contig) = self.source.contig else { return None };
-        if !self.is_count || self.is_masked() {
+        if !self.is_count || self.is_masked() || self.merges_rows {
             return None;
         }
         let start = selection.interval.start.max(selection.min_position);

@@ -126,7 +126,7 @@ impl PagedSummary {
         state.start.min(description.start)..state.end.max(description.end)
     }
 
-    /// The pages count the people of a stratum together, so they share their gaps: see [`Strata::adopt_gaps`].
+    /// Adds the gaps of each file to the strata: see [`Strata::add_gaps`].
     ///
     /// `metadata` holds [`Self::get_metadata_range`], and `get_length` returns the length of a contig of the reference.
     pub fn derive_version_3_coverage(
@@ -176,8 +176,8 @@ impl PagedSummary {
                 }
             }
             let strata = Arc::make_mut(strata);
-            strata.adopt_gaps(&builder.finish(&excluded_people));
             strata.has_calls_without_reads = true;
+            strata.add_gaps(&builder.finish(&excluded_people));
         };
         for (key, contig) in &mut self.contigs {
             restrict_strata(Some(key), &mut contig.strata);

@@ -157,7 +157,9 @@ pub fn summarize_dataset(
         Some(version) => directory.write_pointer(&version.path).map(|()| version.path.clone()),
         None => {
             let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
+            let head_digests = previous.as_ref().map(|version| version.list_head_digests(people.names.len()));
             let description = DatasetDescription {
+                earlier_head_digests: head_digests.transpose()?.unwrap_or_default(),
                 reference_digest: sources.reference_digest,
                 people: people.names,
                 excluded_people: excluded_numbers,
@@ -258,9 +260,9 @@ fn build_metadata(
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
-    let file_faults = merge.collect_faults(&description.file_hashes, &sources.targets);
-    description.coverage_findings = Some(file_faults.iter().map(|&(index, _, faults)| (index, faults)).collect());
-    description.file_faults = Some(file_faults);
+    let faulty_files = merge.collect_faults(&description.file_hashes, &sources.targets);
+    description.coverage_findings = Some(faulty_files.iter().map(|file| (file.manifest_index, file.faults)).collect());
+    description.faulty_files = Some(faulty_files);
     let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);
     description.ungenotyped_people = remaining_files.flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);

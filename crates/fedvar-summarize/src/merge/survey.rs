@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
+use fedvar_formats::description::FaultyFile;
 use fedvar_formats::summary::TargetSets;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::coverage_check::{FileFaults, PositionSamples};
+use fedvar_protocol::coverage_check::PositionSamples;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 use itertools::Itertools;
@@ -55,9 +56,9 @@ impl Merge<'_> {
         Ok(total)
     }
 
-    /// Returns [`fedvar_formats::description::DatasetDescription::file_faults`].
+    /// Returns [`fedvar_formats::description::DatasetDescription::faulty_files`].
     /// `file_hashes` are the path hashes in the order of the manifest, and `targets` are the files' own.
-    pub fn collect_faults(&self, file_hashes: &[NameHash], targets: &TargetSets) -> Vec<(usize, NameHash, FileFaults)> {
+    pub fn collect_faults(&self, file_hashes: &[NameHash], targets: &TargetSets) -> Vec<FaultyFile> {
         let mut samples = HashMap::<_, PositionSamples>::new();
         for file in self.iter_files().filter(|file| !file.is_excluded(self.excluded_people)) {
             let samples = samples.entry(file.profile.targets).or_default();
@@ -66,8 +67,13 @@ impl Merge<'_> {
         let faults = self.coverage.collect_faults(&samples, targets);
         let manifest_indexes: HashMap<_, _> = file_hashes.iter().zip(0..).collect();
         let files = self.iter_files().enumerate().filter_map(|(index, file)| {
-            Some((manifest_indexes[&file.path_hash], file.get_whole_path_identity(), *faults.get(&index)?))
+            Some(FaultyFile {
+                faults: *faults.get(&index)?,
+                manifest_index: manifest_indexes[&file.path_hash],
+                identity: file.get_whole_path_identity(),
+                column_count: file.column_count,
+            })
         });
-        files.sorted_by_key(|&(index, ..)| index).collect()
+        files.sorted_by_key(|file| file.manifest_index).collect()
     }
 }

@@ -8,6 +8,7 @@ use fedvar_evaluate::{
 use fedvar_formats::summary::{PagedSummary, TargetSets};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::gaps::FileGaps;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::file::FileEntry;
@@ -16,8 +17,8 @@ use foldhash::HashMap;
 pub(crate) struct ContigPeople {
     pub strata: Arc<Strata>,
     pub coverage: ContigCoverage,
-    /// See [`Strata::subset_gaps`].
-    pub subset_coverage: Option<ContigCoverage>,
+    /// The same people in [`Strata::refinement`], and the intervals in which the coverage of both differs.
+    pub refinement: Option<(Arc<Self>, Vec<Interval>)>,
     /// Set if `strata` have withdrawn people: one group of all the others.
     pub remaining_people: Option<Arc<[Group]>>,
     /// Set with `remaining_people`.
@@ -69,7 +70,7 @@ impl ContigPeople {
         Self {
             coverage: create_coverage(dataset, contig, &strata, &files.targets),
             strata: Arc::new(strata),
-            subset_coverage: None,
+            refinement: None,
             remaining_people: None,
             withdrawn_people: None,
             file_columns: identities.iter().map(|identity| columns_by_identity[identity].clone()).collect(),
@@ -85,7 +86,18 @@ impl ContigPeople {
         summary: &PagedSummary,
         remaining_strata: Option<Strata>,
     ) -> Self {
-        let mut strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata).clone();
+        let stored_strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata);
+        let strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        Self::from_strata(dataset, files, contig, &summary.targets, strata)
+    }
+
+    fn from_strata(
+        dataset: &Dataset,
+        files: &DatasetFiles,
+        contig: &ContigKey,
+        targets: &TargetSets,
+        strata: Arc<Strata>,
+    ) -> Self {
         let (mut remaining_people, mut withdrawn_people) = (None, None);
         if !files.withdrawn.is_empty() {
             let mut people = strata.select_people(|_| true);
@@ -94,19 +106,13 @@ impl ContigPeople {
             remaining_people = Some(Group::new(people, &strata)).filter(|group| !group.is_everybody(&strata));
             withdrawn_people = remaining_people.is_some().then(|| Arc::new(Group::new(withdrawn, &strata)));
         }
-        if let Some(remaining_strata) = remaining_strata {
-            strata = remaining_strata.into();
-        } else if remaining_people.is_some() && strata.subset_gaps.is_some() {
-            Arc::make_mut(&mut strata).apply_subset_gaps();
-        }
-        let subset_coverage = strata.subset_gaps.clone().map(|gaps| {
-            let mut strata = Strata::clone(&strata);
-            strata.gaps = gaps;
-            create_coverage(dataset, contig, &strata, &summary.targets)
+        let refinement = strata.refinement.as_ref().map(|refinement| {
+            let people = Self::from_strata(dataset, files, contig, targets, refinement.strata.clone());
+            (people.into(), refinement.intervals[usize::from(dataset.targets.is_some())].clone())
         });
         Self {
-            coverage: create_coverage(dataset, contig, &strata, &summary.targets),
-            subset_coverage,
+            coverage: create_coverage(dataset, contig, &strata, targets),
+            refinement,
             strata,
             remaining_people: remaining_people.map(|group| [group.with_withdrawn(withdrawn_people.clone())].into()),
             withdrawn_people,

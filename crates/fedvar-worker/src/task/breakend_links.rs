@@ -15,22 +15,33 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::context::TaskContext;
 use super::execute::Execution;
 use super::split::answer_operation;
+use crate::source::file::unlisted_links::get_unlisted_links;
 
 const MAX_CONCURRENT_LINK_COUNT: usize = 8;
 /// Among more breakends than this, somebody is assumed to carry one.
 const MAX_CHECKED_LINK_COUNT: usize = 256;
 
-/// Returns the links whose mate, or whose junction, the filter can keep in `selection`.
-pub(super) fn select_links(context: &TaskContext, selection: Selection) -> Vec<(ContigKey, BreakendLink)> {
-    let contig = context.get_contig();
+/// Returns the links whose mate, or whose junction, the filter can keep in `selection`, or `None` if they are unknown.
+pub(super) async fn select_links(
+    context: &TaskContext,
+    selection: Selection,
+) -> Result<Option<Vec<(ContigKey, BreakendLink)>>, TaskError> {
+    let (contig, filter) = (context.get_contig(), context.options.filter.as_ref());
     let mut links = contig.breakend_links.find_overlapping(selection.interval);
+    if !contig.unlisted_link_parts.is_empty()
+        && filter.is_none_or(|filter| filter.variant_types.overlaps(TypeSet::STRUCTURAL))
+    {
+        let Some(unlisted_links) = get_unlisted_links(context).await? else { return Ok(None) };
+        let unlisted_links = unlisted_links.iter().filter(|link| link.get_mate_span().overlaps(selection.interval));
+        links.extend(unlisted_links.map(|link| (contig.key.clone(), link.clone())));
+    }
     links.retain(|(key, link)| {
         let junction = link.create_junction().filter(|_| *key == contig.key);
         junction.into_iter().chain([link.create_mate()]).any(|variant| {
             selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
         })
     });
-    links
+    Ok(Some(links))
 }
 
 impl Execution<'_> {

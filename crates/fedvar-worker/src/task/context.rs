@@ -78,14 +78,11 @@ impl TaskContext {
 
     pub fn create_evaluator(&self) -> Evaluator<'_> {
         let contig = &self.get_contig().key;
-        let remaining_people = self.people.remaining_people.as_ref();
-        let is_subset = |groups| !remaining_people.is_some_and(|people| Arc::ptr_eq(people, groups));
-        let selects_people = self.groups.as_ref().is_some_and(is_subset) || self.options.returns_carriers;
         Evaluator {
             contig,
             sequence: self.access.dataset.reference.as_ref().and_then(|reference| reference.get_contig(contig)),
             strata: &self.people.strata,
-            coverage: self.people.subset_coverage.as_ref().filter(|_| selects_people).unwrap_or(&self.people.coverage),
+            coverage: &self.people.coverage,
             groups: self.groups.as_deref(),
             options: &self.options,
         }

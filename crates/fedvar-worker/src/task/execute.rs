@@ -7,7 +7,7 @@ use fedvar_evaluate::{CombinedPeople, EvaluationOptions, Evaluator, Group, RowBa
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{
@@ -16,6 +16,7 @@ use fedvar_protocol::task::{
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
+use crate::dataset::people::ContigPeople;
 use crate::source::file::junctions::{has_distant_junction, may_have_junction};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
@@ -123,6 +124,27 @@ impl Execution<'_> {
             check.await?;
         }
         let people = self.access.get_people(contig_number).await?;
+        let people = match &people.refinement {
+            Some((refined, intervals)) if *contig != self.task.contig || self.overlaps_task(intervals) => {
+                refined.clone()
+            }
+            _ => people,
+        };
+        Ok(Some(self.create_context(contig_number, people)))
+    }
+
+    fn overlaps_task(&self, intervals: &[Interval]) -> bool {
+        let is_overlapping = |interval| overlaps_any(intervals, interval);
+        self.task.coverage_intervals.iter().copied().any(is_overlapping)
+            || match &self.task.operation {
+                Operation::Lookup(lookups) => lookups.iter().any(|lookup| {
+                    is_overlapping(lookup.interval.enclose(lookup.search_interval).enclose(lookup.variant.span()))
+                }),
+                operation => operation.get_selection().is_some_and(|selection| is_overlapping(selection.interval)),
+            }
+    }
+
+    fn create_context(&self, contig_number: u32, people: Arc<ContigPeople>) -> TaskContext {
         let groups = match &self.groups {
             None => people.remaining_people.clone(),
             Some(PeopleGroups { sets, .. }) => {
@@ -132,7 +154,7 @@ impl Execution<'_> {
                 (groups.len() > 1 || !groups[0].is_everybody(&people.strata)).then_some(groups)
             }
         };
-        Ok(Some(TaskContext {
+        TaskContext {
             access: self.access.clone(),
             query_id: self.query_id,
             contig_number,
@@ -141,7 +163,21 @@ impl Execution<'_> {
             groups,
             options: self.task.options.clone(),
             usage: self.usage.clone(),
-        }))
+        }
+    }
+
+    /// The carriers of a region do not depend on the strata, so those of refined strata can come from stored totals.
+    async fn find_unrefined_hit(&self, context: &TaskContext) -> Result<Option<PartAnswer>, TaskError> {
+        let operation = &self.task.operation;
+        if !context.people.strata.is_refined
+            || matches!(operation, Operation::Rows(_))
+            || context.options.is_single_position
+        {
+            return Ok(None);
+        }
+        let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
+        let answer = Box::pin(answer_operation(&context, operation)).await?;
+        Ok(matches!(&answer.value, TaskAnswer::Region(answer) if answer.has_carrier).then_some(answer))
     }
 
     fn describe_missing_contig(&self) -> TaskError {
@@ -206,9 +242,12 @@ impl Execution<'_> {
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
         let TaskSpec { operation, coverage_intervals, early_positions, is_only_task, .. } = &*self.task.spec;
         let context = self.open_own_contig().await?;
-        let mut answer = match early_positions.is_empty() || !context.people.coverage.has_blocks() {
-            true => answer_operation(&context, operation).await?,
-            false => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
+        let mut answer = match self.find_unrefined_hit(&context).await? {
+            Some(answer) => answer,
+            None if early_positions.is_empty() || !context.people.coverage.has_blocks() => {
+                answer_operation(&context, operation).await?
+            }
+            None => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
         };
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
@@ -237,7 +276,7 @@ impl Execution<'_> {
         has_hit: bool,
     ) -> Result<bool, TaskError> {
         // Beside a hit, the result only prevents a hot block, so no link is read.
-        let links = select_links(context, selection);
+        let Some(links) = select_links(context, selection).await? else { return Ok(true) };
         if has_hit && !links.is_empty()
             || self.has_carried_link(links).await?
             || has_distant_junction(context, selection).await?
@@ -268,8 +307,9 @@ impl Execution<'_> {
             let position = part.start - region.on_x.start + region.on_y.start;
             let selection = Selection::overlapping(Interval::new(position, position));
             let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;
+            let Some(links) = select_links(&y_context, selection).await? else { return Ok(true) };
             return Ok(may_have_junction(&answer.value)
-                || self.has_carried_link(select_links(&y_context, selection)).await?
+                || self.has_carried_link(links).await?
                 || has_distant_junction(&y_context, selection).await?);
         }
         Ok(false)

@@ -489,7 +489,10 @@ async fn summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_sh
     fs::write(fixture.site.directory.join("samples.csv"), "sample,batch\nA,long\nB,long\nC,short\n").unwrap();
     fixture.check_source(source, &settings, &[("chr1:501:A:T", "absent", 3)]).await;
     let mut query = json!({"kind": "count", "assembly": "GRCh38", "target": "chr1:200001:A:T"});
-    assert_eq!(fixture.cluster.fetch_result(query.clone()).await["verdict"], "absent");
+    fixture.check_source(source, &settings, &[("chr1:200001:A:T", "absent", 2)]).await;
+    query["people"] = json!({"batch": ["long"]});
+    let result = fixture.cluster.fetch_result(query.clone()).await;
+    assert_eq!((&result["verdict"], &result["sample_count"]), (&json!("absent"), &json!(2)));
     query["people"] = json!({"batch": ["short"]});
     assert_eq!(fixture.cluster.fetch_result(query).await["verdict"], "inconclusive");
 }

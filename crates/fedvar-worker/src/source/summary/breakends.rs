@@ -1,10 +1,12 @@
-//! Finds the junctions of a summary of version 3, which has only their breakends, from its Keys pages.
+//! Finds the junctions of a summary of version 3, and its variants with two spellings, from its Keys pages.
 
 use std::sync::Arc;
 
 use fedvar_evaluate::EvaluationOptions;
-use fedvar_formats::summary::{AnySummary, PageRead, Section, find_breakends};
+use fedvar_formats::summary::{AnySummary, PageRead, Section, find_structural_variants};
+use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::breakend::infer_junction;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
@@ -21,7 +23,53 @@ use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
 
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
 /// Below more breakends than this, somebody is assumed to carry one.
-const MAX_CHECKED_BREAKEND_COUNT: usize = 64;
+const MAX_CHECKED_BREAKEND_COUNT: usize = 1024;
+const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
+
+/// What follows from the structural variants of one contig. It has no bases or people, and outlives the TTL.
+struct StructuralIndex {
+    junctions: Vec<Variant>,
+    /// The positions at which two rows are spellings of one variant.
+    shared_positions: Vec<Interval>,
+}
+
+impl StructuralIndex {
+    fn new(contig: &ContigKey, mut variants: Vec<Variant>) -> Self {
+        let junctions = variants.iter().filter_map(|breakend| infer_junction(contig, breakend));
+        let junctions = Vec::from_iter(junctions.map(|junction| Variant { reference: "N".into(), ..junction }));
+        for variant in &mut variants {
+            if let Some(alternate) = canonicalize_alternate(&variant.alternate) {
+                variant.alternate = alternate;
+            }
+        }
+        variants.sort_unstable();
+        let pairs = variants.windows(2).filter(|pair| pair[0] == pair[1]);
+        let shared_positions = pairs.map(|pair| Interval::new(pair[0].position, pair[0].position)).collect();
+        Self { junctions, shared_positions }
+    }
+
+    fn memory_size(&self) -> usize {
+        size_of_val(&*self.junctions) + size_of_val(&*self.shared_positions)
+    }
+}
+
+/// Returns the positions at which the totals of the summaries of `file_numbers` can count a person's variant twice.
+pub(super) async fn list_shared_positions(
+    context: &TaskContext,
+    file_numbers: &[u32],
+) -> Result<Vec<Interval>, TaskError> {
+    let indexes = get_structural_indexes(context, file_numbers.to_vec()).await?;
+    Ok(indexes.iter().flat_map(|index| &index.shared_positions).copied().collect())
+}
+
+async fn get_structural_indexes(
+    context: &TaskContext,
+    file_numbers: Vec<u32>,
+) -> Result<Vec<Arc<StructuralIndex>>, TaskError> {
+    let loads = stream::iter(file_numbers).map(|file_number| get_structural_index(context, file_number));
+    let indexes: Vec<_> = loads.buffered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?;
+    Ok(indexes.into_iter().flatten().collect())
+}
 
 /// Returns whether somebody may carry a junction that starts before `selection`, and that the filter can keep.
 pub(crate) async fn has_version_3_junction(context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
@@ -34,23 +82,23 @@ pub(crate) async fn has_version_3_junction(context: &TaskContext, selection: Sel
             parts.map(|part| part.file_number).filter(|&number| dataset.get_file(number).content.covers_structural),
         );
     }
-    let loads = stream::iter(file_numbers).map(|file_number| get_junctions(context, file_number));
-    let lists: Vec<_> = loads.buffered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?;
+    let indexes = get_structural_indexes(context, file_numbers).await?;
     let is_related = |junction: &&Variant| {
         (selection.min_position..position).contains(&junction.position)
             && junction.end >= position
             && context.options.may_keep_junction(&contig.key, junction)
     };
-    let junctions = lists.iter().flatten().flat_map(|list| list.iter()).filter(is_related);
+    let junctions = indexes.iter().flat_map(|index| &index.junctions).filter(is_related);
     let mut starts = Vec::from_iter(junctions.map(|junction| junction.position));
     starts.sort_unstable();
     starts.dedup();
-    for &start in starts.iter().take(MAX_CHECKED_BREAKEND_COUNT) {
-        if has_structural_variant(context, start).await? {
-            return Ok(true);
-        }
+    let Some(&first_start) = starts.first() else { return Ok(false) };
+    // Somebody carries most breakends, so the first check usually decides.
+    if starts.len() > MAX_CHECKED_BREAKEND_COUNT || has_structural_variant(context, first_start).await? {
+        return Ok(true);
     }
-    Ok(starts.len() > MAX_CHECKED_BREAKEND_COUNT)
+    let checks = stream::iter(starts.into_iter().skip(1)).map(|start| has_structural_variant(context, start));
+    checks.buffered(MAX_CONCURRENT_CHECK_COUNT).try_any(std::future::ready).await
 }
 
 /// Returns whether one of the task's people may carry a structural variant that starts at `position`.
@@ -71,29 +119,31 @@ async fn has_structural_variant(context: &TaskContext, position: u64) -> Result<
     Ok(answer_from_summaries(&context, &operation).await?.is_none_or(|answer| may_have_junction(&answer.value)))
 }
 
-/// Returns `None` for a summary of another version, or without structural variants on the contig. Like the junctions
-/// in the catalog, the result has no bases or people, and outlives the TTL.
-async fn get_junctions(context: &TaskContext, file_number: u32) -> Result<Option<Arc<Vec<Variant>>>, TaskError> {
+/// Returns `None` for a summary of another version, or without structural variants on the contig.
+async fn get_structural_index(
+    context: &TaskContext,
+    file_number: u32,
+) -> Result<Option<Arc<StructuralIndex>>, TaskError> {
     let (summary, contig_key) = (context.access.get_summary_head(file_number).await?, context.get_contig().key.clone());
     let AnySummary::Paged(head) = &*summary else { return Ok(None) };
     let contig = head.contigs.get(&contig_key).filter(|contig| head.is_version_3 && contig.strata.covers_structural());
     let Some(contig) = contig else { return Ok(None) };
     let key = CacheKey::Breakends { file_number, contig_number: context.contig_number };
-    if let Some(junctions) = context.access.find_index(key) {
-        return Ok(Some(junctions));
+    if let Some(index) = context.access.find_index(key) {
+        return Ok(Some(index));
     }
     context.record_site_read();
     let pages = Vec::from_iter(contig.index.iter_pages(Section::Keys, 0));
-    let load_junctions = move |access: DatasetAccess| async move {
+    let load_index = move |access: DatasetAccess| async move {
         let reads = Vec::from_iter(pages.iter().map(|page| PageRead::new(0, page.location.clone())));
         let reader = PageReader { access: &access, reads: &reads, file_numbers: &[file_number] };
         let requests = stream::iter(reader.group_reads((0..reads.len()).collect()));
         let mut responses =
             requests.map(|indexes| reader.read_pages(indexes)).buffered(MAX_CONCURRENT_REQUEST_COUNT).boxed();
-        let mut breakends = Vec::new();
+        let mut variants = Vec::new();
         while let Some(contents) = responses.try_next().await? {
             for (index, content) in contents {
-                find_breakends(pages[index].interval, &content, &mut breakends).ok_or_else(|| {
+                find_structural_variants(pages[index].interval, &content, &mut variants).ok_or_else(|| {
                     DataFailure::InvalidSummary {
                         dataset: access.dataset.definition.id.to_string(),
                         cause: "a page of keys is malformed".into(),
@@ -102,9 +152,8 @@ async fn get_junctions(context: &TaskContext, file_number: u32) -> Result<Option
                 tokio::task::yield_now().await;
             }
         }
-        let junctions = breakends.iter().filter_map(|breakend| infer_junction(&contig_key, breakend));
-        let junctions = Vec::from_iter(junctions.map(|junction| Variant { reference: "N".into(), ..junction }));
-        Ok(access.store_index(key, size_of_val(&*junctions), junctions))
+        let index = StructuralIndex::new(&contig_key, variants);
+        Ok(access.store_index(key, index.memory_size(), index))
     };
-    context.access.join_load(key, load_junctions).await.map(Some)
+    context.access.join_load(key, load_index).await.map(Some)
 }

@@ -13,6 +13,7 @@ use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, Ta
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
+use self::breakends::list_shared_positions;
 use self::keys::look_up_in_keys;
 use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
@@ -131,6 +132,10 @@ struct SummarySet {
 }
 
 impl SummarySet {
+    fn has_version_3(&self) -> bool {
+        self.summaries.iter().any(|(_, summary)| matches!(&**summary, AnySummary::Paged(head) if head.is_version_3))
+    }
+
     /// A summary before version 4 holds `0/0` with DP 0 as a call.
     fn create_evaluator<'a>(&self, context: &'a TaskContext) -> Evaluator<'a> {
         let is_current = |summary: &AnySummary| matches!(summary, AnySummary::Paged(head) if !head.is_version_3);
@@ -173,7 +178,20 @@ fn answer_from_pages<'a>(
     let answer = async move {
         let ((sources, file_numbers), evaluator) = (set.list_sources(context), set.create_evaluator(context));
         let mut precision = Precision::predict(&evaluator, operation);
-        while let Some(mut plan) = PagePlan::new(&sources, &evaluator, operation, precision) {
+        let mut shared_positions = Vec::new();
+        while let Some(mut plan) =
+            PagePlan::with_shared_positions(&sources, &evaluator, operation, precision, &shared_positions)
+        {
+            if matches!(operation, Operation::Count(_))
+                && plan.has_totals()
+                && shared_positions.is_empty()
+                && set.has_version_3()
+            {
+                shared_positions = Box::pin(list_shared_positions(context, &file_numbers)).await?;
+                if !shared_positions.is_empty() {
+                    continue;
+                }
+            }
             let size = plan.measure_size();
             if let Some(halves) = split_in_halves(context, operation).filter(|_| size > MAX_PLAN_SIZE) {
                 return answer_halves(context, set, halves).await;

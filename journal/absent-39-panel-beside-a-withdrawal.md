@@ -1,0 +1,18 @@
+# A panel counted as a genome if somebody was withdrawn in the same registration
+
+**Found by** a review of the exemption for withdrawals, and by the tester of summaries.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| In a summary with sparse files, a genome was rewritten as a panel. | The catalog lacked each file's columns, so any changed file could be one that had lost a column. | The description has the columns of each file with a fault, and the record a keyed hash of them. A changed file is exempt only if it had a fault and more columns. |
+| A person's genome was removed, and their panel stayed. | A fault belongs to all files of a person, and each unchanged file was exempt. | If the active dataset passed the check, a file whose people lose another one is checked again, and so is each file of a summary. |
+
+**Cost.** 8 bytes of the record for each sparse multi-sample file.
+
+**Tests.** `test_genome_beside_sparse_files_cannot_become_a_panel` and `test_panel_whose_person_loses_a_genome_is_refused`.
+
+## Open: the active summary is of 0.2
+
+Its record has only each file's path, and its update state only one hash of the manifest row, the size and the times, which any copy changes. So a file that became a panel cannot be told
+from a panel that 0.2 accepted. Refusing both [kept withdrawn people counted](found-withdrawal-refused.md), and was undone. This concerns only the first registration of an updated summary,
+and only if it withdraws somebody: `test_rewritten_file_of_an_old_summary_is_checked` in `tests/known_bugs`.
