@@ -52,3 +52,8 @@ If that would take over 128 MiB beyond 64 KiB of each file, such a region is inc
 still inconclusive above that limit, or if somebody has another structural variant at a breakend's position.
 
 **Test.** `test_region_below_many_filtered_breakends_is_absent`.
+
+## Open: a mate without a record, in data of 0.2
+
+Such a mate can be named on any contig, so a worker would have to scan a whole dataset before its first empty region. That was not attempted:
+`test_mate_without_a_record_is_not_absent` in `tests/known_bugs`.

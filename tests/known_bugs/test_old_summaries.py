@@ -40,3 +40,11 @@ def test_rewritten_file_of_an_old_summary_is_checked(federation):
     federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
     arguments = ["--summary", "summary", "--samples", "samples.tsv"]
     check_promise(federation.is_refused(*arguments, whole_genome=False), "an accepted panel")
+
+
+@mark_known_bug("absent-18: a summary of 0.2 does not link a breakend to a mate without a record")
+def test_mate_without_a_record_is_not_absent(federation):
+    """P1 has a breakend at chr1:1000 whose mate is chr2:5000, and a deletion at chr2:100."""
+    copy_summary(federation, "unpaired-mate")
+    federation.add_dataset("--summary", "summary")
+    federation.check_not_absent(region="chr2:4900-5100", filter={"variant_types": ["SV"]})
