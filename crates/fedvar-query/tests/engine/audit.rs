@@ -170,3 +170,16 @@ async fn site_gets_no_task_before_the_record_is_stored() {
     assert_eq!((json!(record.id.to_string()), record.sites), (document["id"].clone(), number_site(&cluster, "s1")));
     assert_eq!(cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records.len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the early audit record keeps the request in the quota")]
+async fn release_frees_the_quota_of_the_request() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    let variants = Vec::from_iter((1..=100).map(|index| format!("chr1:{index}:A:A{}", "C".repeat(1000))));
+    let document = cluster.run_query(json!({"kind": "exists", "variants": variants})).await;
+    let user = crate::cluster::create_user("alice");
+    cluster.engine.release_query(document["id"].as_str().unwrap(), &user).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let byte_count: u64 = cluster.ledger.read_manifest().byte_counts_by_owner.values().sum();
+    assert!(byte_count < 10_000, "the early audit record keeps the request in the quota: {byte_count} bytes");
+}
