@@ -37,3 +37,24 @@ batch of an uncommitted query commits after a later one of its segment, and its 
 
 **Tests.** `rows_of_an_uncommitted_query_are_freed_after_a_crash`, `rows_of_a_crashed_executor_are_freed_before_its_successor_ends_the_query`,
 `discarded_rows_of_an_uncommitted_query_are_in_no_outcome` and `rows_of_a_committed_outcome_survive_a_repeated_batch_and_a_crash`.
+
+## Rows of a live coordinator whose commit failed
+
+**Found by** the tester of this fix.
+
+**Symptom.** A coordinator was paused for 5.5 s during an upload. The query got 503, and 5 of its 6.2 MiB stayed in the quota with no ID to
+release. Once, 0.95 MiB stayed after a pause.
+
+**Cause.** Rows count as referenced from the proposal of their outcome on, so that no drop releases those of a committed result. That
+stayed so after a rejection for discarded or expired rows, and after a commit whose result was unknown. The writer then removed the ledger's
+record of the rows. An upload that committed after its timeout was not released either; it is the likely cause of the 0.95 MiB.
+
+**Fix.** A permanent rejection releases the rows. After a commit or an upload with an unknown result, the writer has the ledger discard the
+rows once it has dropped them. That changes nothing if the outcome was committed first, and rejects it otherwise.
+
+**Options.** Discarding after every drop would race with the new rows of a merge that starts again.
+
+**Cost.** Such a discard seals the segments of its rows.
+
+**Tests.** `rows_that_follow_a_discard_are_freed_when_their_outcome_is_rejected` and
+`rows_of_a_cancelled_commit_are_kept_only_with_their_outcome`.

@@ -6,12 +6,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fedvar_ledger::manifest::{OwnerHash, Segment, SegmentId, SegmentKind};
-use fedvar_ledger::{Ledger, LedgerResult};
+use fedvar_ledger::{Ledger, LedgerResult, QueryId};
 use fedvar_protocol::tuning::ResultTuning;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::audit::{MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
@@ -43,6 +44,8 @@ pub(crate) struct Store {
     pub index_cache: IndexCache,
     /// The rows of the queries that have not ended.
     pub uploads: Mutex<Vec<Weak<UploadedChunks>>>,
+    /// By query, the time of an upload or a first commit whose result is unknown. No drop releases such rows.
+    pub unconfirmed_query_ids: Mutex<BTreeMap<QueryId, Instant>>,
     pub upload_permits: Arc<Semaphore>,
     pub audit_search_permits: Semaphore,
     /// A lower bound on the bytes of each heavy user in the audit segments.
@@ -120,6 +123,7 @@ impl ResultStore {
             latencies: Default::default(),
             index_cache: Default::default(),
             uploads: Default::default(),
+            unconfirmed_query_ids: Default::default(),
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             audit_search_permits: Semaphore::new(MAX_AUDIT_SEARCH_COUNT),
             audit_byte_counts: Default::default(),

@@ -1,4 +1,4 @@
-//! Frees the rows that a lost coordinator wrote for queries that it did not end.
+//! Frees the rows that a lost coordinator wrote for queries that it did not end, and those of failed commits.
 //!
 //! Safety does not depend on this module's view of who is lost: the ledger rejects an outcome with discarded rows.
 
@@ -16,6 +16,8 @@ use crate::store::Store;
 
 /// The leader discards the rows of a writer that has not answered it for this long.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A write with an unknown result can reach the local manifest this much later.
+const UNCONFIRMED_ID_TTL: Duration = Duration::from_secs(600);
 
 pub async fn run_row_cleanup(store: Arc<Store>) {
     let (mut passes, mut loss_times) = (Passes::start(&store, "free orphaned rows").await, BTreeMap::new());
@@ -46,12 +48,15 @@ impl Store {
         let uploads: Vec<_> = self.uploads.lock().iter().filter_map(Weak::upgrade).collect();
         let active_ids: BTreeSet<_> = uploads.iter().filter_map(|upload| upload.query_id).collect();
         let mut commands = Vec::new();
+        let mut unconfirmed_ids = self.unconfirmed_query_ids.lock();
         for (&id, writers) in &uncommitted_queries {
-            let is_discarded = writers.iter().all(is_lost);
-            if is_discarded || writers.contains(&own_executor) && !active_ids.contains(&id) {
+            let is_dropped = writers.contains(&own_executor) && !active_ids.contains(&id);
+            let is_discarded = writers.iter().all(is_lost) || is_dropped && unconfirmed_ids.contains_key(&id);
+            if is_discarded || is_dropped {
                 commands.push(ManifestCommand::RemoveUncommittedRows { id, is_discarded });
             }
         }
+        unconfirmed_ids.retain(|id, time| uncommitted_queries.contains_key(id) || time.elapsed() < UNCONFIRMED_ID_TTL);
         for query in running_queries {
             if query.row_writers.iter().all(|writer| *writer == query.executor || is_lost(writer)) {
                 commands.push(ManifestCommand::DiscardQueryRows { id: query.id, executor: query.executor });

@@ -14,6 +14,7 @@ use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, QueryId};
 use fedvar_protocol::{Digest, codec};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::hash_owner;
 use crate::segment::batch::{BatchBuilder, Item, PlainFrames};
@@ -68,14 +69,18 @@ impl Item for RowFrames {
     }
 }
 
+impl UploadedChunks {
+    fn build_release_command(&self) -> Option<ManifestCommand> {
+        let frames: Vec<_> = self.locations.lock().iter().map(|location| (*location, location.size)).collect();
+        let is_needed = !frames.is_empty() && !self.is_referenced.load(Ordering::Relaxed);
+        is_needed.then_some(ManifestCommand::ReleaseFrames { owner: self.owner, frames, key: None, shared_size: None })
+    }
+}
+
 impl Drop for UploadedChunks {
     fn drop(&mut self) {
-        let frames: Vec<_> = self.locations.get_mut().iter().map(|location| (*location, location.size)).collect();
-        if let Some(store) = self.store.upgrade().filter(|_| !frames.is_empty() && !*self.is_referenced.get_mut()) {
-            let (ledger, command) = (
-                store.ledger.clone(),
-                ManifestCommand::ReleaseFrames { owner: self.owner, frames, key: None, shared_size: None },
-            );
+        if let Some((store, command)) = self.store.upgrade().zip(self.build_release_command()) {
+            let ledger = store.ledger.clone();
             // If this fails, the chunks expire with their segments.
             store.spawn(async move { drop(ledger.propose_manifest_change(command).await) });
         }
@@ -97,6 +102,10 @@ impl ChunkSet {
 
     pub fn count_chunks(&self) -> usize {
         self.inline_chunks.len() + self.locations.len()
+    }
+
+    pub(crate) fn get_upload_query_id(&self) -> Option<QueryId> {
+        self.upload.as_ref()?.query_id
     }
 
     pub(crate) fn set_referenced(&self, is_referenced: bool) {
@@ -204,7 +213,9 @@ impl ChunkWriter {
             let frames = store.local.run_computation(encode).await?;
             let query_id = query_id.filter(|_| store.ledger.has_command_version(3));
             let frames = RowFrames { frames, query_id, executor: store.ledger.get_executor_id(), owner };
-            let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
+            let result = store.get_writer(SegmentKind::Rows).write_frames(frames).await;
+            let locations = result
+                .inspect_err(|_| store.unconfirmed_query_ids.lock().extend(query_id.zip(Some(Instant::now()))))?;
             upload.locations.lock().extend(&locations);
             drop(permit);
             Ok(locations)
@@ -219,6 +230,17 @@ impl ChunkWriter {
             self.locations.extend(upload.await.map_err(|error| LedgerError::NoQuorum(error.to_string()))??);
         }
         Ok(())
+    }
+
+    /// Unlike a drop, waits until the chunks no longer count in the quota, unless the ledger is unavailable.
+    pub async fn release_chunks(mut self) {
+        futures::future::join_all(self.pending_uploads.drain(..)).await;
+        if let Some(upload) = &self.upload
+            && let Some(command) = upload.build_release_command()
+            && self.store.ledger.change_manifest(command).await.is_ok()
+        {
+            upload.locations.lock().clear();
+        }
     }
 
     pub async fn finish(mut self) -> LedgerResult<ChunkSet> {

@@ -122,7 +122,10 @@ impl Store {
         let mut locations = outcome.iter().flat_map(|outcome| outcome.chunks.locations.iter());
         match locations.all(|location| self.find_segment(location.segment).is_some()) {
             true => Ok(()),
-            false => Err(LedgerError::Unavailable("the first rows expired before the query ended".into())),
+            false => {
+                outcome.inspect(|outcome| outcome.chunks.set_referenced(false));
+                Err(LedgerError::Unavailable("the first rows expired before the query ended".into()))
+            }
         }
     }
 
@@ -178,8 +181,17 @@ impl Store {
     }
 
     /// Returns the record of `query`, or of an earlier query with its ID or key.
-    pub async fn commit_query(&self, mut query: NewQuery) -> LedgerResult<QueryRecord> {
+    pub async fn commit_query(&self, query: NewQuery) -> LedgerResult<QueryRecord> {
         self.ledger.check_disks()?;
+        let Some(id) = query.state.get_outcome().and_then(|outcome| outcome.chunks.get_upload_query_id()) else {
+            return self.propose_until_decided(query).await;
+        };
+        // After an error or a cancellation, the row cleanup discards the rows unless the outcome was committed.
+        self.unconfirmed_query_ids.lock().insert(id, Instant::now());
+        Box::pin(self.propose_until_decided(query)).await.inspect(|_| _ = self.unconfirmed_query_ids.lock().remove(&id))
+    }
+
+    async fn propose_until_decided(&self, mut query: NewQuery) -> LedgerResult<QueryRecord> {
         while !self.propose_query(&query).await? {
             self.pass_barrier().await?;
             query.checked_batch_count = self.ledger.read_manifest().batch_count;
@@ -190,6 +202,7 @@ impl Store {
             match first {
                 Some(first) => return Ok(discard_unused_chunks(query.state.get_outcome(), first)),
                 None if self.has_discarded_rows(query.header.id, query.state.get_outcome()) => {
+                    query.state.get_outcome().inspect(|outcome| outcome.chunks.set_referenced(false));
                     let message = "the rows were discarded while the leader could not reach this coordinator";
                     return Err(LedgerError::Unavailable(message.into()));
                 }

@@ -386,3 +386,44 @@ async fn dropped_rows_of_an_uncommitted_query_leave_no_record() {
     assert!(cluster[1].read_manifest().header.uncommitted_row_writers.is_empty());
     assert_no_rows_count(&cluster[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_follow_a_discard_are_freed_when_their_outcome_is_rejected() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let (member, submission) = (&cluster[0], create_submission(&cluster[0], None));
+    let id = submission.id;
+    let mut writer = member.results.create_chunk_writer("alice", Default::default(), Bytes::clone).with_query_id(id);
+    for chunk_index in 0..16 {
+        writer.append_chunk(vec![7; 32 << 10].into()).await.unwrap();
+        if chunk_index == 7 {
+            sleep(Duration::from_secs(1)).await;
+            member.change_manifest(ManifestCommand::RemoveUncommittedRows { id, is_discarded: true }).await.unwrap();
+        }
+    }
+    let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("complete") };
+    let result = member.results.submit_query(submission, Some(outcome)).await;
+    assert!(matches!(result, Err(LedgerError::Unavailable(_))), "{result:?}");
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(member.read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_a_cancelled_commit_are_kept_only_with_their_outcome() {
+    for is_committed in [false, true] {
+        let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+        let (member, submission) = (&cluster[0], create_submission(&cluster[0], None));
+        let (id, outcome) = (submission.id, upload_rows(member, submission.id, 512).await);
+        let mut commit = Box::pin(member.results.submit_query(submission, Some(outcome)));
+        assert!(futures::poll!(&mut commit).is_pending());
+        if is_committed {
+            sleep(Duration::from_secs(1)).await;
+        }
+        drop(commit);
+        if is_committed {
+            assert_rows_are_kept(&cluster, id, 512).await;
+        } else {
+            sleep(Duration::from_secs(30)).await;
+            assert!(member.results.get_status().byte_count < 4 << 10, "{}", member.results.get_status().byte_count);
+        }
+    }
+}
