@@ -42,3 +42,30 @@ owner's quota. The other sites are read twice even if the slow site then answers
 half of its remaining time.
 
 **Test.** `hung_site_in_a_streaming_merge_leaves_a_slowed_site_complete`.
+
+## The waiting run kept its row buffer and its quota
+
+**Found by** the tester of the second run.
+
+**Symptom.** Beside one hung site, 4 of a user's 12 large `records` queries lost the healthy site too. A result of 6.2 MiB failed with
+`quota_exceeded` in a share of 8 MiB.
+
+**Cause.** A blocked first run kept its row buffer and its stored rows until the deadline. Later queries waited for a buffer until their
+own deadlines, and the rows of both runs counted in the quota.
+
+**Fix.** The first run has only what nobody else needs. After the second run has ended, a first run that is still blocked is given up when
+another query waits for a buffer. If either run reaches the quota or fills the disks, the first run's rows are released. A second run that
+has failed for that reason runs again alone, after the ledger has applied the releases.
+
+**Options.** Without a second run, a site with one long read is given up at half of the timeout, or an estimate decides. Both were bugs
+above. Releasing the buffer when the second run starts would leave the first run's memory without a bound.
+
+**Cost.** When buffers or quota are short, a site that blocks the merge for half of the remaining time is incomplete, as in version 0.2.
+Near the quota, the other sites can be read three times.
+
+**What remains.** As in version 0.2, a blocked query keeps its buffer for half of its remaining time, and a query with a much shorter
+timeout can expire while it waits for one.
+
+**Tests.** `queries_that_a_hung_site_blocks_leave_their_row_buffers_to_waiting_queries`,
+`result_that_fits_the_quota_once_is_stored_beside_a_blocking_site`, and the control
+`slow_site_has_the_whole_timeout_while_no_query_waits_for_a_row_buffer`.

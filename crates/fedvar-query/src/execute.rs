@@ -8,13 +8,13 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::fallback::FallbackTrigger;
 use crate::hot::HotView;
 use crate::merge::{
     Acceptance, BaselineError, CompleteDatasets, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass,
@@ -45,12 +45,15 @@ pub(crate) trait ChunkSink: Send {
     /// Discards the chunks so far.
     fn restart(&mut self);
 
+    /// As [`Self::restart`], but waits until the chunks no longer count in the quota.
+    fn release_chunks(&mut self) -> impl Future<Output = ()> + Send;
+
     /// Returns a sink for another run of the same query.
     fn create_empty_sink(&self) -> Self;
 }
 
 /// The index and the reason of each failed site.
-type SiteFailures = Vec<(usize, String)>;
+pub(crate) type SiteFailures = Vec<(usize, String)>;
 
 /// What an execution had when it met a retired dataset.
 pub(crate) struct EarlierResults {
@@ -60,14 +63,14 @@ pub(crate) struct EarlierResults {
 }
 
 pub(crate) struct RunState<'a> {
-    /// Gets the failures with which the fallback run starts. `None` in that run.
-    pub fallback_trigger: Option<&'a SetOnce<SiteFailures>>,
+    /// `None` in the fallback run.
+    pub fallback_trigger: Option<&'a FallbackTrigger>,
     /// Those of the query's previous plan. A run that meets a retired dataset leaves its own here.
     pub earlier_results: &'a mut Option<EarlierResults>,
 }
 
 impl RunState<'_> {
-    /// A fallback run takes no buffer, because the first runs that it would wait for keep theirs until their deadlines.
+    /// A fallback run takes no buffer, because the first runs that it would wait for keep theirs until it has ended.
     async fn reserve_row_buffer(&self, plan: &Plan, permit: &AdmissionPermit, deadline: Instant) -> impl Send + use<> {
         match self.fallback_trigger {
             Some(_) => timeout_at(deadline, permit.reserve_row_buffer(plan)).await.ok().flatten(),
@@ -124,7 +127,7 @@ struct Execution<'a, S> {
     common_variants: CommonVariants,
     /// The task for which a streaming merge waits, and the time from which the other sites need the rest.
     blocking_task: Option<(usize, Instant)>,
-    fallback_trigger: Option<&'a SetOnce<SiteFailures>>,
+    fallback_trigger: Option<&'a FallbackTrigger>,
     sink: &'a mut S,
     has_read_site: bool,
 }
@@ -408,7 +411,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                             () = tokio::task::yield_now() => {}
                         }
                     }
-                    MergeStep::Blocked(task_index) if self.check_blocking_task(task_index) => continue,
+                    MergeStep::Blocked(task_index) if self.check_blocking_task(task_index, permit) => continue,
                     MergeStep::Blocked(_) => self.wait_for_events(&mut events).await,
                 }
             } else if self.merger.is_finished() {
@@ -688,12 +691,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     /// Once a task has blocked the merge for half of the remaining time, starts the fallback run without its site.
     /// The fallback run itself fails such a site. Returns whether it did.
-    fn check_blocking_task(&mut self, task_index: usize) -> bool {
+    fn check_blocking_task(&mut self, task_index: usize, permit: &AdmissionPermit) -> bool {
         let now = Instant::now();
         self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
         let remaining_time = self.deadline.saturating_duration_since(now);
         let (_, limit) = *self.blocking_task.get_or_insert((task_index, now + remaining_time / 2));
-        if now < limit || self.fallback_trigger.is_some_and(SetOnce::initialized) {
+        if now < limit {
+            return false;
+        }
+        if let Some(trigger) = self.fallback_trigger.filter(|trigger| trigger.failures.initialized()) {
+            if permit.has_row_buffer_waiters() {
+                trigger.buffer_contention.notify_waiters();
+            }
             return false;
         }
         let site_index = self.plan.get_task_dataset(task_index).site_index;
@@ -703,7 +712,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         );
         let reason = self.append_last_error(site_index, reason);
         match self.fallback_trigger {
-            Some(trigger) => _ = trigger.set([self.list_failures(), vec![(site_index, reason)]].concat()),
+            Some(trigger) => _ = trigger.failures.set([self.list_failures(), vec![(site_index, reason)]].concat()),
             None => self.fail_site(site_index, reason),
         }
         self.fallback_trigger.is_none()

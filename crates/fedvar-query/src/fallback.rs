@@ -1,21 +1,53 @@
 //! Runs a plan a second time without a site that blocks its streaming merge, while the first run waits for that site.
 //!
 //! Merged rows hold the counts of every site, so a run that loses a site at the deadline loses all of them.
+//! The first run is given up if the fallback run needs its storage, or another query needs its row buffer.
 
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, select};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::admission::AdmissionPermit;
 use crate::answer::Answer;
 use crate::dispatch::{CallContext, ReaderDirectory};
-use crate::execute::{ChunkSink, EarlierResults, ExecutionError, RunState, execute_plan};
+use crate::execute::{ChunkSink, EarlierResults, ExecutionError, RunState, SiteFailures, execute_plan};
 use crate::progress::Progress;
+
+/// The signals of a first run whose merge has been blocked for half of the remaining time.
+#[derive(Default)]
+pub(crate) struct FallbackTrigger {
+    /// Starts the fallback run without these sites.
+    pub failures: SetOnce<SiteFailures>,
+    /// Notified repeatedly while the merge is blocked and another query waits for its row buffer.
+    pub buffer_contention: Notify,
+}
+
+type RunResult = Result<Answer, ExecutionError>;
 
 fn count_failures(answer: &Answer) -> usize {
     answer.sites.iter().filter(|site| site.failure.is_some()).count()
+}
+
+/// Returns whether the other run's rows can be the cause of an error.
+fn is_out_of_storage(result: &RunResult) -> bool {
+    matches!(result, Err(ExecutionError::Failed(error)) if matches!(error.code, "quota_exceeded" | "disk_full"))
+}
+
+async fn run_fallback(
+    progress: &Progress,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    permit: &AdmissionPermit,
+    sink: &mut impl ChunkSink,
+    trigger: &FallbackTrigger,
+) -> RunResult {
+    let failures = trigger.failures.wait().await.clone();
+    // A run adds its early positions and its common variants to its plan.
+    let progress = Progress::new(Arc::new(progress.plan.copy_initial_plan()));
+    let state = RunState { fallback_trigger: None, earlier_results: &mut None };
+    Box::pin(execute_plan(&progress, directory, context, permit, sink, state, failures)).await
 }
 
 /// Returns the answer of the run with more complete sites, at the latest shortly after `context.deadline`.
@@ -26,35 +58,62 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
     permit: &AdmissionPermit,
     sink: &mut S,
     earlier_results: &mut Option<EarlierResults>,
-) -> Result<Answer, ExecutionError> {
-    let (trigger, mut fallback_sink) = (SetOnce::new(), sink.create_empty_sink());
-    let answer = {
+) -> RunResult {
+    let (trigger, mut fallback_sink) = (FallbackTrigger::default(), sink.create_empty_sink());
+    // `Left` is the result of the first run, and `Right` that of the fallback run.
+    let selected_result = {
         let state = RunState { fallback_trigger: Some(&trigger), earlier_results };
-        let first_run = pin!(execute_plan(progress, directory, context, permit, sink, state, Vec::new()));
-        let fallback_run = pin!(async {
-            let failures = trigger.wait().await.clone();
-            // A run adds its early positions and its common variants to its plan.
-            let progress = Progress::new(Arc::new(progress.plan.copy_initial_plan()));
-            let state = RunState { fallback_trigger: None, earlier_results: &mut None };
-            Box::pin(execute_plan(&progress, directory, context, permit, &mut fallback_sink, state, failures)).await
+        // Gives `None` if the run has left its storage to the fallback run.
+        let first_run = pin!(async {
+            let result = execute_plan(progress, directory, context, permit, sink, state, Vec::new()).await;
+            if trigger.failures.initialized() && is_out_of_storage(&result) {
+                sink.release_chunks().await;
+                return None;
+            }
+            Some(result)
         });
-        let is_best = |answer: &Answer| trigger.get().is_none_or(|failures| count_failures(answer) <= failures.len());
-        let (first_answer, fallback_result) = match select(first_run, fallback_run).await {
-            Either::Left((result, fallback_run)) => match result? {
-                answer if is_best(&answer) => return Ok(answer),
-                answer => (answer, fallback_run.await),
-            },
-            Either::Right((result @ Err(ExecutionError::DatasetRetired), _)) => return result,
-            Either::Right((result, first_run)) => match first_run.await? {
-                answer if is_best(&answer) => return Ok(answer),
-                answer => (answer, result),
-            },
+        let fallback_run = pin!(run_fallback(progress, directory, context, permit, &mut fallback_sink, &trigger));
+        let is_final = |result: &RunResult| match (result, trigger.failures.get()) {
+            (Ok(answer), Some(failures)) => count_failures(answer) <= failures.len(),
+            _ => true,
         };
-        match fallback_result? {
-            answer if count_failures(&answer) < count_failures(&first_answer) => answer,
-            _ => return Ok(first_answer),
+        match select(first_run, fallback_run).await {
+            Either::Left((Some(result), _)) if is_final(&result) => Either::Left(result),
+            Either::Left((first_result, fallback_run)) => select_result(first_result, fallback_run.await),
+            Either::Right((result @ Err(ExecutionError::DatasetRetired), _)) => return result,
+            Either::Right((result, _)) if is_out_of_storage(&result) => Either::Right(result),
+            Either::Right((result, first_run)) => {
+                match select(first_run, pin!(trigger.buffer_contention.notified())).await {
+                    Either::Left((Some(first_result), _)) if is_final(&first_result) => Either::Left(first_result),
+                    Either::Left((first_result, _)) => select_result(first_result, result),
+                    Either::Right(_) => Either::Right(result),
+                }
+            }
         }
     };
+    let result = match selected_result {
+        Either::Left(result) => {
+            fallback_sink.release_chunks().await;
+            return result;
+        }
+        Either::Right(result) => result,
+    };
+    sink.release_chunks().await;
     *sink = fallback_sink;
-    Ok(answer)
+    if !is_out_of_storage(&result) {
+        return result;
+    }
+    sink.release_chunks().await;
+    run_fallback(progress, directory, context, permit, sink, &trigger).await
+}
+
+fn select_result(first_result: Option<RunResult>, fallback_result: RunResult) -> Either<RunResult, RunResult> {
+    let is_as_complete = |first: &Answer| match &fallback_result {
+        Ok(answer) => count_failures(first) <= count_failures(answer),
+        Err(_) => is_out_of_storage(&fallback_result),
+    };
+    match first_result {
+        Some(Ok(answer)) if is_as_complete(&answer) => Either::Left(Ok(answer)),
+        _ => Either::Right(fallback_result),
+    }
 }

@@ -20,7 +20,7 @@ use fedvar_protocol::task::WorkClass;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio::time::Instant;
 
 use self::delay::StandingDelay;
@@ -56,6 +56,29 @@ const MAX_LIGHT_QUERY_COUNT: u64 = 16;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
 
+#[derive(Clone)]
+struct RowBuffers {
+    semaphore: Arc<Semaphore>,
+    /// Each waiting query holds a receiver.
+    waiters: watch::Sender<()>,
+}
+
+impl RowBuffers {
+    fn new(unit_count: u32) -> Self {
+        Self { semaphore: Arc::new(Semaphore::new(unit_count as usize)), waiters: watch::Sender::new(()) }
+    }
+
+    async fn acquire_units(&self, unit_count: u32) -> Option<OwnedSemaphorePermit> {
+        let _waiter = self.waiters.subscribe();
+        self.semaphore.clone().acquire_many_owned(unit_count).await.ok()
+    }
+
+    /// A semaphore assigns its free units to its first waiter.
+    fn has_waiters(&self) -> bool {
+        self.waiters.receiver_count() > 0 && self.semaphore.available_permits() == 0
+    }
+}
+
 struct UserUsage {
     /// By [`WorkClass`].
     unit_counts: [u64; 3],
@@ -63,7 +86,7 @@ struct UserUsage {
     /// Follows the lateness of the user's queries while the user is heavy.
     uncached_limit: AdaptiveLimit,
     /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
-    row_buffers: Arc<Semaphore>,
+    row_buffers: RowBuffers,
     result_memory: Arc<Semaphore>,
 }
 
@@ -73,7 +96,7 @@ impl UserUsage {
             unit_counts: [0; 3],
             load: UserLoad::default(),
             uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9, LATENESS_INTERVAL),
-            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
+            row_buffers: RowBuffers::new(ROW_BUFFER_UNITS / 2),
             result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
         }
     }
@@ -124,7 +147,7 @@ impl Usage {
 pub(crate) struct Admission {
     usage: Mutex<Usage>,
     pacer: Arc<Pacer>,
-    row_buffers: Arc<Semaphore>,
+    row_buffers: RowBuffers,
     result_memory: Semaphore,
     merge_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
@@ -142,7 +165,7 @@ pub(crate) struct AdmissionPermit {
     unit_count: u64,
     is_light: bool,
     is_uncached: bool,
-    user_row_buffers: Arc<Semaphore>,
+    user_row_buffers: RowBuffers,
     user_result_memory: Arc<Semaphore>,
     ticket: Mutex<Option<Ticket>>,
     turn_time: OnceLock<Instant>,
@@ -212,7 +235,7 @@ impl Admission {
             pacer: Pacer::new(),
             delay_gauge,
             refusal_history: AtomicU32::new(0),
-            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
+            row_buffers: RowBuffers::new(ROW_BUFFER_UNITS),
             result_memory: Semaphore::new(RESULT_UNITS),
             merge_memory: Semaphore::new(MERGE_UNITS as usize),
         })
@@ -310,8 +333,14 @@ impl AdmissionPermit {
         if self.class == WorkClass::Interactive || unit_count == 0 {
             return None;
         }
-        let user_permit = self.user_row_buffers.clone().acquire_many_owned(unit_count).await.ok()?;
-        Some([user_permit, self.admission.row_buffers.clone().acquire_many_owned(unit_count).await.ok()?])
+        let user_permit = self.user_row_buffers.acquire_units(unit_count).await?;
+        Some([user_permit, self.admission.row_buffers.acquire_units(unit_count).await?])
+    }
+
+    /// Returns whether a query waits for memory that this query's row buffer takes.
+    pub fn has_row_buffer_waiters(&self) -> bool {
+        self.class != WorkClass::Interactive
+            && (self.user_row_buffers.has_waiters() || self.admission.row_buffers.has_waiters())
     }
 
     /// Call it once, when half of the query's datasets have ended or the query becomes late.

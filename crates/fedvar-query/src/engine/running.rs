@@ -113,6 +113,12 @@ impl ChunkSink for ResultSink<'_> {
         self.writer = None;
     }
 
+    async fn release_chunks(&mut self) {
+        if let Some(writer) = self.writer.take() {
+            Box::pin(writer.release_chunks()).await;
+        }
+    }
+
     fn create_empty_sink(&self) -> Self {
         Self { writer: None, ..*self }
     }

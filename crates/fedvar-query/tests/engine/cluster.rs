@@ -180,6 +180,10 @@ impl Cluster {
     }
 
     pub async fn start_with_tuning(datasets: Vec<ModelDataset>, tuning: QueryTuning) -> Self {
+        Self::start_with_config(datasets, tuning, LedgerConfig::default()).await
+    }
+
+    pub async fn start_with_config(datasets: Vec<ModelDataset>, tuning: QueryTuning, config: LedgerConfig) -> Self {
         let workers = Arc::new(Mutex::new(Workers {
             datasets: BTreeMap::new(),
             react: Box::new(|_, _, _| ANSWER),
@@ -207,7 +211,6 @@ impl Cluster {
         });
         let (disk, random, mut registry) =
             (Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1), Registry::default());
-        let config = LedgerConfig::default();
         let ledger =
             Ledger::start_on_disk(&config, disk.clone(), random, "0", transport.clone(), &mut registry).await.unwrap();
         let directory = Arc::new(MemoryDirectory::default());

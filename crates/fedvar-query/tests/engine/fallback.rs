@@ -1,0 +1,80 @@
+//! The row buffers and the quota that the two runs of a blocked streaming merge use.
+
+use std::time::Duration;
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_protocol::tuning::QueryTuning;
+use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::balancing::create_wide_datasets;
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, assert_includes};
+use crate::model::{ModelDataset, Record};
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_a_hung_site_blocks_leave_their_row_buffers_to_waiting_queries() {
+    let cluster = Cluster::start(create_wide_datasets(2)).await;
+    cluster.set_reaction(|_, site, _| if site == "s0" { HANG } else { ANSWER });
+    let request = json!({"kind": "records", "region": "chr1", "timeout_s": 40});
+    let start_time = Instant::now();
+    for document in join_all((0..12).map(|_| cluster.run_query(request.clone()))).await {
+        assert_eq!(document["incomplete_sites"], json!(["s0"]), "{document}");
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(40), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_site_has_the_whole_timeout_while_no_query_waits_for_a_row_buffer() {
+    let cluster = Cluster::start(create_wide_datasets(2)).await;
+    let recovery_time = Instant::now() + Duration::from_secs(30);
+    cluster.set_reaction(move |_, site, _| match site {
+        "s0" => Reaction::AnswerAfter(recovery_time.saturating_duration_since(Instant::now())),
+        _ => ANSWER,
+    });
+    let request = json!({"kind": "records", "region": "chr1", "timeout_s": 40});
+    for document in join_all((0..8).map(|_| cluster.run_query(request.clone()))).await {
+        assert_eq!(document["state"], "complete", "{document}");
+    }
+}
+
+const INSERTION_COUNT: u64 = 4000;
+
+/// The rows of `s1` take between 3 and 5 MiB.
+fn create_large_datasets() -> Vec<ModelDataset> {
+    let (mut datasets, mut random) = (create_wide_datasets(2), StdRng::seed_from_u64(1));
+    let create_record = |index| {
+        let bases: String = (0..3000).map(|_| ['A', 'C', 'G', 'T'][random.random_range(0..4)]).collect();
+        let mut record = Record::parse("chr1:1:A:C", "01");
+        (record.variant.position, record.variant.end) = (1000 * index + 1, 1000 * index + 1);
+        record.variant.alternate = format!("A{bases}C").as_str().into();
+        record
+    };
+    datasets[1].records = (0..INSERTION_COUNT).map(create_record).collect();
+    datasets
+}
+
+#[tokio::test(start_paused = true)]
+async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
+    // With a recovery, the first run reaches the quota. Without one, the fallback run does.
+    for (blocked_position, delay_s) in [(3_000_000, 1000), (1, 30)] {
+        let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
+        let config = LedgerConfig { query_quota_mib: 10, ..LedgerConfig::default() };
+        let cluster = Cluster::start_with_config(create_large_datasets(), tuning, config).await;
+        let (start_time, delay) = (Instant::now(), Duration::from_secs(delay_s));
+        cluster.set_reaction(move |_, site, task| match (site, task.operation.get_selection()) {
+            ("s0", Some(selection)) if selection.interval.end >= blocked_position => {
+                Reaction::AnswerAfter(delay.saturating_sub(start_time.elapsed()))
+            }
+            _ => ANSWER,
+        });
+        let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+        let document = cluster.get_document(&id, LONG_WAIT).await;
+        assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
+        sleep(Duration::from_secs(1)).await;
+        let byte_count = cluster.results.get_status().byte_count;
+        assert!((3 << 20..5 << 20).contains(&byte_count), "{byte_count}");
+    }
+}
