@@ -1,4 +1,4 @@
-# A released query's request stays in the quota until the retention ends
+# A released query's request stays in the quota until its segment is rewritten
 
 **Found by** the tester of the audit record that precedes a query's first task.
 
@@ -7,8 +7,6 @@
 **Cause.** That record is a frame of its own in a segment of queries, and holds the request. A release frees only the query's frame.
 
 **Not fixed.** The record must outlast a query that is never committed, and no index entry has its location. Counting it for no owner would
-let one user fill the whole quota. Releasing it after the query's commit would seal and rewrite a segment for most large lists. Nothing is lost.
-
-**Wrong guess.** The bytes do not stop counting when the segment is sealed, but when it passes the retention of queries.
+let one user fill the whole quota. Releasing it after the query's commit would seal and rewrite a segment for most large lists. Nothing is lost, and the rewrite that follows the segment's sealing frees the bytes.
 
 **Test.** `release_frees_the_quota_of_the_request`, which is expected to fail.
