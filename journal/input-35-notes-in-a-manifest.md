@@ -1,10 +1,11 @@
-# A manifest with remarks was refused
+# A manifest with remarks is refused
 
-Finder: a tester.
+Finder: a tester. The bug is open.
 
-Cause: every unknown title was refused, so that a misspelled `person` or `targets_path` cannot be ignored.
+Cause: every unknown title is refused, so that a misspelled `person` or `targets_path` cannot be ignored.
 
-Fix: the last columns can have one of a few titles of free text. Before another column it is still refused, because an unquoted
-comma would move text into `person`. A note that states a withdrawal is refused, as in a sample sheet.
+Failed attempt: the last columns could have a title of free text, unless a note stated a withdrawal. The tester of the clients found
+that such a column absorbed half of an unquoted `Smith, John`, which merged two people, and that `consent revoked` was accepted and
+counted. No list of words recognizes every withdrawal, and wrong counts are worse than a refusal, so the change was undone.
 
-Test: `last_columns_can_hold_notes`.
+Tests: `note_hides_no_moved_cell_or_withdrawal`, and `test_manifest_with_notes`, which is expected to fail.

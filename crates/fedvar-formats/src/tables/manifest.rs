@@ -2,7 +2,6 @@
 
 use fedvar_protocol::inspection::FileDefinition;
 
-use super::misplaced_withdrawals::states_withdrawal;
 use super::{
     TableError, decode_table, find_delimiter, has_title, is_comment, is_missing_value, is_title, read_rows,
     require_single_line,
@@ -12,8 +11,6 @@ use super::{
 const MAX_FILE_COUNT: usize = 1_000_000;
 /// A manifest without a row of titles has the first three.
 const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
-/// The titles of free text. It is ignored in the last columns, where an unquoted delimiter moves no other cell.
-const NOTE_COLUMNS: [&str; 7] = ["note", "notes", "remark", "remarks", "comment", "comments", "description"];
 
 /// Recognizes `#REF!`, `#NAME?` and their translations.
 fn is_spreadsheet_error(cell: &str) -> bool {
@@ -27,18 +24,14 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     let text = decode_table(bytes)?;
     let delimiter = find_delimiter(&text, "path");
     let mut rows = read_rows(&text, delimiter.unwrap_or(b'\t'));
-    let (mut column_indexes, mut note_count) = (vec![0, 1, 2], 0);
+    let mut column_indexes = vec![0, 1, 2];
     if let Some(titles) = delimiter.and_then(|_| rows.find(|row| has_title(row, "path"))) {
         column_indexes.clear();
-        let is_note = |title: &&String| NOTE_COLUMNS.iter().any(|column| is_title(title, column));
-        note_count = titles.cells.iter().rev().take_while(is_note).count();
-        for title in &titles.cells[..titles.cells.len() - note_count] {
+        for title in &titles.cells {
             let index = COLUMNS.iter().position(|column| is_title(title, column));
             let Some(index) = index.filter(|index| !column_indexes.contains(index)) else {
-                let cause = format!(
-                    "names the column {title:?}, which is repeated or not one of {}; a column titled notes can follow these",
-                    COLUMNS.join(", ")
-                );
+                let cause =
+                    format!("names the column {title:?}, which is repeated or not one of {}", COLUMNS.join(", "));
                 return Err(titles.describe_error(cause));
             };
             column_indexes.push(index);
@@ -64,14 +57,8 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
         if files.len() == MAX_FILE_COUNT {
             return Err(row.describe_error(format!("exceeds the limit of {MAX_FILE_COUNT} files")));
         }
-        let column_count = column_indexes.len() + note_count;
-        if row.cells.len() > column_count {
-            let cause = format!("has {} cells, and the manifest has {column_count} columns", row.cells.len());
-            return Err(row.describe_error(cause));
-        }
-        if row.cells.iter().skip(column_indexes.len()).any(|note| states_withdrawal(note)) {
-            let cause =
-                "has a note that states a withdrawal; remove the line, or use the sample sheet's column withdrawn";
+        if row.cells.len() > column_indexes.len() {
+            let cause = format!("has {} cells, and the manifest has {} columns", row.cells.len(), column_indexes.len());
             return Err(row.describe_error(cause));
         }
         let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
@@ -115,11 +102,9 @@ mod tests {
     }
 
     #[test]
-    fn last_columns_can_hold_notes() {
-        let files = parse_manifest(b"path,person,Remarks\na.bcf,P1,\"rerun, 2024\"\nb.bcf,P2\n").unwrap();
-        assert!(files.iter().map(|file| file.person.as_deref()).eq([Some("P1"), Some("P2")]));
-        for text in ["path,persn,notes\na,P1,", "path,notes,person\na,redo, twice,", "path,notes\na,withdrawn 2024"] {
-            assert!(parse_manifest(text.as_bytes()).is_err(), "{text}");
+    fn note_hides_no_moved_cell_or_withdrawal() {
+        for row in ["a.bcf,Smith, John,", "a.bcf,P1,patient withdrew in March", "a.bcf,P1,consent revoked"] {
+            assert!(parse_manifest(format!("path,person,notes\n{row}").as_bytes()).is_err(), "{row}");
         }
     }
 
