@@ -12,3 +12,9 @@ commas at registration was rejected, because such values are usual.
 Cost: `affected, carrier` must be written without the space.
 
 Test: `test_value_of_people_can_have_a_comma`.
+
+## Line breaks and spaces
+
+The tester of the clients found that this fix made `--people "group=$(cat groups.txt)"` answer "absent" for the first line's value alone,
+because only one CSV record was read. The reader also kept a quotation mark after a space, unlike the page. A line break now separates
+values, and such a space is removed. Test: `values_of_people_can_follow_line_breaks_and_spaces`.

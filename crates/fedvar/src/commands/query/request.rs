@@ -103,7 +103,7 @@ impl RequestArguments {
     }
 }
 
-/// Returns the column and its values, which are separated and quoted as in CSV.
+/// Returns the column and its values, which are separated and quoted as in CSV. A line break also separates them.
 fn parse_people(text: &str) -> Result<(String, Vec<String>)> {
     let (column, text) = parse_assignment(text)?;
     ensure!(
@@ -111,6 +111,19 @@ fn parse_people(text: &str) -> Result<(String, Vec<String>)> {
         "a comma before a space can be a part of one value; write A,B for two values, or \"A, B\" with the double \
          quotation marks for one"
     );
+    let lines = text.split(['\r', '\n']).map(str::trim).filter(|line| !line.is_empty());
+    let text =
+        lines.fold(
+            String::new(),
+            |text, line| {
+                if text.is_empty() || text.ends_with(',') { text + line } else { text + "," + line }
+            },
+        );
+    // The reader takes a quotation mark after a space for text. The segments with an odd index are quoted.
+    let segments = text.split('"').enumerate().map(|(index, segment)| {
+        if index % 2 == 0 && segment.trim_end().ends_with(',') { segment.trim_end() } else { segment }
+    });
+    let text = segments.collect::<Vec<_>>().join("\"");
     let mut reader = csv::ReaderBuilder::new().has_headers(false).trim(csv::Trim::All).from_reader(text.as_bytes());
     let values = reader.records().next().transpose()?.unwrap_or_else(|| vec![""].into());
     Ok((column, values.iter().map(String::from).collect()))
@@ -153,4 +166,17 @@ fn read_list(
 ) -> Result<TargetList> {
     let read_entries = || parse_list(if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) });
     read_entries().with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_of_people_can_follow_line_breaks_and_spaces() {
+        for text in ["a,b", "a\nb", "a,\nb", "a\r\n\r\nb\r", "\"a\"\n\"b\"", " \"a\" , \"b\" ", "a, \"b\""] {
+            assert_eq!(parse_people(&format!("group={text}")).unwrap().1, ["a", "b"], "{text}");
+        }
+        assert_eq!(parse_people(r#"group=a b, "c, ""d""",5""#).unwrap().1, ["a b", "c, \"d\"", "5\""]);
+    }
 }
