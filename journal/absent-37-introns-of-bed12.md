@@ -13,3 +13,11 @@ Cost: a padded BED12 file must be converted. A dataset that is already registere
 registered again.
 
 Tests: `blocks_are_read_despite_empty_fields_and_spaces` and `blocks_that_do_not_fit_are_refused`.
+
+## Merged scores and absolute starts
+
+The tester of the clients found that the six columns of `bedtools merge -o count,collapse,collapse` were refused as blocks. In a line without
+empty fields, blocks are now searched from field 7 on. Test: `scores_are_neither_depths_nor_blocks`.
+
+The introns were still covered if the block starts were positions, the count was `2.0`, or a name had two words in a line without tabs.
+All three are now read. Test: `blocks_are_read_despite_absolute_starts_or_irregular_fields`.

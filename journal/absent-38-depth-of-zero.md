@@ -13,3 +13,15 @@ usual placeholder, score and exon number.
 Cost: of tiled targets that are named by numbers, number 0 is not covered. A low depth above 0 is still covered.
 
 Test: `depth_of_zero_is_excluded`.
+
+## Other depth files
+
+The tester of the clients got "absent" from per-base output that was restricted to a panel, from a mean of `0.0`, and from a failed sample. The
+rule also took the score of an unnamed target for a depth.
+
+Now any decimal point, any two adjoining lines with different fourth fields, or `track type=bedGraph` marks depths, and an empty name counts
+as a field. A file whose means are all 0 is refused. Cost: so is one whose last column is the placeholder `0.0`, and a score of 0 among scores
+with decimals is not covered. Tests: `depth_of_zero_needs_no_neighbor_or_fixed_precision` and `scores_are_neither_depths_nor_blocks`.
+
+Open: a file whose fourth fields are all `0` equals one with placeholders, so its content allows no fix. `test_depths_that_are_all_zero` is
+expected to fail.

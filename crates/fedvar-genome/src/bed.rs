@@ -28,44 +28,51 @@ pub struct BedIntervals<'a> {
 pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
     let has_depths = is_depth_track(lines.clone());
-    let (mut intervals, mut is_excluding_track) = (BedIntervals::default(), false);
+    let (mut intervals, mut is_excluding_track, mut is_bedgraph_track) = (BedIntervals::default(), false, false);
     for (line, line_number) in lines.zip(1..) {
         let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
             if line.starts_with("track") {
                 let title = line.split("description=").next().unwrap_or(line).to_ascii_lowercase().replace('_', " ");
                 is_excluding_track = EXCLUDING_TRACK_WORDS.iter().any(|word| title.contains(word));
+                is_bedgraph_track = line.to_ascii_lowercase().replace(['"', '\''], "").contains("type=bedgraph");
             }
             continue;
         };
-        let fields: Vec<_> = split_bed_fields(line).take(12).collect();
+        // Without tabs, each word of a name is a field.
+        let fields: Vec<_> = split_bed_fields(line).take(if line.contains('\t') { 12 } else { 16 }).collect();
         let is_excluded = is_excluding_track
             || fields.get(3).is_some_and(|name| is_uncallable_name(name))
-            || has_depths && fields.last().is_some_and(|depth| depth.parse() == Ok(0.0));
+            || (has_depths || is_bedgraph_track) && fields.last().is_some_and(|depth| depth.parse() == Ok(0.0));
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
-        let blocks = parse_blocks(&fields, interval).map_err(|cause| BedError { line_number, cause })?;
+        let blocks =
+            parse_blocks(&fields, line.contains("\t\t"), interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
+    }
+    if has_depths && intervals.included.is_empty() {
+        let cause = "every depth is 0; if the last column holds no depths, remove it";
+        return Err(BedError { line_number: 1, cause });
     }
     Ok(intervals)
 }
 
 /// Returns whether the last field of each line is a depth, and not a number that names or scores a target.
 ///
-/// mosdepth gives each region a mean with two decimals. In its per-base output, and in bedGraph, a 0 adjoins another line.
+/// A region's mean has decimals. In mosdepth's per-base output, and in bedGraph, lines with different fourth fields adjoin.
 fn is_depth_track<'a>(lines: impl Iterator<Item = &'a str>) -> bool {
-    let (mut has_reads, mut has_only_means, mut has_adjoining_zero) = (false, true, false);
+    let (mut has_means, mut has_adjoining_depths) = (false, false);
     let mut previous = None;
     for line in lines {
         let Ok(Some((contig, interval))) = parse_bed_line(line) else { continue };
         let fields: Vec<_> = split_bed_fields(line).skip(3).take(3).collect();
         let ([text] | [_, text]) = fields[..] else { return false };
         let Ok(depth) = text.parse::<f64>() else { return false };
-        has_reads |= depth > 0.0;
-        has_only_means &= text.split_once('.').is_some_and(|(_, decimals)| decimals.len() == 2);
-        let is_zero = fields.len() == 1 && depth == 0.0;
-        has_adjoining_zero |= previous == Some((contig, interval.start, !is_zero));
-        previous = Some((contig, interval.end + 1, is_zero));
+        has_means |= text.contains('.');
+        let has_empty_name = line.split('\t').nth(3).is_some_and(|name| split_bed_fields(name).next().is_none());
+        let is_step = previous.is_some_and(|(locus, other)| locus == (contig, interval.start) && other != depth);
+        has_adjoining_depths |= is_step && fields.len() == 1 && !has_empty_name;
+        previous = Some(((contig, interval.end + 1), depth));
     }
-    has_reads && (has_only_means || has_adjoining_zero)
+    has_means || has_adjoining_depths
 }
 
 /// Without labels, mosdepth names a bin by its range of depths. That of `0:4` includes the bases without reads.
@@ -75,21 +82,24 @@ fn is_uncallable_name(name: &str) -> bool {
 
 /// Returns `interval` itself unless `fields` have the count, the sizes and the offsets of several blocks.
 ///
-/// These are fields 10 to 12, or earlier ones, because `fields` lacks the empty ones.
-fn parse_blocks(fields: &[&str], interval: Interval) -> Result<Vec<Interval>, &'static str> {
+/// These are fields 10 to 12, or earlier ones, because `fields` lacks the empty ones. An offset can also be a position.
+fn parse_blocks(fields: &[&str], has_empty_fields: bool, interval: Interval) -> Result<Vec<Interval>, &'static str> {
     let parse_list = |text: &str| {
         let items = text.split_terminator(',').map(|item| item.trim().parse().ok()).collect::<Option<Vec<u32>>>();
         items.filter(|items| items.len() > 1)
     };
     let parse_fields = |fields: &[&str]| {
-        let offsets = parse_list(fields[2]).filter(|offsets| offsets.contains(&0))?;
-        Some((fields[0].parse::<usize>().ok()?, parse_list(fields[1])?, offsets))
+        let is_first_block = |&offset: &u32| offset == 0 || u64::from(offset) + 1 == interval.start;
+        let offsets = parse_list(fields[2]).filter(|offsets| offsets.iter().any(is_first_block))?;
+        Some((fields[0].trim_end_matches(".0").parse::<usize>().ok()?, parse_list(fields[1])?, offsets))
     };
-    let Some((count, sizes, offsets)) = fields.windows(3).skip(3).find_map(parse_fields) else {
+    let first_index = if has_empty_fields { 3 } else { 6 };
+    let Some((count, sizes, offsets)) = fields.windows(3).skip(first_index).find_map(parse_fields) else {
         return Ok(vec![interval]);
     };
+    let origin = if offsets.contains(&0) { interval.start } else { 1 };
     let create_block = |(&size, &offset): (&u32, &u32)| {
-        let start = interval.start + u64::from(offset);
+        let start = origin + u64::from(offset);
         Some(Interval::new(start, start + u64::from(size.checked_sub(1)?)))
     };
     let blocks = sizes.iter().zip(&offsets).map(create_block).collect::<Option<Vec<_>>>();
@@ -192,6 +202,36 @@ mod tests {
         let expected = Ok(vec![("1", Interval::new(101, 110)), ("1", Interval::new(181, 200))]);
         for fields in ["\t0\t+\t100\t200\t0\t2\t10,20,\t0,80,", "A\t0\t+\t100\t200\t255,0,0\t2\t10, 20\t0, 80\tnote"] {
             assert_eq!(parse_included(&format!("1\t100\t200\t{fields}")), expected, "{fields}");
+        }
+    }
+
+    #[test]
+    fn depth_of_zero_needs_no_neighbor_or_fixed_precision() {
+        for text in [
+            "1 0 10 0\n1 50 60 31\n1 60 70 30",
+            "track type=bedGraph\n1 0 10 0\n1 50 60 31",
+            "1 0 10 A 0.0\n1 50 60 B 31.2",
+            "1 0 10 A 0\n1 50 60 B 31.25",
+        ] {
+            assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
+        }
+        assert!(parse_bed("1 0 10 A 0.00\n1 50 60 B 0.00").unwrap_err().cause.contains("every depth is 0"));
+    }
+
+    #[test]
+    fn scores_are_neither_depths_nor_blocks() {
+        for text in ["1\t0\t10\t\t0\n1\t10\t20\t\t5", "1\t0\t10\t2\t8,9\t0,0\n1\t10\t20\t1\t7\t0"] {
+            assert_eq!(parse_included(text), Ok(vec![("1", Interval::new(1, 10)), ("1", Interval::new(11, 20))]));
+        }
+    }
+
+    #[test]
+    fn blocks_are_read_despite_absolute_starts_or_irregular_fields() {
+        let expected = Ok(vec![("1", Interval::new(101, 110)), ("1", Interval::new(181, 200))]);
+        for fields in
+            ["A 0 + 100 200 0 2 10,20, 100,180,", "A 0 + 100 200 0 2.0 10,20 0,80", "A B 0 + 100 200 0 2 10,20 0,80"]
+        {
+            assert_eq!(parse_included(&format!("1 100 200 {fields}")), expected, "{fields}");
         }
     }
 
