@@ -6,6 +6,8 @@ Finder: the tester of lists and sheets.
 
 Cause: a list was split only by its number of entries, and other notations had made these longer.
 
-Fix: a part also ends at 16 MiB. The page, and a query with `combine`, still need one request of at most 32 MiB.
+Fix: a part also ends at 8 MiB. With 16 MiB, the tester of the clients still got 413 for long alleles, whose normalized text was longer.
+The page, and a query with `combine`, still need one request of at most 32 MiB.
 
-Tests: `part_ends_at_the_limit_of_entries_or_of_bytes` and `test_list_with_long_entries_is_split_by_size`.
+Tests: `part_ends_at_the_limit_of_entries_or_of_bytes`, `part_fits_the_limit_after_normalization` and
+`test_list_with_long_entries_is_split_by_size`.

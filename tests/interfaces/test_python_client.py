@@ -57,6 +57,12 @@ def test_list_with_long_entries_is_split_by_size(client, monkeypatch):
     assert len(result.id.split(",")) == 2 and [entry.input for entry in result.variants] == variants
 
 
+def test_part_fits_the_limit_after_normalization():
+    entry = f"17-100-{'A' * 900}-A"
+    parts = fedvar.client.split_request({"variants": [entry] * 20_000})
+    assert all(len(part["variants"]) * len(f"chr{entry}") <= 16 << 20 for part in parts)
+
+
 def test_long_list_is_split_and_joined(client, spreadsheet, tmp_path, monkeypatch):
     whole = client.count(client.read_variants(spreadsheet), assembly="GRCh38")
     monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 200)

@@ -31,8 +31,8 @@ PROGRESS_WAIT_S = 0.5
 # The most entries that one query takes.
 MAX_LIST_LENGTH = 250_000
 MAX_GROUPED_LIST_LENGTH = 10_000
-# The most characters in the entries of one part: half of a request body, which leaves room for JSON's syntax.
-MAX_PART_SIZE = 16 << 20
+# The most characters in the entries of one part: half of the limit on their normalized text, which can be longer.
+MAX_PART_SIZE = 8 << 20
 
 
 class QueryOptions(TypedDict, total=False):

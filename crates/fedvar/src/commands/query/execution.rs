@@ -13,8 +13,8 @@ use crate::progress::create_progress_bar;
 
 /// A query that ends within this time shows no progress.
 const PROGRESS_DELAY: Duration = Duration::from_secs(1);
-/// The most bytes in the entries of one part: half of a request body, which leaves room for JSON's syntax.
-const MAX_PART_SIZE: usize = 16 << 20;
+/// The most bytes in the entries of one part: half of the limit on their normalized text, which can be longer.
+const MAX_PART_SIZE: usize = 8 << 20;
 
 /// Returns a complete or partial document. That of a split list has the IDs of its queries, separated by commas.
 pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<QueryDocument> {
@@ -140,5 +140,12 @@ mod tests {
     fn part_ends_at_the_limit_of_entries_or_of_bytes() {
         let variants = [1, 1, 1, MAX_PART_SIZE - 1, 1, MAX_PART_SIZE + 1, 1].map(|size| "A".repeat(size));
         assert_eq!(split_list(&variants, 3), [0..3, 3..5, 5..6, 6..7]);
+    }
+
+    #[test]
+    fn part_fits_the_limit_after_normalization() {
+        let variants = vec![format!("17-100-{}-A", "A".repeat(900)); 20_000];
+        let normalized_size = "chr".len() + variants[0].len();
+        assert!(split_list(&variants, 250_000).iter().all(|range| range.len() * normalized_size <= 16 << 20));
     }
 }
