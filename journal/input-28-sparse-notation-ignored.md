@@ -17,3 +17,9 @@ A typed `<DEL> ALSO=rs77 END=9000` lost its end, because the text after `ALSO=` 
 
 Tests: `change_in_a_sparse_column` and `coordinates_in_a_sparse_column` in `tests/lists/cases.toml`, and
 `test_end_after_another_notation_is_refused`.
+
+## Open
+
+The tester of the clients found that the rsID is still answered alone beside a change on a transcript without a version, which does not
+resolve, or under an unknown title such as `HGVS cDNA`. No fix has been tried. Two cases of
+`test_change_that_contradicts_the_identifier_is_refused` are expected to fail.
