@@ -12,3 +12,9 @@ Cost: rsIDs in upper case are not compared. A person's number that is written as
 from one.
 
 Test: `private_text_that_resembles_a_notation` in `tests/lists/cases.toml`.
+
+## A word before a change
+
+The tester of the clients found that `Smithson c.101A>C` beside an rsID was sent whole, because the word was taken for the gene. The row's
+`Gene` now replaces a different word. Without that cell, only a word in upper case is sent, which can still be a name (input-7). Sending no
+word was rejected: `BRCA1 c.68_69del` would not be compared, so a wrong rsID would be "absent". Test: `word_before_a_compared_change`.

@@ -14,3 +14,9 @@ is not compared, and a name can also start with a pair of assemblies or `arr[...
 Cost: a footer that is only `GRCh37/hg19` and a cytoband states no assembly.
 
 Tests: `other_variants_and_names_under_similar_titles` and `copy_number_rows_without_a_parenthesis` in `tests/lists/cases.toml`.
+
+## Other suffixes
+
+The tester of the clients found that the fixed list of suffixes left rsIDs under `dbSNP accession` or `rs_num` uncompared, so wrong
+coordinates were "absent". Any suffix is allowed again, unless a word of it names another variant, also outside parentheses. Cost: an unknown
+word for another variant gives `ambiguous_variant`. Test: `identifiers_under_titles_with_a_suffix`.

@@ -1,10 +1,10 @@
 // The other notations of a row's variant, which only the query can compare with it.
 
-import { getCell, getNotation, parseVariantCell, RowError, type VariantCell } from "./cells";
+import { getCell, getNotation, parseVariantCell, type VariantCell } from "./cells";
 import type { Layout } from "./layout";
 import { isMatch } from "./rules";
 import { isLifted, parsePosition } from "./statements";
-import { addTranscript, formatStatedChange } from "./transcripts";
+import { formatGeneChange, formatStatedChange } from "./transcripts";
 
 const MAX_OTHER_SPELLING_COUNT = 4;
 
@@ -16,15 +16,6 @@ const needsComparison = (variant: VariantCell, other: VariantCell) =>
   (parsePosition(other.text) !== undefined || isMatch("mitochondrial_change", other.text)) &&
   !isMatch("structural_allele", other.text) &&
   ![variant, other].every(isLocatedSnv);
-
-function formatGeneChange(layout: Layout, cells: string[], other: VariantCell): string {
-  try {
-    return addTranscript(layout, cells, other);
-  } catch (error) {
-    if (error instanceof RowError) return "";
-    throw error;
-  }
-}
 
 // Returns the text to append to the entry of a row with one variant. `expected` is the assembly of the query.
 export function formatOtherSpellings(

@@ -41,6 +41,21 @@ export function addTranscript(layout: Layout, cells: string[], { spelling, text 
   return spelling === "gene" ? text : `${gene}:${change}`;
 }
 
+// Returns `other` as `addTranscript` does, but without a word before the change that can be a person's name, or "".
+export function formatGeneChange(layout: Layout, cells: string[], other: VariantCell): string {
+  const word = captureGroup("leading_gene", other.text) ?? "";
+  const genes = listGenes(layout, cells).map((gene) => gene.toUpperCase());
+  const isSymbol = genes.length === 0 && word.replaceAll("orf", "ORF") === word.toUpperCase();
+  const isWordKept = other.spelling !== "gene" || isSymbol || genes.includes(word.toUpperCase());
+  const change = isWordKept ? other : parseVariantCell(captureGroup("change", other.text) ?? "");
+  try {
+    return change ? addTranscript(layout, cells, change) : "";
+  } catch (error) {
+    if (error instanceof RowError) return "";
+    throw error;
+  }
+}
+
 // In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has its cross-references.
 function listTranscriptCells(layout: Layout, cells: string[], spelling: string): string[] {
   const findCell = (name: "maf_transcript_title" | "maf_refseq_title") =>

@@ -7,7 +7,7 @@ use super::cells::{ColumnRole, Spelling, VariantCell, get_cell, parse_variant_ce
 use super::layout::Layout;
 use super::rules::PATTERNS;
 use super::statements::{AssemblySet, is_lifted, parse_position};
-use super::transcripts::{add_transcript, format_stated_change};
+use super::transcripts::{format_gene_change, format_stated_change};
 
 /// Returns the text to append to the entry of a row with one variant. `expected` is the assembly of the query.
 pub(super) fn format_other_spellings(
@@ -37,7 +37,7 @@ pub(super) fn format_other_spellings(
             _ if !is_variant_column => None,
             // An rsID states no allele, so it is also compared with a change on a gene's main transcript.
             Spelling::Change => format_stated_change(layout, cells, &other, index).or_else(|| {
-                add_transcript(layout, cells, &other).ok().filter(|_| variant.spelling == Spelling::Identifier)
+                format_gene_change(layout, cells, &other).filter(|_| variant.spelling == Spelling::Identifier)
             }),
             _ => (needs_comparison(variant, &other) && !is_lifted(layout, variant, &other, index, expected))
                 .then_some(other.text),

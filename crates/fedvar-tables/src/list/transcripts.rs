@@ -62,6 +62,17 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
     }
 }
 
+/// Returns `other` as [`add_transcript`] does, but without a word before the change that can be a person's name.
+pub(super) fn format_gene_change(layout: &Layout, cells: &[String], other: &VariantCell) -> Option<String> {
+    let word = PATTERNS.leading_gene.capture_group(&other.text).unwrap_or_default();
+    let genes = list_genes(layout, cells);
+    let is_symbol = genes.is_empty() && word.replace("orf", "ORF") == word.to_ascii_uppercase();
+    if other.spelling != Spelling::Gene || is_symbol || genes.iter().any(|gene| gene.eq_ignore_ascii_case(word)) {
+        return add_transcript(layout, cells, other).ok();
+    }
+    add_transcript(layout, cells, &parse_variant_cell(PATTERNS.change.capture_group(&other.text)?)?).ok()
+}
+
 /// In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has its cross-references.
 fn list_transcript_cells<'a>(layout: &Layout, cells: &'a [String], variant: &VariantCell) -> Vec<&'a str> {
     let find_cell = |pattern: &Pattern| {

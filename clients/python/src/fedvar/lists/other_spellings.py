@@ -8,7 +8,7 @@ from fedvar.lists.cells import RowError, VariantCell, get_cell, parse_variant_ce
 from fedvar.lists.layout import Layout
 from fedvar.lists.rules import is_match
 from fedvar.lists.statements import is_lifted, parse_position
-from fedvar.lists.transcripts import add_transcript, format_stated_change
+from fedvar.lists.transcripts import format_gene_change, format_stated_change
 
 MAX_OTHER_SPELLING_COUNT = 4
 
@@ -36,7 +36,7 @@ def format_other_spellings(layout: Layout, cells: list[str], variants: list[Vari
             # An rsID states no allele, so it is also compared with a change on a gene's main transcript.
             if not texts[-1] and variant.spelling == "identifier":
                 with suppress(RowError):
-                    texts.append(add_transcript(layout, cells, other))
+                    texts.append(format_gene_change(layout, cells, other))
         elif needs_comparison(variant, other) and not is_lifted(layout, variant, other, index, expected):
             texts.append(other.text)
     return "".join(f" ALSO={text}" for text in list(dict.fromkeys(filter(None, texts)))[:MAX_OTHER_SPELLING_COUNT])

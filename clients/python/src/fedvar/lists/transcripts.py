@@ -39,6 +39,17 @@ def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> st
     return variant.text if variant.spelling == "gene" else f"{genes[0]}:{change}"
 
 
+def format_gene_change(layout: Layout, cells: list[str], other: VariantCell) -> str:
+    """Returns `other` as `add_transcript` does, but without a word before the change that can be a person's name."""
+    word = capture_group("leading_gene", other.text) or ""
+    genes = [gene.upper() for gene in list_genes(layout, cells, "")]
+    is_symbol = not genes and word.replace("orf", "ORF") == word.upper()
+    if other.spelling != "gene" or is_symbol or word.upper() in genes:
+        return add_transcript(layout, cells, other)
+    change = parse_variant_cell(capture_group("change", other.text) or "")
+    return add_transcript(layout, cells, change) if change else ""
+
+
 def list_transcript_cells(layout: Layout, cells: list[str], variant: VariantCell) -> list[str]:
     """In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has cross-references."""
 
