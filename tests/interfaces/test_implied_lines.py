@@ -160,3 +160,22 @@ def test_uncalled_region_with_a_variant_of_somebody_else_is_inconclusive(federat
         for request in ({}, {"filter": {"variant_types": ["INDEL"]}}):
             for region, verdict in {"chr1:500-519": "inconclusive", "chr1:500-520": "absent"}.items():
                 assert federation.get_result(region=region, **request)["verdict"] == verdict, (source, request)
+
+
+def test_block_that_starts_inside_a_line_without_alternate_allele(federation):
+    federation.add_dataset(federation.write_vcf("carrier", "P", [format_snv(1000)]), dataset_id="other")
+    records = [
+        format_snv(10, "0/1 0/1"),
+        "chr1 11 . A . . . END=997 GT 0/0 0/0",
+        "chr1 998 . AAA . . . . GT 0/0 ./.",
+        "chr1 1000 . A . . . END=5000 GT 0/0 0/0",
+    ]
+    fields = ["called_sample_count", "missing_sample_count", "unlisted_sample_count"]
+    for source in write_sources(federation, [federation.write_vcf("cohort", "A B", records)]):
+        assert register_source(federation, source).returncode == 0
+        row = federation.get_result(kind="records", region="chr1:900-1100")["records"][0]
+        for counts in (row, federation.get_result(variant="chr1:1000:A:G")):
+            assert [counts[field] for field in fields] == [3, 0, 0], source
+        for variant in ("chr1:998:A:G", "chr1:999:A:G"):
+            result = federation.get_result(variant=variant, datasets=["lab"])
+            assert result["missing_sample_count"] == 1 and sum(result[field] for field in fields) == 2, source

@@ -1,7 +1,11 @@
 """Structural variants are covered, counted and related over their whole span, whichever caller wrote them."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from known_bugs.harness import format_snv, start_federation
+from known_bugs.many_mates import register_many_mates
 from test_coverage import check_verdicts, register_source, write_sources
 
 
@@ -127,3 +131,55 @@ def test_region_under_distant_junctions_reads_at_most_one_of_their_records(feder
     assert measure_query("absent", filter={"variant_types": ["INDEL"]}) < max_byte_count
     assert measure_query("present", kind="records") < max_byte_count
     assert measure_query("inconclusive", filter={"variant_types": ["DEL"]}) < max_byte_count
+
+
+def test_hot_block_keeps_a_mate_after_a_withdrawal(federation):
+    federation.run_command("admin", "site", "set", "a", "--cache-ttl-s", 60)
+    records = ["chr1 1000 . A A[chr2:500100[ . PASS SVTYPE=BND GT 0/1 0/0", format_snv(500_500, "0/1 0/1", "chr2")]
+    source = write_sources(federation, [federation.write_vcf("cohort", "A B", records)])[-1]
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+    for _ in range(50):
+        assert federation.get_result(region="chr2:500000-500200")["verdict"] == "inconclusive"
+
+
+def test_repeat_genotyper_with_only_reference_calls_covers_no_snv(federation):
+    names = [federation.write_vcf("A", "A", ["chr1 1000 . A . . PASS END=1030;REPID=HTT GT 0/0"])]
+    names.append(federation.write_vcf("B", "B", ["chr1 1000 . A <STR20> . PASS END=1030;REPID=HTT GT 0/1"]))
+    check_verdicts(federation, names, {"chr1:500000:A:G": "inconclusive", "chr1:1000:A:<STR20>": "present"})
+
+
+def test_deletion_that_starts_in_a_missing_shard_is_inconclusive(federation):
+    names = []
+    for start in (1000, 2_000_000):
+        positions = range(start, start + 100_000, 100)
+        records = [f"chr1 {position} . A <DEL> . PASS END={position + 60} GT 0/1 0/0" for position in positions]
+        names.append(federation.write_vcf(f"shard{start}", "A B", records))
+    expected = {"chr1:1500000:A:<DEL> END=2005000": "inconclusive", "chr1:2000550:A:<DEL> END=2005000": "absent"}
+    check_verdicts(federation, names, expected)
+
+
+def test_nearby_breakend_of_another_person_is_not_the_mate(federation):
+    records = ["chr1 1000 . A A[chr2:50100[ . PASS . GT 0/1 0/0", "chr2 50130 . A ]chr1:1020]A . PASS . GT 0/0 0/1"]
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    for source in write_sources(federation, [federation.write_vcf("cohort", "A B", records)]):
+        assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+        result = federation.get_result(region="chr2:40000-60000", filter={"variant_types": ["BND"]})
+        assert result["verdict"] == "inconclusive", source
+
+
+def test_summary_with_too_many_mates_keeps_their_contigs(federation):
+    register_many_mates(federation)
+    for variant_type, verdict in {"BND": "inconclusive", "SV": "inconclusive", "DEL": "absent"}.items():
+        for region in ("chr2:500-600", "chr2:900000-900100"):
+            assert federation.get_result(region=region, filter={"variant_types": [variant_type]})["verdict"] == verdict
+    for variant, verdict in {"chr2:900000:A:<BND>": "inconclusive", "chr2:900000:A:<DEL>": "absent"}.items():
+        assert federation.get_result(variant=variant)["verdict"] == verdict
+    assert federation.get_result(region="chr1:950100-950200", filter={"variant_types": ["BND"]})["verdict"] == "absent"
+
+
+def test_summary_whose_state_has_no_links_is_updated(federation):
+    """The first version has the state version 5, and A's SNV at chr1:100."""
+    shutil.copytree(Path(__file__).with_name("summary-state-5"), federation.directory / "summary")
+    names = [federation.write_vcf("A", "A", [format_snv(100), "chr1 1000 . A A[chr1:5000[ . PASS . GT 0/1"])]
+    check_verdicts(federation, names, {"chr1:100:A:G": "present", "chr1:4900-5100": "inconclusive"})

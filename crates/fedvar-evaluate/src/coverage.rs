@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use fedvar_genome::Digest;
 use fedvar_genome::gaps::LIST_TYPES;
-use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,9 @@ pub struct ContigCoverage {
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
+    /// The union of the gaps of the files that cover structural variants. A baseline does not have it.
+    #[serde(skip)]
+    structural_gaps: Vec<Interval>,
 }
 
 impl ContigCoverage {
@@ -99,6 +102,7 @@ impl ContigCoverage {
     ) -> Self {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
+        let mut structural_gaps = HashMap::new();
         let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
@@ -118,6 +122,13 @@ impl ContigCoverage {
                 (false, false) => TypeSet::NONE,
             };
             let (content, types) = (profile.content, declarations.variant_types.unwrap_or(own_types));
+            if types.overlaps(TypeSet::STRUCTURAL) {
+                let select_gaps = || {
+                    let [own_gaps, ..] = gaps.select_lists(has_targets);
+                    [&own_gaps[..], if has_targets { &[] } else { declarations.gaps }].concat()
+                };
+                structural_gaps.entry(list_indexes[0]).or_insert_with(select_gaps);
+            }
             let mut block_types = [TypeSet::NONE; 2];
             if content.has_reference_blocks {
                 block_types[0] = declarations.variant_types.unwrap_or(TypeSet::SMALL);
@@ -150,12 +161,24 @@ impl ContigCoverage {
             stratum_files.push(resolve_profiles(Some(stratum), strata.get_profiles(stratum)));
         }
         let has_declared_types = declarations.variant_types.is_some();
-        Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types }
+        let structural_gaps = merge_intervals(structural_gaps.into_values().flatten().collect());
+        Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types, structural_gaps }
+    }
+
+    /// Returns whether the record of a structural variant at `position` can be in a missing shard.
+    pub(crate) fn is_in_structural_gap(&self, position: u64) -> bool {
+        overlaps_any(&self.structural_gaps, Interval::new(position, position))
     }
 
     /// Returns whether some file has reference blocks, so that counts depend on callability.
     pub fn has_blocks(&self) -> bool {
         self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
+    }
+
+    /// Returns whether each file, and each level of its blocks, covers either all small types or none.
+    pub(crate) fn has_uniform_small_types(&self) -> bool {
+        let mut type_sets = self.strata.iter().flatten().flat_map(|file| [file.types, file.block_types[0]]);
+        type_sets.all(|types| types.contains(TypeSet::SMALL) || !types.overlaps(TypeSet::SMALL))
     }
 
     /// A variant is covered if its type is, and any base of its span is. An unknown `stratum` covers nothing.
@@ -298,6 +321,7 @@ impl ContigCoverage {
             strata: self.strata.clone(),
             sites_only_files: self.sites_only_files.clone(),
             has_declared_types: self.has_declared_types,
+            structural_gaps: Vec::new(),
         }
     }
 

@@ -9,6 +9,7 @@ use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 
 /// The variants whose span overlaps `interval` and whose position is at least `min_position`.
@@ -77,13 +78,16 @@ impl Lookup {
     }
 
     /// Returns the variant with the span that decides who is covered. For a symbolic ALT, that includes the stated
-    /// end, and `last_end`, the last end of the dataset's existing variants that match.
-    pub(crate) fn create_key(&self, last_end: u64) -> RowKey<'_> {
+    /// end, and `last_end`, the last end of the dataset's existing variants that match. A record whose POS is in a
+    /// gap would be missing whatever its end, so the stated end does not apply there unless a variant matches.
+    pub(crate) fn create_key(&self, last_end: u64, coverage: &ContigCoverage) -> RowKey<'_> {
         let key = RowKey::new(&self.variant, Default::default());
         if classify_allele(key.alternate) != AlleleKind::Symbolic {
             return key;
         }
-        let end = find_stated_end(&self.variant, self.other_reading.as_deref()).unwrap_or(last_end);
+        let is_unread = last_end <= key.span.end && coverage.is_in_structural_gap(key.span.start);
+        let stated_end = find_stated_end(&self.variant, self.other_reading.as_deref()).filter(|_| !is_unread);
+        let end = stated_end.unwrap_or(last_end);
         RowKey { span: Interval::new(key.span.start, key.span.end.max(end)), ..key }
     }
 
@@ -185,7 +189,7 @@ impl EvaluationOptions {
     }
 
     /// Returns the variant types that a region is queried for.
-    pub(crate) fn get_types(&self) -> TypeSet {
+    pub fn get_types(&self) -> TypeSet {
         self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.compute_queried_types())
     }
 

@@ -1,5 +1,7 @@
 //! Links from breakends to their mates. Many callers write one record for both, so no index has the mate's position.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::breakend::{Breakend, convert_event_class, create_junction};
@@ -8,6 +10,10 @@ use crate::interval::Interval;
 use crate::matching::MAX_BREAKPOINT_DISTANCE;
 use crate::variant::Variant;
 use crate::variant_type::VariantType;
+
+/// A dataset with more unpaired links keeps only their mates' contigs, which bounds its catalog entry.
+pub const MAX_UNPAIRED_LINK_COUNT: usize = 500_000;
+const ANY_POSITION: u64 = u64::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BreakendLink {
@@ -31,6 +37,15 @@ impl BreakendLink {
         Some(Self { mate_contig: ContigKey::new(mate_name), mate_position, position, junction_type, is_passing })
     }
 
+    /// Returns a link that stands for all links to `mate_contig`.
+    pub fn for_whole_contig(mate_contig: ContigKey) -> Self {
+        Self { mate_contig, mate_position: ANY_POSITION, position: 0, junction_type: None, is_passing: true }
+    }
+
+    pub fn is_for_whole_contig(&self) -> bool {
+        self.mate_position == ANY_POSITION
+    }
+
     /// Returns a breakend that stands for the mate's missing record.
     pub fn create_mate(&self) -> Variant {
         let position = self.mate_position;
@@ -45,14 +60,18 @@ impl BreakendLink {
 
     /// Returns the interval that contains the mate and the junction.
     pub fn get_mate_span(&self) -> Interval {
+        if self.is_for_whole_contig() {
+            return Interval::WHOLE_CONTIG;
+        }
         let position = self.junction_type.map_or(self.mate_position, |_| self.position);
         Interval::new(position.min(self.mate_position), position.max(self.mate_position))
     }
 }
 
 /// Removes the links whose mates have a record that links back, and that passes FILTER if their own does.
-/// `contigs` are those of one file, with their links.
-pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) {
+/// `contigs` are those of one file, with their links. Among several samples, a nearby record can be another person's.
+pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)], sample_count: usize) {
+    let max_distance = if sample_count > 1 { 0 } else { MAX_BREAKPOINT_DISTANCE };
     let mut records = Vec::new();
     for (key, links) in contigs.iter() {
         records.extend(
@@ -68,16 +87,22 @@ pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)]) 
                 records
                     .partition_point(|record| (&record.0, &record.1, record.2) < (&link.mate_contig, &*key, position))
             };
-            let start = count_before(link.mate_position.saturating_sub(MAX_BREAKPOINT_DISTANCE));
-            let mut candidates = records[start..count_before(link.mate_position + MAX_BREAKPOINT_DISTANCE + 1)].iter();
+            let start = count_before(link.mate_position.saturating_sub(max_distance));
+            let mut candidates = records[start..count_before(link.mate_position + max_distance + 1)].iter();
             !candidates.any(|record| {
                 (record.4 || !link.is_passing)
-                    && record.3.abs_diff(link.position) <= MAX_BREAKPOINT_DISTANCE
+                    && record.3.abs_diff(link.position) <= max_distance
                     && (&record.0, record.2) != (&*key, link.position)
             })
         });
         links.shrink_to_fit();
     }
+}
+
+/// Returns one link for each contig that has a mate of `links`, with that contig.
+pub fn collapse_links<'a>(links: impl Iterator<Item = &'a BreakendLink>) -> Vec<(ContigKey, BreakendLink)> {
+    let keys = BTreeSet::from_iter(links.map(|link| &link.mate_contig));
+    keys.into_iter().map(|key| (key.clone(), BreakendLink::for_whole_contig(key.clone()))).collect()
 }
 
 #[cfg(test)]
@@ -94,7 +119,7 @@ mod tests {
         };
         let mut first = parse_links(&first_key, &[(100, "A[2:500["), (900, "A[2:500["), (2000, "A[1:2050[")]);
         let mut second = parse_links(&second_key, &[(503, "]chr1:100]A")]);
-        remove_paired_links(&mut [(first_key, &mut first), (second_key, &mut second)]);
+        remove_paired_links(&mut [(first_key, &mut first), (second_key, &mut second)], 1);
         assert_eq!(Vec::from_iter(first.iter().chain(&second).map(|link| link.position)), [900, 2000]);
     }
 }

@@ -63,11 +63,13 @@ impl RecordKinds {
     pub const COPY_NUMBER_BLOCK: Self = Self(1 << 5);
     /// A called allele or a CN value.
     pub const CALL: Self = Self(1 << 6);
-    /// This kind and the following ones describe a whole file: see [`crate::record_statistics::classify_file`].
+    /// This kind and the next three describe a whole file: see [`crate::record_statistics::classify_file`].
     pub const CLASSIFIED: Self = Self(1 << 7);
     pub const ONLY_SNVS: Self = Self(1 << 8);
     pub const ONLY_INDELS: Self = Self(1 << 9);
     pub const CLUSTERED: Self = Self(1 << 10);
+    /// A repeat genotyper's record without a variant.
+    pub const REFERENCE_REPEAT: Self = Self(1 << 11);
 
     /// Returns the kinds that version 0.2 can decode.
     pub fn remove_classification(self) -> Self {
@@ -96,7 +98,8 @@ impl RecordKinds {
     /// Returns the coverage of a file whose records have exactly these kinds.
     pub fn to_content(self) -> FileContent {
         let has_copy_number_blocks = self.contains(Self::COPY_NUMBER_BLOCK);
-        let covers_small = self.contains(Self::SMALL) || !(self.contains(Self::VARIANT) || has_copy_number_blocks);
+        let has_other_records = self.contains(Self::VARIANT) || self.contains(Self::REFERENCE_REPEAT);
+        let covers_small = self.contains(Self::SMALL) || !(has_other_records || has_copy_number_blocks);
         FileContent {
             covers_small,
             covers_structural: (!covers_small && self.contains(Self::STRUCTURAL)) || self.shows_structural_caller(),

@@ -117,9 +117,9 @@ impl SurveyedContig {
 }
 
 /// Keeps only the links of `contigs`, which are all of one file, whose mates have no record.
-pub fn keep_unpaired_links(contigs: &mut [SurveyedContig]) {
+pub fn keep_unpaired_links(contigs: &mut [SurveyedContig], sample_count: usize) {
     let links = contigs.iter_mut().map(|contig| (ContigKey::new(&contig.name), &mut contig.survey.breakend_links));
-    remove_paired_links(&mut Vec::from_iter(links));
+    remove_paired_links(&mut Vec::from_iter(links), sample_count);
 }
 
 /// Fails if the nuclear ones of `contigs` do not fit the reference. Returns the number of their compared records.

@@ -72,7 +72,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
     let classification = classify_file(scanned.contigs.iter().map(|contig| &contig.survey));
     let mut contigs = scanned.contigs;
-    keep_unpaired_links(&mut contigs);
+    keep_unpaired_links(&mut contigs, file.header.sample_names.len());
     let unpaired_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.breakend_links)).collect();
     let description =
         FileDescription { identity, content, modification_time_s, classification, contigs, unpaired_links };

@@ -48,13 +48,17 @@ impl Evaluator<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
+        let is_uniform = self.coverage.has_uniform_small_types();
+        let alleles = if is_uniform { &SMALL_ALLELES[..1] } else { &SMALL_ALLELES };
         for (position, rows) in rows_by_position {
             let first_index = changes.len();
-            for (reference, alternate) in SMALL_ALLELES {
+            for &(reference, alternate) in alleles {
                 let key = RowKey { span: Interval::new(position, position), reference, alternate, ..rows[0].key };
-                let (types, counts) = (key.classify(), self.sum_lines(&key, &rows, decoder)?);
+                let types = if is_uniform { TypeSet::SMALL } else { key.classify() };
+                let counts = self.sum_lines(&key, &rows, decoder)?;
                 match changes[first_index..].iter_mut().find(|change| change.counts == counts) {
                     Some(change) => change.types = change.types.union(types),
+                    None if counts == VariantCounts::default() => {}
                     None => changes.push(InvariantChange { position, types, variant_hash: None, counts }),
                 }
             }

@@ -129,7 +129,7 @@ impl Evaluator<'_> {
                 result.overlapping_variants.push(key.compute_hash());
             }
         }
-        let key = lookup.create_key(last_end);
+        let key = lookup.create_key(last_end, self.coverage);
         self.add_variant_coverage(&key, &mut result);
         if matching_bits == 0 && !has_related_variant && !self.coverage.has_blocks() {
             let mut details = LookupDetails::default();

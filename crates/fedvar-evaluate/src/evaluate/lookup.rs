@@ -14,7 +14,7 @@ use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::count_baseline;
 use crate::block::{Block, Row};
-use crate::call::CallClass;
+use crate::call::{Call, CallClass};
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
@@ -111,7 +111,7 @@ impl Evaluator<'_> {
         if has_withdrawn_evidence {
             details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
         }
-        let key = lookup.create_key(last_end);
+        let key = lookup.create_key(last_end, self.coverage);
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
         }
@@ -259,7 +259,9 @@ impl Evaluator<'_> {
             row.visit_people(self.strata, decoder, |person, class| {
                 let mut class = self.remove_uncovered_call(&row.key, class, query.span, query.classify());
                 class.call.withdraw_evidence(&withdrawn_files);
-                entries.push(PersonRow { person, class, position, is_subtype })
+                if class.call != Call::default() {
+                    entries.push(PersonRow { person, class, position, is_subtype });
+                }
             })?;
         }
         entries.sort_by_key(|entry| entry.person);

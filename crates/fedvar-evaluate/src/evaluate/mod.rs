@@ -147,11 +147,20 @@ impl Evaluator<'_> {
     }
 
     /// Returns `class`, of the row `key`, as it counts for a variant with `span` and `types`. On a line without an ALT,
-    /// only a file that covers that variant has a call of it.
+    /// only a file that covers that variant has a call of it. After that line's first base, to which the callability
+    /// of `class` belongs, the people with blocks keep their baseline.
     #[inline]
     fn remove_uncovered_call(&self, key: &RowKey<'_>, class: CallClass, span: Interval, types: TypeSet) -> CallClass {
+        if !key.is_invariant() {
+            return class;
+        }
+        if key.span.start != span.start
+            && self.coverage.cover_variant(class.stratum, span, types).block_kinds != [false; 2]
+        {
+            return CallClass { call: Call::default(), ..class };
+        }
         let is_covering = |index| self.coverage.is_covered_by_profile(class.stratum, index, span, types);
-        if !key.is_invariant() || class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
+        if class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
             return class;
         }
         CallClass { call: class.call.remove_genotype(), ..class }

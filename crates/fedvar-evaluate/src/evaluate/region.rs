@@ -306,7 +306,7 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
-        if !invariant_rows.is_empty() {
+        if !invariant_rows.is_empty() && self.options.get_types().overlaps(TypeSet::SMALL) {
             let changes = self.list_invariant_changes(selection.interval, blocks, &invariant_rows)?;
             answer.baseline.invariant_changes.extend(changes);
         }

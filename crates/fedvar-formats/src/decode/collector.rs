@@ -169,8 +169,9 @@ impl<'a> RecordCollector<'a> {
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
-        if !has_variant && (decoder.keeps_spans || decoder.measures_spans) && !is_repeat_record(site) {
+        if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
             match parse_block_end(site).filter(|_| reference.len() == 1) {
+                _ if is_repeat_record(site) => record.outline.kinds.insert(RecordKinds::REFERENCE_REPEAT),
                 Some(end) => {
                     record.is_reference_block = true;
                     record.outline.span.end = position.max(end + self.position_offset);

@@ -123,7 +123,7 @@ impl BatchReader<'_> {
         let index_path = definition.index_path.as_ref().map(|path| root_directory.join(path));
         let file = LocalFile::open(&path, index_path.as_deref())?;
         let mut scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
-        keep_unpaired_links(&mut scanned.contigs);
+        keep_unpaired_links(&mut scanned.contigs, file.header.sample_names.len());
         let metadata = path.metadata().with_context(describe_error)?;
         ensure!(source.is_unchanged(&metadata), "{} changed while it was read", path.display());
         let survey = FileSurvey::new(

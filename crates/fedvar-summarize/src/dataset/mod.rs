@@ -14,6 +14,7 @@ use fedvar_formats::description::{
 };
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
+use fedvar_genome::breakend_link::{MAX_UNPAIRED_LINK_COUNT, collapse_links};
 use fedvar_reference::Reference;
 use itertools::Itertools;
 
@@ -248,6 +249,9 @@ fn build_metadata(
         merge.iter_files().filter(|file| !file.is_excluded(merge.excluded_people)).flat_map(|file| &file.contigs);
     let links = contigs.flat_map(|contig| contig.unpaired_links.iter().map(|link| (contig.key.clone(), link.clone())));
     description.unpaired_links = links.sorted_unstable().dedup().collect();
+    if description.unpaired_links.len() > MAX_UNPAIRED_LINK_COUNT {
+        description.unpaired_links = collapse_links(description.unpaired_links.iter().map(|(_, link)| link));
+    }
     for contig in merge.iter_files().flat_map(|file| &file.contigs) {
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }

@@ -212,7 +212,7 @@ impl ContigInspector<'_> {
             surveys.push(SurveyedContig { name: entry.name.clone(), key: entry.key.clone(), survey });
             entries.push((entry, sizes));
         }
-        keep_unpaired_links(&mut surveys);
+        keep_unpaired_links(&mut surveys, self.header.sample_names.len());
         for ((entry, _), contig) in entries.iter_mut().zip(&mut surveys) {
             let links = std::mem::take(&mut contig.survey.breakend_links).into_iter();
             let links = links.filter_map(|link| self.inspection.assembly.resolve_mate(link));

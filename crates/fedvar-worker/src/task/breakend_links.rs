@@ -17,6 +17,8 @@ use super::execute::Execution;
 use super::split::answer_operation;
 use crate::source::file::unlisted_links::get_unlisted_links;
 
+/// The classes of the records that can name a mate.
+const LINKING_CLASSES: [VariantClass; 2] = [VariantClass::Breakend, VariantClass::OtherSymbolic];
 const MAX_CONCURRENT_LINK_COUNT: usize = 8;
 /// Among more breakends than this, somebody is assumed to carry one.
 const MAX_CHECKED_LINK_COUNT: usize = 256;
@@ -36,6 +38,10 @@ pub(super) async fn select_links(
         links.extend(unlisted_links.map(|link| (contig.key.clone(), link.clone())));
     }
     links.retain(|(key, link)| {
+        if link.is_for_whole_contig() {
+            let types = context.options.get_types();
+            return types != TypeSet::ALL && types.contains(VariantClass::Breakend.into());
+        }
         let junction = link.create_junction().filter(|_| *key == contig.key);
         junction.into_iter().chain([link.create_mate()]).any(|variant| {
             selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
@@ -57,12 +63,18 @@ impl Execution<'_> {
         };
         let find_links = |(index, lookup): (usize, &Lookup)| {
             let mut links = dataset.contigs[contig_number as usize].breakend_links.find_overlapping(lookup.interval);
-            if links.is_empty() || TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
-            {
+            if links.is_empty() {
+                return None;
+            }
+            let types = RowKey::new(&lookup.variant, Default::default()).classify();
+            if TypeSet::SMALL.contains(types) {
                 return None;
             }
             let matcher = VariantMatcher::new(key, &lookup.variant, lookup.other_reading.as_deref(), None);
             links.retain(|(_, link)| {
+                if link.is_for_whole_contig() {
+                    return types.overlaps(TypeSet::from_iter(LINKING_CLASSES));
+                }
                 let mate = link.create_mate();
                 matcher.matches(&mate) || matcher.relate(key, &mate, Default::default()).is_some()
             });
@@ -85,6 +97,9 @@ impl Execution<'_> {
 
     /// Returns whether one of the task's people may carry one of `links`.
     pub(super) async fn has_carried_link(&self, links: Vec<(ContigKey, BreakendLink)>) -> Result<bool, TaskError> {
+        if links.iter().any(|(_, link)| link.is_for_whole_contig()) {
+            return Ok(true);
+        }
         let links = links.into_iter().filter(|(_, link)| link.is_passing || !self.task.options.pass_only);
         let mut loci = BTreeSet::from_iter(links.map(|(key, link)| (key, link.position)));
         // Somebody usually carries the first, so it is read alone.
@@ -100,7 +115,7 @@ impl Execution<'_> {
     async fn has_breakend(&self, contig: ContigKey, position: u64) -> Result<bool, TaskError> {
         let Some(context) = self.open_contig(&contig).await? else { return Ok(false) };
         let filter = VariantFilter {
-            variant_types: TypeSet::from_iter([VariantClass::Breakend, VariantClass::OtherSymbolic]),
+            variant_types: TypeSet::from_iter(LINKING_CLASSES),
             lengths: 0..=u64::MAX,
             positions: position..=position,
             ends: 0..=u64::MAX,

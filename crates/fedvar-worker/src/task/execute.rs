@@ -252,8 +252,8 @@ impl Execution<'_> {
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
             // Also beside a hit, so that the rows do not become a hot block.
-            let needs_junctions =
-                !answer.has_hit() || matches!(operation, Operation::Rows(_)) && context.is_unrestricted();
+            let is_unfiltered = self.groups.is_none() && context.options.keeps_every_variant();
+            let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;
             if needs_junctions
                 && !answer.genotypes.has_related_variant()
                 && Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
