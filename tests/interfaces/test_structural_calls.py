@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from known_bugs.harness import format_snv, start_federation
-from known_bugs.many_mates import register_many_mates
+from known_bugs.many_mates import write_many_mates
 from test_coverage import check_verdicts, register_source, write_sources
 
 
@@ -168,14 +168,18 @@ def test_nearby_breakend_of_another_person_is_not_the_mate(federation):
         assert result["verdict"] == "inconclusive", source
 
 
-def test_summary_with_too_many_mates_keeps_their_contigs(federation):
-    register_many_mates(federation)
-    for variant_type, verdict in {"BND": "inconclusive", "SV": "inconclusive", "DEL": "absent"}.items():
-        for region in ("chr2:500-600", "chr2:900000-900100"):
-            assert federation.get_result(region=region, filter={"variant_types": [variant_type]})["verdict"] == verdict
-    for variant, verdict in {"chr2:900000:A:<BND>": "inconclusive", "chr2:900000:A:<DEL>": "absent"}.items():
-        assert federation.get_result(variant=variant)["verdict"] == verdict
-    assert federation.get_result(region="chr1:950100-950200", filter={"variant_types": ["BND"]})["verdict"] == "absent"
+def test_dataset_with_too_many_mates_keeps_their_contigs(federation):
+    sources = write_sources(federation, [write_many_mates(federation)])
+    # The second registration of the files reuses their inspections.
+    for source in [sources[0], *sources]:
+        assert register_source(federation, source).returncode == 0
+        for variant_type, verdict in {"BND": "inconclusive", "SV": "inconclusive", "DEL": "absent"}.items():
+            for region in ("chr2:500-600", "chr2:900000-900100"):
+                result = federation.get_result(region=region, filter={"variant_types": [variant_type]})
+                assert result["verdict"] == verdict, (source, variant_type, region)
+        expected = {"chr2:900000:A:<BND>": "inconclusive", "chr2:900000:A:<DEL>": "absent"}
+        for variant, verdict in (expected | {"chr1:950500:A:<BND>": "absent"}).items():
+            assert federation.get_result(variant=variant)["verdict"] == verdict, (source, variant)
 
 
 def test_summary_whose_state_has_no_links_is_updated(federation):

@@ -11,9 +11,3 @@ def write_many_mates(federation):
         records.append(f"chr1 {1000 + index // 100} . A {alleles} . PASS . GT 0/1")
     records += [f"{contig} 950000 . A <DEL> . PASS END=951000 GT 0/1" for contig in ("chr1", "chr2")]
     return federation.write_vcf("A", "A", records)
-
-
-def register_many_mates(federation):
-    federation.write_table("files.tsv", write_many_mates(federation))
-    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
-    federation.add_dataset("--summary", "summary")

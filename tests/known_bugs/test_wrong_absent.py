@@ -7,7 +7,7 @@ import pytest
 from conftest import write_reference
 
 from .harness import check_promise, mark_known_bug
-from .many_mates import register_many_mates
+from .many_mates import write_many_mates
 
 
 @mark_known_bug("absent-9: in data of version 0.2, a structural caller's empty file or short calls can cover SNVs")
@@ -42,8 +42,8 @@ def test_other_alternate_allele_at_an_uncalled_base(federation):
     federation.check_not_absent(variant="chr1:500:A:T")
 
 
-@mark_known_bug("absent-42: a dataset summary with over 500,000 unpaired breakends lacks their mates' positions")
+@mark_known_bug("absent-42: a dataset with over 500,000 unpaired breakends lacks their mates' positions")
 def test_unfiltered_region_at_one_of_too_many_mates(federation):
     federation.add_dataset(federation.write_vcf("P1", "P1", ["chr2 900000 . A G . PASS . GT 0/1"]), dataset_id="other")
-    register_many_mates(federation)
+    federation.add_dataset(write_many_mates(federation))
     federation.check_not_absent(region="chr2:500-600")

@@ -200,7 +200,8 @@ pub struct DatasetFiles {
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default, with = "AddedIn::<3>")]
     pub arrival: Option<RequestArrival>,
-    /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig.
+    /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig. A dataset
+    /// of files has only the links that stand for whole contigs.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
     pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }

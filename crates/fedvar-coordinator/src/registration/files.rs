@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use fedvar_formats::description::hash_path;
+use fedvar_genome::breakend_link::{BreakendLink, MAX_UNPAIRED_LINK_COUNT, collapse_links};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
@@ -63,6 +64,7 @@ pub async fn add_files(
         check_sample_names(&definitions, &inspected)?;
         let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
+        limit_links(&mut draft, &mut inspected.files);
         set_contigs(&mut draft, &inspected.files, survey)?;
         draft.dataset.scanned_size += inspected.scanned_size;
         draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
@@ -213,9 +215,27 @@ fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: Da
         let targets = digest.map(|digest| &draft.files.targets[&digest]).or(draft.dataset.targets.as_ref());
         draft.add_target_contigs(targets.into_iter().flat_map(Targets::keys).cloned().collect::<Vec<ContigKey>>());
     }
-    let links = files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.breakend_links);
-    draft.add_target_contigs(links.map(|link| link.mate_contig.clone()));
+    draft.add_target_contigs(iter_links(files).map(|link| link.mate_contig.clone()));
+    draft.add_target_contigs(Vec::from_iter(draft.files.summary_links.iter().map(|(key, _)| key.clone())));
     Ok(())
+}
+
+fn iter_links(files: &[InspectedFile]) -> impl Iterator<Item = &BreakendLink> {
+    files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.breakend_links)
+}
+
+/// Replaces more than [`MAX_UNPAIRED_LINK_COUNT`] links by their mates' contigs. Those that start a junction stay.
+fn limit_links(draft: &mut DatasetDraft, files: &mut [InspectedFile]) {
+    let starts_junction = |link: &BreakendLink| link.junction_type.is_some() && link.position < link.mate_position;
+    let iter_mates = || iter_links(files).filter(|link| !starts_junction(link));
+    let exceeds_limit = iter_mates().count() > MAX_UNPAIRED_LINK_COUNT;
+    // A reused inspection lacks the links that the previous registration replaced.
+    let previous = draft.previous.as_ref().filter(|_| files.iter().any(|file| file.is_reused));
+    let previous_links = previous.into_iter().flat_map(|(_, files)| &files.summary_links).map(|(_, link)| link);
+    draft.files.summary_links = collapse_links(previous_links.chain(iter_mates().take_while(|_| exceeds_limit)));
+    for contig in files.iter_mut().take_while(|_| exceeds_limit).flat_map(|file| &mut file.entry.contigs) {
+        contig.breakend_links = contig.breakend_links.iter().filter(|link| starts_junction(link)).cloned().collect();
+    }
 }
 
 /// The records of a withdrawn person's file close no gap.
