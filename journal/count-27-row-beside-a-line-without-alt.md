@@ -9,7 +9,7 @@ query gave a frequency of 0.5, and its row 0.1, so that `max_carrier_frequency` 
 
 **Options.** The rows already hold those lines, but their counts are those of an SNV, and a sum over sites does not tell which dataset lists a variant.
 
-**Cost.** A field of protocol 3, for which the helpers for versioned fields moved to `fedvar-evaluate`. Rows of an all-sites VCF take a second pass, and about 100 bytes for each base with a missing call.
+**Cost.** A field of protocol 3, for which the helpers for versioned fields moved to `fedvar-evaluate`. Rows of an all-sites VCF take a second pass, and about 100 bytes for each run of bases with equal missing counts.
 The pass counts one class where the files cover all small types alike, and is skipped if the filter keeps no small variant.
 A deletion that starts before a region gets no such line at its first base in that region's rows.
 

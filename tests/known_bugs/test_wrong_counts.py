@@ -37,3 +37,12 @@ def test_many_mates_of_a_withdrawn_person(federation):
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
     check_promise(result["verdict"] == "absent", result)
+
+
+@mark_known_bug("count-33: the row of a deletion that starts before its region ignores the lines without an ALT there")
+def test_row_that_starts_before_its_region_at_an_uncalled_base(federation):
+    federation.add_dataset(federation.write_vcf("P", "P", ["chr1 498 . ACGT A . PASS . GT 0/1"]), dataset_id="other")
+    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 498 . A . . . . GT ./."]))
+    assert federation.get_result(variant="chr1:498:ACGT:A")["missing_sample_count"] == 1
+    row = federation.get_result(kind="records", region="chr1:500-600")["records"][0]
+    check_promise(row["missing_sample_count"] == 1, row)

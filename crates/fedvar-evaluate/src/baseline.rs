@@ -46,15 +46,15 @@ pub struct Baseline {
     pub(crate) person_counts: Vec<u32>,
     /// In ascending order of their ends. Empty if no file has reference blocks.
     pub(crate) tracks: Vec<Tracks>,
-    /// In ascending order of position. The first one that applies to a variant is added to its counts.
+    /// In ascending order of their positions, which are equal or disjoint. The first one that applies to a variant is added to its counts.
     #[serde(with = "OmittedBefore::<3>")]
     pub(crate) invariant_changes: Vec<InvariantChange>,
 }
 
-/// What the lines without an ALT add to the counts of the variants of `types` that start at `position`.
+/// What the lines without an ALT add to the counts of the variants of `types` that start in `positions`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct InvariantChange {
-    pub position: u64,
+    pub positions: Interval,
     pub types: TypeSet,
     /// It applies only to the variant with this [`RowKey::compute_hash`], which has a row.
     pub variant_hash: Option<u64>,
@@ -106,8 +106,8 @@ impl Baseline {
     }
 
     fn iter_invariant_changes(&self, positions: Interval) -> impl Iterator<Item = &InvariantChange> {
-        let start = self.invariant_changes.partition_point(|change| change.position < positions.start);
-        self.invariant_changes[start..].iter().take_while(move |change| change.position <= positions.end)
+        let start = self.invariant_changes.partition_point(|change| change.positions.end < positions.start);
+        self.invariant_changes[start..].iter().take_while(move |change| change.positions.start <= positions.end)
     }
 }
 

@@ -1,6 +1,5 @@
 //! Finds what the lines without an ALT add to the rows of a region, so that these have the counts of lookups.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
@@ -19,51 +18,72 @@ use crate::sample_set::SetDecoder;
 const SMALL_ALLELES: [(&str, &str); 5] = [("A", "C"), ("AA", "CC"), ("A", "AC"), ("AC", "A"), ("AC", "G")];
 
 impl Evaluator<'_> {
-    /// Returns the changes at the positions of `interval`, which `invariant_rows` overlap.
+    /// Returns the changes at the positions of `interval`, which `invariant_rows` overlap. Equal neighbors are joined.
     pub(super) fn list_invariant_changes<'a>(
         &self,
         interval: Interval,
         blocks: &'a [Block],
         invariant_rows: &[Row<'a>],
     ) -> Result<Vec<InvariantChange>, EvaluateError> {
-        let (mut rows_by_position, mut changes) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for &row in invariant_rows {
-            for position in row.key.span.start.max(interval.start)..=row.key.span.end.min(interval.end) {
-                rows_by_position.entry(position).or_default().push(row);
-            }
+        // Each position with the index of a row that overlaps it.
+        let mut bases = Vec::with_capacity(invariant_rows.len());
+        for (index, row) in invariant_rows.iter().enumerate() {
+            let positions = row.key.span.start.max(interval.start)..=row.key.span.end.min(interval.end);
+            bases.extend(positions.map(|position| (position, index)));
         }
-        let decoder = &mut SetDecoder::default();
+        bases.sort_unstable();
+        let (decoder, mut variant_changes) = (&mut SetDecoder::default(), Vec::new());
         visit_rows(blocks, Selection::starting_in(interval), |row| {
-            let (position, types) = (row.key.span.start, row.key.classify());
-            if let Some(rows) = rows_by_position.get(&position)
-                && TypeSet::SMALL.contains(types)
-                && !row.key.is_invariant()
-            {
+            if row.key.is_invariant() || !TypeSet::SMALL.contains(row.key.classify()) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let (position, mut rows) = (row.key.span.start, vec![row]);
+            let later_bases = bases[bases.partition_point(|base| base.0 < position)..].iter();
+            rows.extend(later_bases.take_while(|base| base.0 == position).map(|base| invariant_rows[base.1]));
+            if rows.len() > 1 {
                 let (own_counts, mut counts) = (self.count_row(&row, decoder)?.counts, VariantCounts::default());
                 if !own_counts.exists() {
-                    counts = self.sum_lines(&row.key, &[&[row], &rows[..]].concat(), decoder)?;
+                    counts = self.sum_lines(&row.key, &rows, decoder)?;
                     counts -= own_counts;
                 }
-                changes.push(InvariantChange { position, types, variant_hash: Some(row.key.compute_hash()), counts });
+                let (positions, variant_hash) = (Interval::new(position, position), Some(row.key.compute_hash()));
+                variant_changes.push(InvariantChange { positions, types: row.key.classify(), variant_hash, counts });
             }
             Ok(ControlFlow::Continue(()))
         })?;
+        variant_changes.sort_by_key(|change| change.positions.start);
+        let mut variant_changes = variant_changes.into_iter().peekable();
         let is_uniform = self.coverage.has_uniform_small_types();
         let alleles = if is_uniform { &SMALL_ALLELES[..1] } else { &SMALL_ALLELES };
-        for (position, rows) in rows_by_position {
-            let first_index = changes.len();
+        // The changes from `run_index` on are those of the previous position.
+        let (mut changes, mut run_index, mut rows) = (Vec::<InvariantChange>::new(), 0, Vec::new());
+        for bases in bases.chunk_by(|left, right| left.0 == right.0) {
+            let (positions, first_index) = (Interval::new(bases[0].0, bases[0].0), changes.len());
+            changes.extend(std::iter::from_fn(|| variant_changes.next_if(|change| change.positions == positions)));
+            let first_class_index = changes.len();
+            rows.clear();
+            rows.extend(bases.iter().map(|base| invariant_rows[base.1]));
             for &(reference, alternate) in alleles {
-                let key = RowKey { span: Interval::new(position, position), reference, alternate, ..rows[0].key };
+                let key = RowKey { span: positions, reference, alternate, ..rows[0].key };
                 let types = if is_uniform { TypeSet::SMALL } else { key.classify() };
                 let counts = self.sum_lines(&key, &rows, decoder)?;
-                match changes[first_index..].iter_mut().find(|change| change.counts == counts) {
+                match changes[first_class_index..].iter_mut().find(|change| change.counts == counts) {
                     Some(change) => change.types = change.types.union(types),
                     None if counts == VariantCounts::default() => {}
-                    None => changes.push(InvariantChange { position, types, variant_hash: None, counts }),
+                    None => changes.push(InvariantChange { positions, types, variant_hash: None, counts }),
                 }
             }
+            let (run, own_changes) = changes[run_index..].split_at_mut(first_index - run_index);
+            let continues = |(last, next): (&InvariantChange, &InvariantChange)| {
+                last.positions.end + 1 == positions.start && InvariantChange { positions, ..*last } == *next
+            };
+            if run.len() == own_changes.len() && run.iter().zip(&*own_changes).all(continues) {
+                run.iter_mut().for_each(|change| change.positions.end = positions.end);
+                changes.truncate(first_index);
+            } else {
+                run_index = first_index;
+            }
         }
-        changes.sort_by_key(|change| change.position);
         Ok(changes)
     }
 

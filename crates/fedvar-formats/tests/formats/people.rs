@@ -26,12 +26,16 @@ use crate::people_model::{BASE_COUNT, File, Model, PERSON_COUNT};
 use crate::properties::for_each_seed;
 
 fn decode_file(file: &File) -> Records {
+    decode_text(&file.format_vcf(), file.people.len() as u32, file.content.has_blocks())
+}
+
+fn decode_text(text: &str, sample_count: u32, keeps_spans: bool) -> Records {
     let mut writer = BgzfWriter::new(Vec::new(), 0);
-    writer.write_all(file.format_vcf().as_bytes()).unwrap();
+    writer.write_all(text.as_bytes()).unwrap();
     let bytes = Bytes::from(writer.finish().unwrap());
     let header = Header::parse(&bytes).unwrap().unwrap();
-    let decoder = RecordDecoder::new(&header.layout, file.people.len() as u32, "1", 0);
-    let decoder = RecordDecoder { keeps_spans: file.content.has_blocks(), ..decoder };
+    let decoder = RecordDecoder::new(&header.layout, sample_count, "1", 0);
+    let decoder = RecordDecoder { keeps_spans, ..decoder };
     let range = VirtualRange::new(header.end, VirtualOffset::new(bytes.len() as u64, 0));
     decoder.decode_range(range, bytes.slice(header.end.block_offset() as usize..)).unwrap()
 }
@@ -353,6 +357,26 @@ fn find_paged_dataset(first_seed: u64) -> (Dataset, PagedSummary) {
             && dataset.summary_query.groups.is_none()
     };
     datasets.find(is_suitable).unwrap()
+}
+
+#[test]
+fn baseline_joins_equal_lines_without_alternate_allele() {
+    let measure_baseline = |line_count| {
+        let mut text =
+            String::from("##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\tB\n");
+        text.extend((1..=line_count).map(|position| format!("1\t{position}\t.\tA\t.\t.\t.\t.\tGT\t0/0\t./.\n")));
+        let profile =
+            FileProfile { has_records: true, content: Default::default(), is_single_sample: false, targets: None };
+        let (strata, columns) = build_strata(&[(profile, vec![0, 1])], &SampleSet::default());
+        let (records, interval) = ([decode_text(&text, 2, false)], Interval::new(1, line_count));
+        let (lines, operation) = (sort_lines(&records, &columns), Operation::Rows(Selection::overlapping(interval)));
+        match Query::new("1", strata, false).answer_from_lines(&lines, interval, (usize::MAX, false), &operation) {
+            TaskAnswer::Region(answer) => answer.baseline.byte_count(),
+            answer => panic!("{answer:?}"),
+        }
+    };
+    assert_ne!(measure_baseline(1), 0);
+    assert_eq!(measure_baseline(1000), measure_baseline(1));
 }
 
 /// Returns whether the head and every page of `summary` are valid.
