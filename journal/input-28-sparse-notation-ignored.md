@@ -18,8 +18,10 @@ A typed `<DEL> ALSO=rs77 END=9000` lost its end, because the text after `ALSO=` 
 Tests: `change_in_a_sparse_column` and `coordinates_in_a_sparse_column` in `tests/lists/cases.toml`, and
 `test_end_after_another_notation_is_refused`.
 
-## Open
+## Changes that are not compared
 
-The tester of the clients found that the rsID is still answered alone beside a change on a transcript without a version, which does not
-resolve, or under an unknown title such as `HGVS cDNA`. No fix has been tried. Two cases of
-`test_change_that_contradicts_the_identifier_is_refused` are expected to fail.
+The tester of the clients found that the rsID was answered alone beside a change under `HGVS cDNA`. That title is now known.
+
+Open: it is still answered alone beside a change under an unknown title, whose cells can be private text, or on a transcript without a
+version, which does not resolve. No fix has been tried for these. Two cases of `test_change_that_contradicts_the_identifier_is_refused`
+are expected to fail.

@@ -10,8 +10,9 @@ UNCOMPARED = mark_known_bug("input-28: a change on an unversioned transcript or 
     ("title", "change"),
     [
         ("HGVSc", "NM_000001.2:c.8C>T"),
+        ("HGVS cDNA", "NM_000001.2:c.8C>T"),
         pytest.param("HGVSc", "NM_000001:c.8C>T", marks=UNCOMPARED),
-        pytest.param("HGVS cDNA", "NM_000001.2:c.8C>T", marks=UNCOMPARED),
+        pytest.param("Finding", "NM_000001.2:c.8C>T", marks=UNCOMPARED),
     ],
 )
 def test_change_that_contradicts_the_identifier_is_refused(client, tmp_path, title, change):
