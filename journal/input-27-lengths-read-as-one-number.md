@@ -1,6 +1,6 @@
 # Two values of SVLEN were read as one number
 
-Finder: the fixer of lists, who queried a dataset with its own VCF file, in 2,016 combinations of REF, ALT, END and SVLEN.
+Finder: the author of the list fixes, who queried a dataset with its own VCF file, in 2,016 combinations of REF, ALT, END and SVLEN.
 
 One ALT with `SVLEN=100,500`, as splitting a record can leave it, was queried with a length of 100,500.
 
