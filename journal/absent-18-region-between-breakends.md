@@ -29,18 +29,26 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 
 **Tests.** The last four of `test_implied_lines.py`.
 
-## Files that 0.2 registered without a summary
+## Open: files that 0.2 registered without a summary
+
+A region deep inside a long junction can be "absent" until the dataset is registered again.
 
 **Cause.** Their entries list no junctions, and do not tell breakends from other structural calls.
 
-**Fix.** The catalog marks each contig whose stored survey shows a structural caller. For the first region without a hit, a worker scans the marked files' contig and keeps the links of its junctions.
-If that would take over 128 MiB beyond 64 KiB of each file, such a region is inconclusive unless its filter keeps no structural variant.
+**Failed attempt.** The catalog marked each contig whose stored survey shows a structural caller, and each worker scanned it once for breakends, up to 128 MiB.
+The tester of summaries found that worse than the bug, and it was undone with its catalog field.
 
-**Options.** Without a cache, each empty region would read the contig from its start. Without a bound, each worker would read a large cohort's chromosomes.
+| Input | Without the scan | With it |
+| --- | --- | --- |
+| A file of 105 MB with one `<DEL>`, a site latency of 50 ms, and `records` of 1 kb with hits | 4 rows in 0.1 s | Partial with no row after 9.8 s |
+| The same at 30 ms | | 9.1 s or partial; two workers read about 200 MB, where 0.2 reads 80 kB |
+| The same at 10 ms with `--cache-mib 0` | | Each query scanned again, in 5.0 to 5.3 s |
+| A file of 146 MB with one `<DEL>` and no breakend | An empty region is absent | Every unfiltered empty region of the contig was inconclusive. Most real cohorts are above the bound. |
+| Three shards with a `<DEL>` each, of which the third is deleted | The first shard's queries are complete | Its `records` query was partial, and so was each later count |
 
-**Cost.** One scan for each worker and contig. Above the bound, those regions are inconclusive and the contig has no hot block until the dataset is registered again. A mate on another contig that has no record is not found before that either.
+**Not tried.** One scan in the background that stores the links in the catalog, as a new registration does.
 
-**Test.** `test_region_between_breakends_of_a_file_is_inconclusive` in `tests/upgrade`.
+**Test.** `test_region_between_breakends_of_a_file_is_inconclusive` in `tests/known_bugs`.
 
 ## Regions below many breakends of a summary of 0.2 were inconclusive and slow
 

@@ -14,6 +14,13 @@ A first guess was that the line without GT lacked its file. The people on its ro
 
 **Tests.** `test_version_3_summaries.py`, and `test_person_with_both_spellings_counts_once_in_stored_totals` in `tests/upgrade`.
 
+## Open: gaps are estimated
+
+**Found by** the tester of summaries, by comparing a summary of 0.2 with its files. `sample_count` was 8 where the files gave 6, and 1 where they gave 3. Two of 51 seeds gave a false "absent".
+
+**Probable cause.** Version 0.2 stores no clusters for a file that has many, and `create_outline` in `version_3.rs` then drops its distribution. Such a file gets no gaps,
+and the sparse files that kept their clusters get gaps from only each other. No fix was attempted, and no test shows it.
+
 ## No fix is possible
 
 | Symptom | Why two situations look the same |

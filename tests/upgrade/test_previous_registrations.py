@@ -1,6 +1,7 @@
 """Datasets that version 0.2 registered or summarized get the answers of today's rules."""
 
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from deployment import SITE_ADDRESSES, Deployment, call_api
@@ -27,28 +28,9 @@ def start_cluster(deployment):
     deployment.wait_for_coordinators()
 
 
-@pytest.fixture(scope="module", autouse=True)
-def upgraded_cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("previous")
-    site = directory / "site"
-    site.mkdir()
-    junction = (1001, "A[chr1:9000000[", "0/0 0/1")
-    sources = {
-        "merged": {"files": [{"path": write_vcf(site, "merged", [junction, *SNVS])}]},
-        "structural": {"files": [{"path": write_vcf(site, "structural", [junction])}]},
-        "spellings": {"summary_path": "summary"},
-        "filtered": {"files": [{"path": "filtered.vcf.gz", "summary_path": "filtered.vcf.gz.fvs"}]},
-    }
-    names = [
-        write_vcf(site, "first", [(5_000_001, "A[chr1:5000100[", "0/0 0/1"), *SNVS]),
-        write_vcf(site, "second", [(5_000_001, "A[1:5000100[", "0/0 0/1")]),
-    ]
-    (site / "files.tsv").write_text("\n".join(names))
-    subprocess.run(
-        [PREVIOUS_BINARY, "summarize", "--manifest", "files.tsv", "--output", "summary"], cwd=site, check=True
-    )
-    name = write_vcf(site, "filtered", [(1001 + index, *junction[1:]) for index in range(100)], "LowQual")
-    subprocess.run([PREVIOUS_BINARY, "summarize", name], cwd=site, check=True)
+@contextmanager
+def start_upgraded_cluster(directory, sources):
+    """Registers `sources`, which are in `directory`/site, with version 0.2, and restarts all nodes on `BINARY`."""
     with Deployment(PREVIOUS_BINARY, directory) as deployment:
         start_cluster(deployment)
         call_api("PUT", "/v1/assemblies/test", {"allow_missing_reference": True})
@@ -63,6 +45,31 @@ def upgraded_cluster(tmp_path_factory):
         yield
 
 
+@pytest.fixture(scope="module", autouse=True)
+def upgraded_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("previous")
+    site = directory / "site"
+    site.mkdir()
+    junction = (1001, "A[chr1:9000000[", "0/0 0/1")
+    sources = {
+        "structural": {"files": [{"path": write_vcf(site, "structural", [junction])}]},
+        "spellings": {"summary_path": "summary"},
+        "filtered": {"files": [{"path": "filtered.vcf.gz", "summary_path": "filtered.vcf.gz.fvs"}]},
+    }
+    names = [
+        write_vcf(site, "first", [(5_000_001, "A[chr1:5000100[", "0/0 0/1"), *SNVS]),
+        write_vcf(site, "second", [(5_000_001, "A[1:5000100[", "0/0 0/1")]),
+    ]
+    (site / "files.tsv").write_text("\n".join(names))
+    subprocess.run(
+        [PREVIOUS_BINARY, "summarize", "--manifest", "files.tsv", "--output", "summary"], cwd=site, check=True
+    )
+    name = write_vcf(site, "filtered", [(1001 + index, *junction[1:]) for index in range(100)], "LowQual")
+    subprocess.run([PREVIOUS_BINARY, "summarize", name], cwd=site, check=True)
+    with start_upgraded_cluster(directory, sources):
+        yield
+
+
 def get_result(dataset, region, kind="count", **request):
     body = {"assembly": "test", "datasets": [dataset], "kind": kind, "region": region, "timeout_s": 100, **request}
     document = call_api("POST", "/v1/queries?wait=100", body)
@@ -70,11 +77,10 @@ def get_result(dataset, region, kind="count", **request):
     return document["result"]
 
 
-@pytest.mark.parametrize("dataset", ["merged", "structural"])
 @pytest.mark.parametrize("kind", ["exists", "count", "records"])
-def test_region_between_breakends_of_a_file_is_inconclusive(dataset, kind):
+def test_region_between_breakends_of_a_small_file_is_inconclusive(kind):
     def get_verdict(region, variant_type):
-        return get_result(dataset, region, kind, filter={"variant_types": [variant_type]})["verdict"]
+        return get_result("structural", region, kind, filter={"variant_types": [variant_type]})["verdict"]
 
     assert get_verdict("chr1:8000100-8000200", "SV") == "inconclusive"
     assert get_verdict("chr1:8000100-8000200", "INV") == "absent"

@@ -41,21 +41,7 @@ pub(crate) fn upgrade_dataset(dataset: &mut Dataset, files: &mut Arc<DatasetFile
     if let [2, record @ ..] = &*files.registration_record
         && let Ok(RecordPrefix { measurements, .. }) = run_with_version(2, || codec::decode_prefix(record))
     {
-        mark_unlisted_links(Arc::make_mut(files), &measurements);
         restrict_coverage(dataset, Arc::make_mut(files), assembly, measurements);
-    }
-}
-
-/// The surveys of version 0.2 do not tell breakends from other structural calls.
-fn mark_unlisted_links(files: &mut DatasetFiles, measurements: &[Option<FileMeasurements>]) {
-    for (file, measurements) in files.files.iter_mut().zip(measurements) {
-        let Some(FileMeasurements { survey, is_verified: true, .. }) = measurements else { continue };
-        let structural_contigs =
-            survey.contigs.iter().filter(|contig| contig.survey.kinds.contains(RecordKinds::STRUCTURAL_CALLER));
-        let names: BTreeSet<_> = structural_contigs.map(|contig| &contig.name).collect();
-        for contig in file.contigs.iter_mut().filter(|contig| names.contains(&contig.name)) {
-            contig.has_unlisted_links = file.summary.is_none() || contig.moved_region.is_some();
-        }
     }
 }
 

@@ -134,9 +134,6 @@ pub struct FileContig {
     /// The breakends whose mates have no record in the file, or whose junctions are longer than `left_margin`.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
     pub breakend_links: Box<[BreakendLink]>,
-    /// The records can have breakends, and version 0.2 listed no `breakend_links`.
-    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
-    pub has_unlisted_links: bool,
 }
 
 impl FileContig {

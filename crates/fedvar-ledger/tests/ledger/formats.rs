@@ -87,7 +87,6 @@ fn list_changes() -> Vec<CatalogChange> {
             max_left_shift: Some(3),
             moved_region: None,
             breakend_links: Box::default(),
-            has_unlisted_links: false,
         }],
         content: Default::default(),
         is_one_person: false,

@@ -172,7 +172,6 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
         CacheKey::Index { .. }
         | CacheKey::SummaryHead { .. }
         | CacheKey::Breakends { .. }
-        | CacheKey::UnlistedLinks { .. }
         | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet => worker
             .cache

@@ -53,9 +53,6 @@ pub(crate) enum CacheKey {
         offset: u64,
         pass_only: bool,
     },
-    UnlistedLinks {
-        contig_number: u32,
-    },
     Breakends {
         file_number: u32,
         contig_number: u32,

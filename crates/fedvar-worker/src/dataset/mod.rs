@@ -52,8 +52,6 @@ pub(crate) struct LoadedContig {
     pub has_no_parts: bool,
     /// The numbers of the single-sample files that cover their targets on this contig without a record on it.
     pub unlisted_files: Vec<u32>,
-    /// See [`FileContig::has_unlisted_links`].
-    pub unlisted_link_parts: Vec<FilePart>,
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
@@ -154,9 +152,6 @@ impl LoadedDataset {
                 has_unsummarized_parts: entries.iter().any(|(file, contig, _)| !is_summarized(file, contig)),
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
-                unlisted_link_parts: (entries.iter())
-                    .filter_map(|&(_, contig, part)| contig.has_unlisted_links.then_some(part))
-                    .collect(),
                 people: OnceLock::new(),
                 breakend_links: IntervalTree::new(
                     (links_by_contig.remove(key).into_iter().flatten())

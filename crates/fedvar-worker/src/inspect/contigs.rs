@@ -297,7 +297,6 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
             max_left_shift: None,
             moved_region: None,
             breakend_links: Box::default(),
-            has_unlisted_links: false,
         },
         sizes: ReadSizes {
             source_point_size: point_read_size,

@@ -15,7 +15,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::context::TaskContext;
 use super::execute::Execution;
 use super::split::answer_operation;
-use crate::source::file::unlisted_links::get_unlisted_links;
 
 /// The classes of the records that can name a mate.
 const LINKING_CLASSES: [VariantClass; 2] = [VariantClass::Breakend, VariantClass::OtherSymbolic];
@@ -23,20 +22,10 @@ const MAX_CONCURRENT_LINK_COUNT: usize = 8;
 /// Among more breakends than this, somebody is assumed to carry one.
 const MAX_CHECKED_LINK_COUNT: usize = 256;
 
-/// Returns the links whose mate, or whose junction, the filter can keep in `selection`, or `None` if they are unknown.
-pub(super) async fn select_links(
-    context: &TaskContext,
-    selection: Selection,
-) -> Result<Option<Vec<(ContigKey, BreakendLink)>>, TaskError> {
-    let (contig, filter) = (context.get_contig(), context.options.filter.as_ref());
+/// Returns the links whose mate, or whose junction, the filter can keep in `selection`.
+pub(super) fn select_links(context: &TaskContext, selection: Selection) -> Vec<(ContigKey, BreakendLink)> {
+    let contig = context.get_contig();
     let mut links = contig.breakend_links.find_overlapping(selection.interval);
-    if !contig.unlisted_link_parts.is_empty()
-        && filter.is_none_or(|filter| filter.variant_types.overlaps(TypeSet::STRUCTURAL))
-    {
-        let Some(unlisted_links) = get_unlisted_links(context).await? else { return Ok(None) };
-        let unlisted_links = unlisted_links.iter().filter(|link| link.get_mate_span().overlaps(selection.interval));
-        links.extend(unlisted_links.map(|link| (contig.key.clone(), link.clone())));
-    }
     links.retain(|(key, link)| {
         if link.is_for_whole_contig() {
             let types = context.options.get_types();
@@ -47,7 +36,7 @@ pub(super) async fn select_links(
             selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
         })
     });
-    Ok(Some(links))
+    links
 }
 
 impl Execution<'_> {

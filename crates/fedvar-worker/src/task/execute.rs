@@ -276,7 +276,7 @@ impl Execution<'_> {
         has_hit: bool,
     ) -> Result<bool, TaskError> {
         // Beside a hit, the result only prevents a hot block, so no link is read.
-        let Some(links) = select_links(context, selection).await? else { return Ok(true) };
+        let links = select_links(context, selection);
         if has_hit && !links.is_empty()
             || self.has_carried_link(links).await?
             || has_distant_junction(context, selection).await?
@@ -307,9 +307,8 @@ impl Execution<'_> {
             let position = part.start - region.on_x.start + region.on_y.start;
             let selection = Selection::overlapping(Interval::new(position, position));
             let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;
-            let Some(links) = select_links(&y_context, selection).await? else { return Ok(true) };
             return Ok(may_have_junction(&answer.value)
-                || self.has_carried_link(links).await?
+                || self.has_carried_link(select_links(&y_context, selection)).await?
                 || has_distant_junction(&y_context, selection).await?);
         }
         Ok(false)

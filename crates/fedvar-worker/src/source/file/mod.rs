@@ -7,5 +7,4 @@ pub(crate) mod recent_misses;
 pub(crate) mod records;
 pub(crate) mod shard_jobs;
 pub(crate) mod shard_totals;
-pub(crate) mod unlisted_links;
 pub(crate) mod windows;

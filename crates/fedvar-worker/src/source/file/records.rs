@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cells::CellBlocks;
 use super::range_decoder::{DecodeSpec, RangeDecoder};
-use crate::dataset::{FilePart, LoadedDataset};
+use crate::dataset::FilePart;
 use crate::error::FileError;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
@@ -129,31 +129,6 @@ pub(super) async fn read_records(
     Ok(DatasetRecords(records))
 }
 
-/// Returns a spec that keeps the variants of `part` that overlap `intervals`, in the records up to `last_position`.
-pub(super) fn create_spec(
-    dataset: &LoadedDataset,
-    part: FilePart,
-    intervals: &[Interval],
-    last_position: u64,
-) -> DecodeSpec {
-    let (file, contig) = (dataset.get_file(part.file_number), dataset.get_file_contig(part));
-    DecodeSpec {
-        layout: file.layout.clone(),
-        sample_count: file.sample_count,
-        sample_digest: None,
-        contig: contig.key.clone(),
-        contig_name: contig.name.clone(),
-        contig_number: contig.index_number,
-        reference: dataset.reference.clone(),
-        intervals: intervals.to_vec(),
-        last_position,
-        has_people: file.has_people(),
-        moved_region: contig.moved_region,
-        keeps_spans: file.content.has_blocks(),
-        measures_spans: false,
-    }
-}
-
 pub(super) async fn read_part(
     context: &TaskContext,
     part: FilePart,
@@ -175,7 +150,21 @@ pub(super) async fn read_part(
     if ranges.is_empty() {
         return context.confirm_versions([id]).await.map(|()| Vec::new());
     }
-    let spec = Arc::new(create_spec(dataset, part, intervals, read_interval.end));
+    let spec = Arc::new(DecodeSpec {
+        layout: file.layout.clone(),
+        sample_count: file.sample_count,
+        sample_digest: None,
+        contig: contig.key.clone(),
+        contig_name: contig.name.clone(),
+        contig_number: contig.index_number,
+        reference: dataset.reference.clone(),
+        intervals: intervals.to_vec(),
+        last_position: read_interval.end,
+        has_people: file.has_people(),
+        moved_region: contig.moved_region,
+        keeps_spans: file.content.has_blocks(),
+        measures_spans: false,
+    });
     context.record_site_read();
     let registration = Some((&context.access, id));
     let decoder = RangeDecoder { access: site, object: &file.data, index: &index, spec: &spec, registration };

@@ -1,0 +1,32 @@
+"""Wrong answers from the files that version 0.2 registered without a summary."""
+
+import pytest
+from test_previous_registrations import SNVS, get_result, start_upgraded_cluster, write_vcf
+from test_upgrade import NEEDS_PREVIOUS_RELEASE
+
+from .harness import check_promise, mark_known_bug
+
+pytestmark = NEEDS_PREVIOUS_RELEASE
+
+
+@pytest.fixture(scope="module", autouse=True)
+def upgraded_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("previous")
+    site = directory / "site"
+    site.mkdir()
+    junction = (1001, "A[chr1:9000000[", "0/0 0/1")
+    sources = {"merged": {"files": [{"path": write_vcf(site, "merged", [junction, *SNVS])}]}}
+    with start_upgraded_cluster(directory, sources):
+        yield
+
+
+@mark_known_bug("absent-18: a file that 0.2 registered lists no junctions")
+@pytest.mark.parametrize("kind", ["exists", "count", "records"])
+def test_region_between_breakends_of_a_file_is_inconclusive(kind):
+    def get_verdict(region, variant_type):
+        return get_result("merged", region, kind, filter={"variant_types": [variant_type]})["verdict"]
+
+    assert get_verdict("chr1:8000100-8000200", "INV") == "absent"
+    assert get_verdict("chr1:9000100-9000200", "SV") == "absent"
+    verdict = get_verdict("chr1:8000100-8000200", "SV")
+    check_promise(verdict == "inconclusive", verdict)
