@@ -31,7 +31,7 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 
 ## Open: files that 0.2 registered without a summary
 
-A region deep inside a long junction can be "absent" until the dataset is registered again.
+A region deep inside a long junction can be "absent" until the dataset is registered again. For a file with only that breakend, the first query was "absent" and later ones were inconclusive.
 
 **Cause.** Their entries list no junctions, and do not tell breakends from other structural calls.
 

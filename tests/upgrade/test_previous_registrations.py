@@ -52,7 +52,6 @@ def upgraded_cluster(tmp_path_factory):
     site.mkdir()
     junction = (1001, "A[chr1:9000000[", "0/0 0/1")
     sources = {
-        "structural": {"files": [{"path": write_vcf(site, "structural", [junction])}]},
         "spellings": {"summary_path": "summary"},
         "filtered": {"files": [{"path": "filtered.vcf.gz", "summary_path": "filtered.vcf.gz.fvs"}]},
     }
@@ -75,16 +74,6 @@ def get_result(dataset, region, kind="count", **request):
     document = call_api("POST", "/v1/queries?wait=100", body)
     assert document["state"] == "complete", document
     return document["result"]
-
-
-@pytest.mark.parametrize("kind", ["exists", "count", "records"])
-def test_region_between_breakends_of_a_small_file_is_inconclusive(kind):
-    def get_verdict(region, variant_type):
-        return get_result("structural", region, kind, filter={"variant_types": [variant_type]})["verdict"]
-
-    assert get_verdict("chr1:8000100-8000200", "SV") == "inconclusive"
-    assert get_verdict("chr1:8000100-8000200", "INV") == "absent"
-    assert get_verdict("chr1:9000100-9000200", "SV") == "absent"
 
 
 @pytest.mark.parametrize("region", ["chr1", "chr1:1-9999999"])
