@@ -21,7 +21,7 @@ Three versions failed the tests. Holding one permit of every burst for the probe
 file had answered withdrew reads at a saturated site. A response head that reset the file's state let a hung body be retried without pacing.
 
 Cost: a file whose hung requests are never answered is read again after about 15 s at a cap of 40, and after up to 90 s if they took most permits.
-A site with one or two files that hangs on them but answers 404 is no longer silent, so a query waits for its timeout or for the failed reads.
+A site that hangs on its files but answers 404 was no longer silent; see [outage-34](outage-34-site-that-answers-only-the-probe.md).
 
 Tests: `stalls` in `fedvar-storage`. The reported cases have 0 of 40 and 0 of 2 partial answers, with 14 and 10 hung requests in place of 34 and 32.
 

@@ -15,7 +15,7 @@ use crate::validation::validate_status;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A worker that has never read the site, or whose latest object hangs, requests this. Any response is a success.
-const ABSENT_PATH: &str = "fedvar-probe";
+pub(crate) const ABSENT_PATH: &str = "fedvar-probe";
 
 /// Runs until the site's reader is dropped.
 pub(crate) async fn run_probes(state: Weak<SiteState>) {

@@ -148,8 +148,13 @@ impl SiteHealth {
         self.content_errors.clear();
     }
 
-    fn get_silence(&self, now: Instant) -> Duration {
+    pub(super) fn get_silence(&self, now: Instant) -> Duration {
         self.unanswered_since.map_or(Duration::ZERO, |time| now - self.arrival_time.lock().unwrap_or(time).max(time))
+    }
+
+    /// Returns for how long several objects have been silent while none has answered. It is reported, and paces nothing.
+    fn get_data_silence(&self, now: Instant) -> Option<Duration> {
+        self.stalls.data_silence_start.map(|time| now - time)
     }
 
     pub(super) fn get_overdue_time(&self) -> Duration {
@@ -165,12 +170,14 @@ impl SiteHealth {
     }
 
     pub fn get_condition(&self, now: Instant) -> SiteCondition {
-        let convert_duration = |duration: Duration| u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
-        let response_age_ms = self.arrival_time.lock().map(|time| convert_duration(now - time));
+        // While an object is overdue, a response for the absent path does not show that the site serves data.
+        let arrival_time =
+            if self.stalls.has_overdue_object() { self.stalls.data_arrival_time } else { *self.arrival_time.lock() };
+        let data_silence = self.get_data_silence(now);
         SiteCondition {
-            is_failing: self.is_failing(now),
-            silence_ms: convert_duration(self.get_silence(now)),
-            response_age_ms,
+            is_failing: self.is_failing(now) || data_silence.is_some(),
+            silence_ms: convert_duration(self.get_silence(now).max(data_silence.unwrap_or_default())),
+            response_age_ms: arrival_time.map(|time| convert_duration(now - time)),
         }
     }
 
@@ -180,6 +187,10 @@ impl SiteHealth {
         let describe_silence = || format!("no response for {} s", silence.as_secs());
         (self.last_error.clone())
             .or_else(|| (silence > REPORTED_SILENCE && self.is_overdue(now)).then(describe_silence))
+            .or_else(|| {
+                let silence = self.get_data_silence(now).filter(|&silence| silence > REPORTED_SILENCE)?;
+                Some(format!("no response for any file for {} s", silence.as_secs()))
+            })
             .or_else(|| Some(format!("no response for {:?}", self.stalls.find_silent_path(REPORTED_SILENCE, now)?)))
             .or_else(|| self.invalid_objects.values().next().cloned())
             .or_else(|| {
@@ -222,6 +233,11 @@ impl SiteHealth {
         (is_overdue || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
             && elapsed_time < compute_turn_delay(allowance, free_count, self.last_interval, loss_duration)
     }
+}
+
+/// Returns `duration` in milliseconds.
+pub(super) fn convert_duration(duration: Duration) -> u32 {
+    u32::try_from(duration.as_millis()).unwrap_or(u32::MAX)
 }
 
 /// Returns the size of the last quarter of the permits.

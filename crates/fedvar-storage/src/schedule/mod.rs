@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use self::demand::Demand;
 use self::handshakes::Handshakes;
-use self::health::SiteHealth;
+use self::health::{SiteHealth, convert_duration};
 use self::idle::IdleConnections;
 pub(crate) use self::idle::SETTLING_TIME;
 pub(crate) use self::latency::LatencyWindow;
@@ -187,7 +187,7 @@ impl Schedule {
             in_flight_count: self.active_counts_by_duration.values().map(|&count| count as u32).sum(),
             demand: self.demand.get_peak(),
             contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
-            silence_ms: self.health.get_condition(Instant::now()).silence_ms,
+            silence_ms: convert_duration(self.health.get_silence(Instant::now())),
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
         }
@@ -388,7 +388,7 @@ impl Schedule {
             }
             Outcome::Finished(connection) => {
                 self.losses.record_response(path);
-                self.health.stalls.record_response(path, start, std::mem::take(&mut self.was_site_overdue));
+                self.health.stalls.record_response(path, start, std::mem::take(&mut self.was_site_overdue), now);
                 self.health.record_response();
                 self.handshakes.is_site_closing = connection.is_none();
                 match connection {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::health::{MIN_SUSPECT_COUNT, compute_reserve_count};
 use super::losses::{PacingInput, RequestStart};
 use crate::connection::{ArrivalTime, INACTIVITY_TIMEOUT, Progress};
+use crate::probe::ABSENT_PATH;
 
 /// The time in which a probe shows that the rest of the site answers. Without that, `health` paces the whole site.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,11 +21,15 @@ const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 /// With more overdue objects, and half of the permits held by them, the site counts as hung whatever else it answers.
 const MAX_ISOLATED_OBJECT_COUNT: usize = 2;
 
+/// An object counts towards the site's data silence once a request for it is overdue and at least this old.
+const MIN_DATA_SILENCE: Duration = Duration::from_secs(3);
+
 /// The key of a probe for an absent path.
 const ABSENT_PATH_KEY: &str = "";
 
 struct UnansweredRequest {
     number: u64,
+    start_time: Instant,
     arrival_time: Arc<ArrivalTime>,
     /// Present once the request has ended, and its permit is withheld.
     release_time: Option<Instant>,
@@ -47,9 +52,15 @@ struct UnansweredObject {
     is_retry_due: bool,
 }
 
-/// By path.
 #[derive(Default)]
-pub(crate) struct ObjectStalls(BTreeMap<String, UnansweredObject>);
+pub(crate) struct ObjectStalls {
+    /// By path.
+    objects: BTreeMap<String, UnansweredObject>,
+    /// The latest arrival of bytes for any path but the absent one.
+    pub data_arrival_time: Option<Instant>,
+    /// The start of the first request after `data_arrival_time`, while at least two objects leave such requests unanswered.
+    pub data_silence_start: Option<Instant>,
+}
 
 /// Returns the number of unanswered requests at which an object gets no hedge, and no further read once it is overdue.
 fn compute_stall_limit(permit_count: usize) -> usize {
@@ -59,7 +70,7 @@ fn compute_stall_limit(permit_count: usize) -> usize {
 impl ObjectStalls {
     pub fn record_start(&mut self, path: &str, start: RequestStart, progress: &Progress) {
         let arrival_time = progress.read.clone();
-        let object = self.0.entry(path.into()).or_insert(UnansweredObject {
+        let object = self.objects.entry(path.into()).or_insert(UnansweredObject {
             requests: Vec::new(),
             silence_start: start.time,
             latest_start_time: start.time,
@@ -69,14 +80,15 @@ impl ObjectStalls {
             isolated_start_time: None,
             is_retry_due: false,
         });
-        object.requests.push(UnansweredRequest { number: start.number, arrival_time, release_time: None });
+        let (number, start_time) = (start.number, start.time);
+        object.requests.push(UnansweredRequest { number, start_time, arrival_time, release_time: None });
         (object.latest_start_time, object.is_retry_due) = (start.time, false);
         object.isolated_start_time = object.isolated_start_time.or(object.is_isolated.then_some(start.time));
     }
 
     /// A request without a response counts until `release_time`, or no longer if that is `None`.
     pub fn record_end(&mut self, path: &str, start: RequestStart, release_time: Option<Instant>) {
-        let Some(object) = self.0.get_mut(path) else { return };
+        let Some(object) = self.objects.get_mut(path) else { return };
         object.requests.retain_mut(|request| {
             if request.number == start.number {
                 request.release_time = release_time;
@@ -84,16 +96,22 @@ impl ObjectStalls {
             request.number != start.number || release_time.is_some()
         });
         if object.requests.is_empty() {
-            self.0.remove(path);
+            self.objects.remove(path);
         }
     }
 
-    pub fn record_response(&mut self, path: &str, start: RequestStart, was_site_overdue: bool) {
-        self.0.remove(path);
-        self.0.remove(ABSENT_PATH_KEY);
-        for object in self.0.values_mut() {
+    pub fn record_response(&mut self, path: &str, start: RequestStart, was_site_overdue: bool, now: Instant) {
+        let mut was_data_silent = false;
+        // A request that was sent ends under the path of its target, not under its key.
+        if path != ABSENT_PATH {
+            self.data_arrival_time = Some(now);
+            was_data_silent = self.data_silence_start.take().is_some();
+        }
+        self.objects.remove(path);
+        self.objects.remove(ABSENT_PATH_KEY);
+        for object in self.objects.values_mut() {
             let is_isolated = object.overdue_since.is_some_and(|time| start.time >= time);
-            object.is_retry_due |= was_site_overdue || (is_isolated && !object.is_isolated);
+            object.is_retry_due |= was_site_overdue || was_data_silent || (is_isolated && !object.is_isolated);
             object.is_isolated |= is_isolated;
             object.has_other_response = true;
         }
@@ -101,7 +119,7 @@ impl ObjectStalls {
 
     /// An object becomes overdue after a silence of `overdue_time`.
     pub fn update_objects(&mut self, overdue_time: Duration, now: Instant) {
-        self.0.retain(|_, object| {
+        self.objects.retain(|_, object| {
             object.requests.retain(|request| request.release_time.is_none_or(|time| time > now));
             let open_requests = object.requests.iter().filter(|request| request.release_time.is_none());
             let arrival_times = open_requests.filter_map(|request| *request.arrival_time.lock());
@@ -111,22 +129,45 @@ impl ObjectStalls {
             }
             !object.requests.is_empty()
         });
+        self.update_data_silence(overdue_time.max(MIN_DATA_SILENCE), now);
+    }
+
+    /// A site can answer for an absent path while all of its objects hang. One hung object is no evidence of that.
+    fn update_data_silence(&mut self, min_age: Duration, now: Instant) {
+        let objects = self.objects.iter().filter(|(path, _)| *path != ABSENT_PATH_KEY).map(|(_, object)| object);
+        let requests = objects.clone().flat_map(|object| &object.requests);
+        let arrival_times = requests.clone().map(|request| *request.arrival_time.lock());
+        self.data_arrival_time = arrival_times.fold(self.data_arrival_time, Option::max);
+        let is_after_arrival = |time: &Instant| Some(*time) > self.data_arrival_time;
+        let is_silent =
+            |request: &&UnansweredRequest| is_after_arrival(&request.start_time) && now > request.start_time + min_age;
+        let silent_count = objects.filter(|object| object.requests.iter().any(|request| is_silent(&request))).count();
+        // Withheld permits alone are no evidence that the site still hangs.
+        let has_open_request = requests.clone().filter(is_silent).any(|request| request.release_time.is_none());
+        let first_start = requests.filter(is_silent).map(|request| request.start_time).min();
+        let first_start = first_start.filter(|_| silent_count > 1 && has_open_request);
+        let previous_start = self.data_silence_start.filter(is_after_arrival);
+        self.data_silence_start = first_start.map(|time| previous_start.unwrap_or(time));
+    }
+
+    pub fn has_overdue_object(&self) -> bool {
+        self.list_overdue_objects().next().is_some()
     }
 
     /// Returns for how long the object has been silent while the site answers for other ones, or `None` unless it does.
     pub fn get_isolated_silence(&self, path: &str, now: Instant) -> Option<Duration> {
-        let object = self.0.get(path).filter(|object| object.is_isolated)?;
+        let object = self.objects.get(path).filter(|object| object.is_isolated)?;
         Some(now - object.isolated_start_time.unwrap_or(now).max(object.silence_start))
     }
 
     /// Returns the path of an object that has been silent for over `duration`, while the site answers for other ones.
     pub fn find_silent_path(&self, duration: Duration, now: Instant) -> Option<&String> {
-        self.0.keys().find(|path| self.get_isolated_silence(path, now) > Some(duration))
+        self.objects.keys().find(|path| self.get_isolated_silence(path, now) > Some(duration))
     }
 
     /// Returns whether `path` has few unanswered requests, or none of the read with `progress` among them.
     pub fn allows_hedge(&self, path: &str, progress: &Progress, permit_count: usize) -> bool {
-        self.0.get(path).is_none_or(|object| {
+        self.objects.get(path).is_none_or(|object| {
             object.requests.len() < compute_stall_limit(permit_count)
                 || !object.requests.iter().any(|request| Arc::ptr_eq(&request.arrival_time, &progress.read))
         })
@@ -139,7 +180,8 @@ impl ObjectStalls {
     pub fn allows_read(&self, path: &str, is_site_overdue: bool, input: PacingInput) -> bool {
         let PacingInput { allowance, withholding_time, now, .. } = input;
         let permit_count = allowance.permit_count as usize;
-        let Some(object) = self.0.get(path).filter(|object| object.requests.len() >= compute_stall_limit(permit_count))
+        let Some(object) =
+            self.objects.get(path).filter(|object| object.requests.len() >= compute_stall_limit(permit_count))
         else {
             return true;
         };
@@ -170,11 +212,11 @@ impl ObjectStalls {
     }
 
     fn is_overdue(&self, path: &str) -> bool {
-        self.0.get(path).is_some_and(|object| object.overdue_since.is_some())
+        self.objects.get(path).is_some_and(|object| object.overdue_since.is_some())
     }
 
     fn list_overdue_objects(&self) -> impl Iterator<Item = &UnansweredObject> {
-        self.0.values().filter(|object| object.overdue_since.is_some())
+        self.objects.values().filter(|object| object.overdue_since.is_some())
     }
 
     fn count_held_permits(&self) -> usize {

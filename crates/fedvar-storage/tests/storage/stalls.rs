@@ -49,6 +49,43 @@ async fn hung_file_leaves_other_files_readable_and_the_site_responsive() {
     }
 }
 
+/// Reads `file_count` hung files in turn for `duration_s`, and returns the silence that a coordinator would compute.
+async fn measure_silence_ms(storage: &Storage, reader: &SiteReader, file_count: u32, duration_s: u32) -> u32 {
+    for second in 0..duration_s {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", second % file_count), 1, INTERACTIVE));
+        sleep(SECOND).await;
+    }
+    let conditions = storage.list_site_conditions();
+    let condition = conditions.get("site").filter(|condition| condition.is_failing);
+    condition.map_or(0, |condition| condition.silence_ms.min(condition.response_age_ms.unwrap()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_that_answers_only_the_probe_is_silent_until_a_file_answers() {
+    for (permit_count, file_count) in [(12, 2), (34, 8), (90, 2), (90, 8)] {
+        for duration_s in [14, 35, 100] {
+            let case = format!("{permit_count} permits, {file_count} files, after {duration_s} s");
+            let (_site, storage, reader) = open_warm_reader(permit_count, HANG).await;
+            let silence_ms = measure_silence_ms(&storage, &reader, file_count, duration_s).await;
+            assert!(silence_ms >= (duration_s - 3).min(31) * 1000, "{case}: {silence_ms}");
+            if (permit_count, file_count, duration_s) == (90, 2, 14) {
+                let error = storage.list_site_reports().await[0].error.clone().unwrap();
+                assert!(error.starts_with("no response for any file"), "{case}: {error}");
+                assert!(time_read(reader.clone(), 1, INTERACTIVE).await.unwrap() < SECOND, "{case}");
+                assert_eq!(measure_silence_ms(&storage, &reader, file_count, 0).await, 0, "{case}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-34")]
+async fn site_whose_only_file_hangs_is_silent() {
+    let (_site, storage, reader) = open_warm_reader(90, HANG).await;
+    let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
+    assert!(silence_ms >= 11_000, "outage-34: {silence_ms}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn burst_for_a_hung_file_leaves_permits_to_a_busy_one() {
     let (_site, _storage, reader) = open_warm_reader(12, HANG).await;

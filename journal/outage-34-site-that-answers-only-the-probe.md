@@ -1,0 +1,31 @@
+# A site whose files all hung was not given up if it answered the probe
+
+Found by the tester of the storage fixes, as a regression of outage-31. With 8 of 8 files hung at a cap of 300, and 404 for absent paths,
+every query took 9.8 s in place of 0.4 s. A scan took 81 s, and the status blamed one file.
+
+## Cause
+
+The response to the probe of `fedvar-probe` ended the site's silence, and later requests for the hung files were no part of it.
+
+## Fix
+
+A reader also reports a silence while two files have left a request unanswered for 3 s, one of those is still open, and no file has sent a byte
+since they started. The probe's
+response does not end it, and any file's response does. It paces nothing, so healthy files are requested as before.
+The response that ends it gives every hung file one retry at once. The reported case now takes 0.4 s, for the scan too.
+
+Limiting the probe to two overdue files was not enough: 8 of 19 queries still took over 3 s. Failing interactive reads after 11 s of their
+file's silence was rejected, because it would fail a slow file under a longer `timeout_s`. The first version had no effect: a probe starts under
+the empty path, but ends under `fedvar-probe`, and so counted as a file. Counting from the second file's request gave the site up seconds too late.
+Counting only open requests interrupted the silence for up to 37 s between paced retries.
+
+Cost: if two files hang and no other file is being read, the site counts as silent although its other files work. The next query of such a file
+is partial unless one of its reads ends within 0.35 s. A reader in that state gets fewer tasks until its hung requests end, within 30 s.
+
+Test: `site_that_answers_only_the_probe_is_silent_until_a_file_answers` in `fedvar-storage`.
+
+## What remains
+
+A reader cannot tell a site whose only requested file hangs from one hung file at a healthy site. Queries of that file wait for their timeout,
+or for their failed reads. The expected failure is `site_whose_only_file_hangs_is_silent`. At a cap of 300, such a file was read again 16 s after its
+recovery if its hung requests were never answered. With two files at a cap of 40, the silence can lapse for about 11 s between paced retries.
