@@ -6,6 +6,9 @@
 
 **Fix.** The stated end does not extend the span if POS is in a gap of one of the dataset's files that cover structural variants, and nothing matches.
 
+The tester of this fix found the same "absent" for a deletion with spelled bases, because the fix applied only to a symbolic ALT.
+Under the same conditions, a spelled structural variant is now covered only by its POS.
+
 **Cost.** Such a query is not covered by a dataset whose targets start after POS, if POS is also in a gap. A row of another dataset is still covered by any base of its span.
 
 **Test.** `test_deletion_that_starts_in_a_missing_shard_is_inconclusive` in `test_structural_calls.py`.

@@ -14,3 +14,5 @@ The pass counts one class where the files cover all small types alike, and is sk
 A deletion that starts before a region gets no such line at its first base in that region's rows.
 
 **Test.** `test_row_counts_the_lines_without_alternate_allele_of_another_dataset` in `test_implied_lines.py`.
+
+**Open.** count-33 and count-34 are the remaining cases.

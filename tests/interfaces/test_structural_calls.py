@@ -156,6 +156,7 @@ def test_deletion_that_starts_in_a_missing_shard_is_inconclusive(federation):
         records = [f"chr1 {position} . A <DEL> . PASS END={position + 60} GT 0/1 0/0" for position in positions]
         names.append(federation.write_vcf(f"shard{start}", "A B", records))
     expected = {"chr1:1500000:A:<DEL> END=2005000": "inconclusive", "chr1:2000550:A:<DEL> END=2005000": "absent"}
+    expected |= {f"chr1:1999500:A{'C' * 1200}:A": "inconclusive", f"chr1:2000550:A{'C' * 1200}:A": "absent"}
     check_verdicts(federation, names, expected)
 
 
@@ -180,6 +181,15 @@ def test_dataset_with_too_many_mates_keeps_their_contigs(federation):
         expected = {"chr2:900000:A:<BND>": "inconclusive", "chr2:900000:A:<DEL>": "absent"}
         for variant, verdict in (expected | {"chr1:950500:A:<BND>": "absent"}).items():
             assert federation.get_result(variant=variant)["verdict"] == verdict, (source, variant)
+
+
+def test_dataset_regains_its_mates_without_the_file_that_has_too_many(federation):
+    records = ["chr1 500 . A A[chr2:700100[ . PASS . GT 0/1", "chr2 950000 . A <DEL> . PASS END=951000 GT 0/1"]
+    name = federation.write_vcf("B", "B", [*records, format_snv(990_000, contig="chr2")])
+    federation.add_dataset(write_many_mates(federation), name)
+    federation.add_dataset(name, "--replace")
+    assert federation.get_result(region="chr2:700000-700200")["verdict"] == "inconclusive"
+    assert federation.get_result(region="chr2:900000-900200", filter={"variant_types": ["BND"]})["verdict"] == "absent"
 
 
 def test_summary_whose_state_has_no_links_is_updated(federation):

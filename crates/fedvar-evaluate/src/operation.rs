@@ -80,15 +80,23 @@ impl Lookup {
     /// Returns the variant with the span that decides who is covered. For a symbolic ALT, that includes the stated
     /// end, and `last_end`, the last end of the dataset's existing variants that match. A record whose POS is in a
     /// gap would be missing whatever its end, so the stated end does not apply there unless a variant matches.
+    /// Nor does the end of a spelled structural variant, for which `last_end` is 0 without a match.
     pub(crate) fn create_key(&self, last_end: u64, coverage: &ContigCoverage) -> RowKey<'_> {
         let key = RowKey::new(&self.variant, Default::default());
         if classify_allele(key.alternate) != AlleleKind::Symbolic {
-            return key;
+            let position = key.span.start;
+            let is_unread = last_end == 0 && self.is_spelled_structural() && coverage.is_in_structural_gap(position);
+            return if is_unread { RowKey { span: Interval::new(position, position), ..key } } else { key };
         }
         let is_unread = last_end <= key.span.end && coverage.is_in_structural_gap(key.span.start);
         let stated_end = find_stated_end(&self.variant, self.other_reading.as_deref()).filter(|_| !is_unread);
         let end = stated_end.unwrap_or(last_end);
         RowKey { span: Interval::new(key.span.start, key.span.end.max(end)), ..key }
+    }
+
+    pub(crate) fn is_spelled_structural(&self) -> bool {
+        let key = RowKey::new(&self.variant, Default::default());
+        !TypeSet::SMALL.contains(key.classify()) && classify_allele(key.alternate) == AlleleKind::Sequence
     }
 
     pub fn is_breakend(&self) -> bool {

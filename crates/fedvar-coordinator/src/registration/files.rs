@@ -41,10 +41,11 @@ pub async fn add_files(
     let needs_scan;
     (needs_scan, draft, inspected) =
         spawn_blocking(move || (needs_omitted_clusters(&draft, &inspected), draft, inspected)).await?;
-    if needs_scan {
+    let needs_links = needs_replaced_links(&draft, &inspected.files);
+    if needs_scan || needs_links {
         draft.dataset.scanned_size = inspected.scanned_size;
         for (request, file) in requests.iter_mut().zip(inspected.files) {
-            request.previous = Some(file).filter(|file| !file.measurements.omits_clusters);
+            request.previous = Some(file).filter(|file| !needs_links && !file.measurements.omits_clusters);
         }
         validator
             .attempt
@@ -236,6 +237,14 @@ fn limit_links(draft: &mut DatasetDraft, files: &mut [InspectedFile]) {
     for contig in files.iter_mut().take_while(|_| exceeds_limit).flat_map(|file| &mut file.entry.contigs) {
         contig.breakend_links = contig.breakend_links.iter().filter(|link| starts_junction(link)).cloned().collect();
     }
+}
+
+/// Returns whether reused inspections lack links that may now fit the limit, because a file was removed or changed.
+fn needs_replaced_links(draft: &DatasetDraft, files: &[InspectedFile]) -> bool {
+    draft.previous.as_ref().is_some_and(|(_, previous)| {
+        let reused_file_count = files.iter().filter(|file| file.is_reused).count();
+        !previous.summary_links.is_empty() && (1..previous.files.len()).contains(&reused_file_count)
+    })
 }
 
 /// The records of a withdrawn person's file close no gap.

@@ -67,7 +67,8 @@ impl Evaluator<'_> {
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
-        let (mut invariant_rows, mut last_end) = (Vec::new(), span.end);
+        let (mut invariant_rows, mut last_end) =
+            (Vec::new(), if lookup.is_spelled_structural() { 0 } else { span.end });
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
             if row.key.is_invariant() || is_junction(row.key.alternate) {
                 let has_first_base = row.key.span.contains(Interval::new(span.start, span.start));
