@@ -58,3 +58,17 @@ rows once it has dropped them. That changes nothing if the outcome was committed
 
 **Tests.** `rows_that_follow_a_discard_are_freed_when_their_outcome_is_rejected` and
 `rows_of_a_cancelled_commit_are_kept_only_with_their_outcome`.
+
+## Open: rows that are dropped without a quorum
+
+**Found by** the tester of the preceding fix.
+
+**Symptom.** Two of three coordinators were down for 15 s while a query in its first 10 s waited for a site. The query got 503, and its
+3.9 MiB of rows stayed in the quota with no ID to release. Version 0.2 does the same.
+
+**Cause.** `Drop for UploadedChunks` proposes the release once, which fails without a quorum. No upload or commit has failed, so the
+writer then removes the ledger's record of the rows without discarding them. They stay until they expire.
+
+**Untried fix.** Retry the release, and keep the record until it is confirmed.
+
+**Test.** `rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery` is expected to fail.

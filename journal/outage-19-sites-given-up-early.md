@@ -53,7 +53,7 @@ half of its remaining time.
 **Cause.** A blocked first run kept its row buffer and its stored rows until the deadline. Later queries waited for a buffer until their
 own deadlines, and the rows of both runs counted in the quota.
 
-**Fix.** The first run has only what nobody else needs. After the second run has ended, a first run that is still blocked is given up when
+**Fix.** After the second run has ended, a first run that is still blocked is given up when
 another query waits for a buffer. If either run reaches the quota or fills the disks, the first run's rows are released. A second run that
 has failed for that reason runs again alone, after the ledger has applied the releases.
 
@@ -69,3 +69,33 @@ timeout can expire while it waits for one.
 **Tests.** `queries_that_a_hung_site_blocks_leave_their_row_buffers_to_waiting_queries`,
 `result_that_fits_the_quota_once_is_stored_beside_a_blocking_site`, and the control
 `slow_site_has_the_whole_timeout_while_no_query_waits_for_a_row_buffer`.
+
+## The rows of a first run still counted at its deadline
+
+**Found by** the tester of the preceding fix.
+
+**Symptom.** A result of 6.2 MiB in a share of 9.5 MiB failed with `quota_exceeded` at its deadline.
+
+**Cause.** At the deadline, the first run dropped its writer, which releases its rows in the background. `release_chunks` then had nothing
+to wait for, and the second run's last upload was checked against a quota that still counted those rows.
+
+**Fix.** The sink keeps the releases that `restart` has begun, and `release_chunks` waits for them.
+
+**Cost.** One more commit before the outcome of such a query.
+
+**Test.** `last_rows_of_the_fallback_run_get_the_quota_of_a_first_run_that_reached_the_deadline`.
+
+## Open: two failures near the quota
+
+**Found by** the same tester. Version 0.2 has neither.
+
+**Another query fails.** In a share of 15 MiB, a blocked query of 6.2 MiB held 9.9 MiB until its deadline, and a query of only the healthy
+site failed with `quota_exceeded`. Only a quota error of the query's own runs ends its first run. An untried fix is to let a writer that
+reaches the quota signal blocked first runs, and retry.
+
+**The healthy site is incomplete.** A result of 6.2 MiB in a share of 8 MiB had no rows, with a timeout of 4.3 times the healthy site's
+duration. The second run is discarded at the quota, and the third has only the remaining time. An untried fix is to release the first
+run's rows and retry the second run's append.
+
+**Tests.** `blocked_first_run_leaves_its_quota_to_another_query` and `fallback_run_that_reaches_the_quota_keeps_the_healthy_site` are
+expected to fail.

@@ -11,6 +11,7 @@ use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
 use fedvar_results::{ChunkSet, ChunkWriter, Outcome, QueryState, Submission};
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -91,6 +92,8 @@ struct ResultSink<'a> {
     engine: &'a QueryEngine,
     query: &'a RunningQuery,
     writer: Option<ChunkWriter>,
+    /// The tasks that release the chunks of earlier writers.
+    pending_releases: Vec<JoinHandle<()>>,
 }
 
 impl ChunkSink for ResultSink<'_> {
@@ -110,17 +113,21 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     fn restart(&mut self) {
-        self.writer = None;
+        self.pending_releases.extend(self.writer.take().map(|writer| tokio::spawn(writer.release_chunks())));
     }
 
     async fn release_chunks(&mut self) {
         if let Some(writer) = self.writer.take() {
             Box::pin(writer.release_chunks()).await;
         }
+        while let Some(release) = self.pending_releases.pop() {
+            // A task that has panicked has dropped its writer, which also releases the chunks.
+            drop(release.await);
+        }
     }
 
     fn create_empty_sink(&self) -> Self {
-        Self { writer: None, ..*self }
+        Self { writer: None, pending_releases: Vec::new(), ..*self }
     }
 }
 
@@ -212,7 +219,7 @@ impl QueryEngine {
 
     /// Fails only if a later attempt can succeed. Every other error is a `failed` outcome.
     pub(super) async fn compute_outcome(self, query: Arc<RunningQuery>) -> Result<Outcome, QueryError> {
-        let mut sink = ResultSink { engine: &self, query: &query, writer: None };
+        let mut sink = ResultSink { engine: &self, query: &query, writer: None, pending_releases: Vec::new() };
         let mut chunks = ChunkSet::default();
         let answer = async {
             let answer = self.compute_answer(&query, &mut sink).await?;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use fedvar_ledger::LedgerConfig;
+use bytes::Bytes;
+use fedvar_ledger::{LedgerConfig, LedgerError};
 use fedvar_protocol::tuning::QueryTuning;
 use futures::future::join_all;
 use rand::rngs::StdRng;
@@ -77,4 +78,68 @@ async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
         let byte_count = cluster.results.get_status().byte_count;
         assert!((3 << 20..5 << 20).contains(&byte_count), "{byte_count}");
     }
+}
+
+/// Starts a cluster in which `s0` hangs after three quarters of the rows, and a task of `s1` takes `task_duration`.
+async fn start_cluster_with_hung_site(query_quota_mib: u64, task_duration: Duration) -> Cluster {
+    let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
+    let config = LedgerConfig { query_quota_mib, ..LedgerConfig::default() };
+    let mut datasets = create_large_datasets();
+    // The merge needs the next row of each dataset, so it stores the rows of `s1` up to this one.
+    datasets[0].records.insert(1, Record::parse("chr1:2900000:A:G", "01"));
+    let cluster = Cluster::start_with_config(datasets, tuning, config).await;
+    cluster.set_reaction(move |_, site, task| match (site, task.operation.get_selection()) {
+        ("s0", Some(selection)) if selection.interval.end >= 3_000_000 => HANG,
+        ("s1", _) => Reaction::AnswerAfter(task_duration),
+        _ => ANSWER,
+    });
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-19")]
+async fn blocked_first_run_leaves_its_quota_to_another_query() {
+    // The owner's share of 8 MiB holds two results, but not the rows of the first run as well.
+    let cluster = start_cluster_with_hung_site(16, Duration::ZERO).await;
+    cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+    sleep(Duration::from_secs(30)).await;
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "sites": ["s1"]})).await;
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_ne!(document["error"]["code"], "quota_exceeded", "outage-19: the first run keeps its rows");
+    assert_eq!(document["state"], "complete", "{document}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-19: query_quota_mib is 10")]
+async fn fallback_run_that_reaches_the_quota_keeps_the_healthy_site() {
+    let task_duration = Duration::from_millis(500);
+    let cluster = start_cluster_with_hung_site(1024, task_duration).await;
+    let start_time = Instant::now();
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "sites": ["s1"]})).await;
+    assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], "complete");
+    let timeout_s = 3 * start_time.elapsed().as_secs();
+    for query_quota_mib in [1024, 10] {
+        let cluster = start_cluster_with_hung_site(query_quota_mib, task_duration).await;
+        let request = json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": timeout_s});
+        let document = cluster.get_document(&cluster.start_query(request).await, LONG_WAIT).await;
+        assert_eq!(document["incomplete_sites"], json!(["s0"]), "outage-19: query_quota_mib is {query_quota_mib}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_rows_of_the_fallback_run_get_the_quota_of_a_first_run_that_reached_the_deadline() {
+    let cluster = start_cluster_with_hung_site(16, Duration::ZERO).await;
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+    sleep(Duration::from_secs(30)).await;
+    // The fallback run has ended, and other rows fill the owner's share.
+    let mut writer = cluster.results.create_chunk_writer("alice", Default::default(), Bytes::clone);
+    let error = loop {
+        match writer.append_chunk(vec![7; (1 << 20) + 1].into()).await {
+            Ok(()) => sleep(Duration::from_millis(500)).await,
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, LedgerError::QuotaExceeded { .. }), "{error:?}");
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
 }

@@ -427,3 +427,20 @@ async fn rows_of_a_cancelled_commit_are_kept_only_with_their_outcome() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-17")]
+async fn rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let outcome = upload_rows(&cluster[0], create_submission(&cluster[0], None).id, 512).await;
+    (1..3).for_each(|node_index| cluster.isolate_node(node_index));
+    sleep(Duration::from_secs(15)).await;
+    drop(outcome);
+    sleep(Duration::from_secs(30)).await;
+    // The quorum includes the writer, so no leader discards its rows as those of a lost coordinator.
+    cluster.connect_node(1);
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster[0].read_manifest().header.uncommitted_row_writers.is_empty());
+    let byte_count = cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>();
+    assert_eq!(byte_count, 0, "outage-17: dropped rows count in the quota");
+}
