@@ -197,3 +197,29 @@ def test_summary_whose_state_has_no_links_is_updated(federation):
     shutil.copytree(Path(__file__).with_name("summary-state-5"), federation.directory / "summary")
     names = [federation.write_vcf("A", "A", [format_snv(100), "chr1 1000 . A A[chr1:5000[ . PASS . GT 0/1"])]
     check_verdicts(federation, names, {"chr1:100:A:G": "present", "chr1:4900-5100": "inconclusive"})
+
+
+@pytest.mark.parametrize("allele", ["<STR20>", "<CNV:TR>"])
+def test_repeat_allele_with_off_target_carriers_has_no_frequency(federation, allele):
+    names = [federation.write_vcf("A", "A", [f"chr1 1000 . A {allele} . PASS END=1030;REPID=HTT GT 0/1"])]
+    names.append(federation.write_vcf("Z", "Z", ["chr1 9000 . A <DEL> . PASS END=9900 GT 0/1"]))
+    federation.write_table("samples.tsv", "sample status", "A case", "Z case")
+    variant, options = f"chr1:1000:A:{allele}", ["--samples", "samples.tsv", "--queryable-columns", "status"]
+    for source in write_sources(federation, names):
+        assert register_source(federation, source, *options).returncode == 0
+        results = [
+            federation.get_result(variant=variant),
+            federation.get_result(variants=[variant])["variants"][0]["result"],
+            *federation.get_result(variant=variant, group_by=["status"])["groups"],
+            *federation.get_result(kind="records", region="chr1:900-1100")["records"],
+        ]
+        counts = [(entry["carrier_count"], entry["carrier_frequency"], entry["allele_frequency"]) for entry in results]
+        assert counts == [(1, None, None)] * 4, source
+        assert federation.get_result(variant="chr1:9000:A:<DEL>")["carrier_frequency"] == 1
+
+
+def test_repeat_allele_of_a_declared_type_has_a_frequency(federation):
+    names = [federation.write_vcf("A", "A", ["chr1 1000 . A <STR20> . PASS END=1030;REPID=HTT GT 0/1"])]
+    names.append(federation.write_vcf("B", "B", ["chr1 1000 . A . . PASS END=1030;REPID=HTT GT 0/0"]))
+    federation.add_dataset(*names, "--variant-types", "SV")
+    assert federation.get_result(variant="chr1:1000:A:<STR20>")["carrier_frequency"] == 0.5

@@ -20,15 +20,6 @@ def test_count_of_unverified_dataset(federation):
     check_promise(carrier_count in (None, 2), carrier_count)
 
 
-@mark_known_bug("count-30: a repeat genotyper's carriers are off target, so their allele can have the frequency 0")
-def test_frequency_of_a_repeat_allele(federation):
-    federation.add_dataset(federation.write_vcf("A", "A", ["chr1 1000 . A <STR20> . PASS END=1030;REPID=HTT GT 0/1"]))
-    name = federation.write_vcf("Z", "Z", ["chr1 9000 . A <DEL> . PASS END=9900 GT 0/1"])
-    federation.add_dataset(name, dataset_id="other")
-    result = federation.get_result(variant="chr1:1000:A:<STR20>")
-    check_promise(result["carrier_frequency"] != 0, result)
-
-
 @mark_known_bug("count-31: over 256 mates in a region make it inconclusive, even those of a withdrawn person")
 def test_many_mates_of_a_withdrawn_person(federation):
     records = [f"chr1 {position} . A A[chr2:{position}[ . PASS . GT 0/0 0/1" for position in range(1000, 1300)]

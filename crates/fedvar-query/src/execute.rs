@@ -292,15 +292,17 @@ async fn run_frequency_plan(
     let Execution { merger, mut common_variants, has_read_site, .. } = execution;
     if !plan.has_row_tasks() {
         let rows = merge_lookups(&merger).into_iter().flat_map(|variant| variant.rows);
-        common_variants
-            .extend(rows.filter(|row| is_common(plan, &row.totals)).map(|row| (row.contig_index, row.variant)));
+        common_variants.extend(
+            rows.filter(|row| is_common(plan, &row.variant.alternate, &row.totals))
+                .map(|row| (row.contig_index, row.variant)),
+        );
         common_variants.sort_unstable();
     }
     Ok(FrequencyRun { common_variants, failures, has_read_site })
 }
 
-fn is_common(frequency_plan: &Plan, totals: &VariantTotals) -> bool {
-    totals.compute_carrier_frequency() > frequency_plan.max_rare_frequency
+fn is_common(frequency_plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
+    !totals.lacks_denominator(alternate) && totals.compute_carrier_frequency() > frequency_plan.max_rare_frequency
 }
 
 impl<'a, S: ChunkSink> Execution<'a, S> {
@@ -628,7 +630,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
             if self.plan.max_rare_frequency.is_none() {
                 encoder.push_row(contig_index, variant, totals);
-            } else if is_common(self.plan, &totals) {
+            } else if is_common(self.plan, &variant.alternate, &totals) {
                 self.common_variants.push((contig_index, variant.clone()));
             }
         });

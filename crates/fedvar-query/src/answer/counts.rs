@@ -2,6 +2,7 @@
 
 use fedvar_api::query::{AlleleFraction, GroupResult, Nullable, QueryResult, Row};
 use fedvar_genome::allele_spelling::format_alternate;
+use fedvar_genome::variant_type::is_tandem_repeat;
 
 use crate::merge::{GroupAnswer, VariantTotals};
 
@@ -16,10 +17,10 @@ struct PeopleFields {
 }
 
 impl PeopleFields {
-    /// Without `has_carrier_count`, a frequency would describe only the people beside an uncounted hit.
-    fn mask_frequencies(mut self, has_carrier_count: bool) -> Self {
+    /// `is_known` is false beside an uncounted hit, and for [`VariantTotals::lacks_denominator`].
+    fn mask_frequencies(mut self, is_known: bool) -> Self {
         for frequency in [&mut self.carrier_frequency, &mut self.allele_frequency].into_iter().flatten() {
-            *frequency = frequency.filter(|_| has_carrier_count);
+            *frequency = frequency.filter(|_| is_known);
         }
         self
     }
@@ -30,6 +31,12 @@ fn divide(numerator: u64, denominator: u64) -> Option<f64> {
 }
 
 impl VariantTotals {
+    /// Returns whether `text`, an ALT or a whole variant, names a repeat allele whose genotyped people are unknown.
+    /// Its off-target carriers come from a repeat genotyper, and the covered people from callers that never report it.
+    pub fn lacks_denominator(&self, text: &str) -> bool {
+        self.off_target_carrier_count > 0 && text.split(['<', '>']).nth(1).is_some_and(is_tandem_repeat)
+    }
+
     /// Off-target carriers are left out of both sides, because the other people of their files are not counted.
     pub fn compute_carrier_frequency(&self) -> Option<f64> {
         divide(
@@ -59,7 +66,7 @@ impl VariantTotals {
 pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
     // A row exists, so without a carrier its only evidence is a record without genotypes.
     let is_counted = totals.carrier_count > 0;
-    let fields = totals.compute_people_fields().mask_frequencies(is_counted);
+    let fields = totals.compute_people_fields().mask_frequencies(is_counted && !totals.lacks_denominator(alleles.1));
     Row {
         contig: contig.into(),
         position: span.0,
@@ -85,9 +92,14 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
 }
 
 /// Sets the fields of a variant's `count`.
-pub(super) fn add_variant_counts(result: &mut QueryResult, totals: &VariantTotals, has_hit: bool) {
+pub(super) fn add_variant_counts(
+    result: &mut QueryResult,
+    totals: &VariantTotals,
+    has_hit: bool,
+    has_denominator: bool,
+) {
     let is_known = totals.carrier_count > 0 || !has_hit;
-    let fields = totals.compute_people_fields().mask_frequencies(is_known);
+    let fields = totals.compute_people_fields().mask_frequencies(is_known && has_denominator);
     result.carrier_count = Some(is_known.then_some(totals.carrier_count));
     result.allele_count = Some(is_known.then_some(totals.allele_count));
     result.homozygous_count = Some(totals.homozygous_count);
@@ -109,8 +121,8 @@ pub(super) fn add_unknown_counts(result: &mut QueryResult) {
     (result.carrier_frequency, result.allele_frequency) = (Some(None), Some(None));
 }
 
-pub(super) fn build_group(columns: &[String], group: &GroupAnswer) -> GroupResult {
-    let (totals, fields) = (&group.totals, group.totals.compute_people_fields());
+pub(super) fn build_group(columns: &[String], group: &GroupAnswer, has_denominator: bool) -> GroupResult {
+    let (totals, fields) = (&group.totals, group.totals.compute_people_fields().mask_frequencies(has_denominator));
     let select_for_variant = |count| totals.missing_sample_count.and(Some(count));
     GroupResult {
         values: columns.iter().cloned().zip(group.values.iter().cloned()).collect(),

@@ -228,10 +228,12 @@ impl<'a> Renderer<'a> {
         );
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
-        result.groups = self.render_groups(&answer.groups).filter(|_| self.has_counts);
+        result.groups = self.render_groups(&answer.groups, true).filter(|_| self.has_counts);
         match &answer.target {
             TargetAnswer::Regions => {}
-            TargetAnswer::Variant(variant) => self.add_variant_fields(&mut result, variant),
+            TargetAnswer::Variant(variant) => {
+                self.add_variant_fields(&mut result, variant, self.request.variant.as_deref().unwrap_or_default())
+            }
             TargetAnswer::VariantList { entries, variants } => {
                 let has_error = entries.iter().any(|(_, variant_index)| variant_index.is_err());
                 result.set_verdict(evidence.exists(), self.list_reasons_of_list(variants, has_error));
@@ -243,7 +245,7 @@ impl<'a> Renderer<'a> {
                     result: variant_index
                         .as_ref()
                         .ok()
-                        .map(|&index| self.render_list_entry(&variants[index as usize], &datasets)),
+                        .map(|&index| self.render_list_entry(&variants[index as usize], normalized, &datasets)),
                     error: variant_index.clone().err(),
                 });
                 let mut entries: Vec<_> = entries.collect();
@@ -291,12 +293,12 @@ impl<'a> Renderer<'a> {
         reasons
     }
 
-    fn render_groups(&self, groups: &[GroupAnswer]) -> Option<Vec<GroupResult>> {
+    fn render_groups(&self, groups: &[GroupAnswer], has_denominator: bool) -> Option<Vec<GroupResult>> {
         let columns = self.request.group_by.as_ref()?;
-        Some(groups.iter().map(|group| build_group(columns, group)).collect())
+        Some(groups.iter().map(|group| build_group(columns, group, has_denominator)).collect())
     }
 
-    fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
+    fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer, variant_text: &str) {
         let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
         let lacks_genotypes = variant.lacks_genotypes && !variant.is_filtered;
         let mut reasons =
@@ -311,17 +313,18 @@ impl<'a> Renderer<'a> {
                 Some(entries.map(|(variant, carrier_count)| RelatedVariant { variant, carrier_count }).collect());
         }
         if is_count {
+            let has_denominator = !variant.totals.lacks_denominator(variant_text);
             match variant.is_filtered {
                 true => add_unknown_counts(result),
-                false => add_variant_counts(result, &variant.totals, has_hit),
+                false => add_variant_counts(result, &variant.totals, has_hit, has_denominator),
             }
-            result.groups = self.render_groups(&variant.groups);
+            result.groups = self.render_groups(&variant.groups, has_denominator);
         }
     }
 
-    fn render_list_entry(&self, variant: &VariantAnswer, datasets: &ListDatasets) -> QueryResult {
+    fn render_list_entry(&self, variant: &VariantAnswer, variant_text: &str, datasets: &ListDatasets) -> QueryResult {
         let mut result = datasets.render_coverage(variant);
-        self.add_variant_fields(&mut result, variant);
+        self.add_variant_fields(&mut result, variant, variant_text);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {
                 let (contig, variant) = (&self.answer.contig_names[row.contig_index as usize], &row.variant);
