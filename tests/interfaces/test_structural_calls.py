@@ -209,7 +209,7 @@ def test_repeat_allele_with_off_target_carriers_has_no_frequency(federation, all
         assert register_source(federation, source, *options).returncode == 0
         results = [
             federation.get_result(variant=variant),
-            federation.get_result(variants=[variant])["variants"][0]["result"],
+            federation.get_result(variants=[variant])["variants"][0],
             *federation.get_result(variant=variant, group_by=["status"])["groups"],
             *federation.get_result(kind="records", region="chr1:900-1100")["records"],
         ]
