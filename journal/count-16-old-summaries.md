@@ -14,12 +14,20 @@ A first guess was that the line without GT lacked its file. The people on its ro
 
 **Tests.** `test_version_3_summaries.py`, and `test_person_with_both_spellings_counts_once_in_stored_totals` in `tests/upgrade`.
 
-## Open: gaps are estimated
+## Gaps were estimated
 
 **Found by** the tester of summaries, by comparing a summary of 0.2 with its files. `sample_count` was 8 where the files gave 6, and 1 where they gave 3. Two of 51 seeds gave a false "absent".
 
-**Probable cause.** Version 0.2 stores no clusters for a file that has many, and `create_outline` in `version_3.rs` then drops its distribution. Such a file gets no gaps,
-and the sparse files that kept their clusters get gaps from only each other. No fix was attempted, and no test shows it.
+**Cause.** Version 0.2 stores no clusters for a file that has many, and `create_outline` dropped its distribution. Such a file got no gaps,
+and the sparse files that kept their clusters got gaps from only each other. Stored clusters were also not simplified as those of files are.
+
+**Fix.** `ClusterScan` recovers the clusters from the rows of one person of each such file, by type. If SNVs or indels alone have a gap, the person's files count as split by type.
+
+**Options.** Uncovering every such file would have made all structural variants of an ordinary dataset inconclusive. Dosages pages are smaller, but have no types or reference calls.
+
+**Cost.** For each worker, registration and contig with such a file without targets: the update state again, and the Calls pages, of which a large contig reads a sample.
+
+**Test.** `test_previous_summary_gaps.py` in `tests/upgrade`.
 
 ## No fix is possible
 
@@ -27,5 +35,6 @@ and the sparse files that kept their clusters get gaps from only each other. No 
 | --- | --- |
 | A withdrawn person's sites-only file stays "present": `test_old_summaries.py`. | The file's `person` is stored only inside a hash with its size and modification time, so it equals a file that belongs to nobody. Distrusting all would drop every hit of a sites-only file after any withdrawal. |
 | A line without GT stays for a structural variant, or if 0.2 itself left the person out. | The first has the same bits as a copy number. In the second, the row no longer has the person, and equals the line of another file of the same remaining people. |
+| A missing shard is unnoticed if it is under 1,000 mean distances, or its files have targets, and 0.2 stored no clusters for them. | Rows do not name their file, so the extents of the shards are unknown. |
 | Dosages of several symbolic ALTs are estimated. | The rows do not say which ALTs shared a record. |
 | The files can enter a second dataset under other paths. | Only a hash of each whole relative path is stored. |

@@ -22,7 +22,7 @@ use crate::file_extents::FileExtent;
 use crate::inspection::FileMeasurements;
 
 /// A file with this many small records and no SNV was split by type.
-pub(crate) const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
+pub const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
 /// So were files with this many small records and no indel, of which any calls of sequencing have over 2%.
 const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
 /// Indel files with under one in this many small records are too small to hold all indels of their people.

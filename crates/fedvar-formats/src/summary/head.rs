@@ -42,6 +42,9 @@ pub struct PagedContig {
     /// `None` if no withdrawal can open a gap.
     #[serde(skip)]
     pub files_page: Option<FilesPage>,
+    /// The gaps and the Files page are estimates, which a [`super::ClusterScan`] replaces.
+    #[serde(skip)]
+    pub needs_cluster_scan: bool,
 }
 
 impl PagedContig {

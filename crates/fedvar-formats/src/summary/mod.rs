@@ -4,6 +4,7 @@
 
 mod answer;
 mod bits;
+mod cluster_scan;
 mod contig_files;
 mod dosages;
 mod head;
@@ -21,6 +22,7 @@ mod version_3;
 mod writer;
 
 pub use self::answer::PlanOutcome;
+pub use self::cluster_scan::ClusterScan;
 pub use self::contig_files::{ContigFile, FilesPage, derive_remaining_strata, encode_files_page};
 pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{

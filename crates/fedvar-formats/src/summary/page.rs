@@ -31,6 +31,13 @@ impl AnySummary {
         }
     }
 
+    /// # Panics
+    /// If it is of version 1 or 2, which a dataset's summary never is.
+    pub fn expect_paged(&self) -> &PagedSummary {
+        let Self::Paged(summary) = self else { panic!("registration accepts only a paged summary for a dataset") };
+        summary
+    }
+
     pub fn memory_size(&self) -> usize {
         match self {
             Self::Paged(summary) => summary.memory_size(),

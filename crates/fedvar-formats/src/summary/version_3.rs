@@ -1,5 +1,6 @@
 //! Derives the coverage of each file, which a dataset's summary of version 3 lacks, from its update state.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,11 +8,11 @@ use std::sync::Arc;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::RecordDistribution;
+use fedvar_genome::coverage::{MIN_GAP_RECORD_COUNT, RecordDistribution};
 use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec;
-use fedvar_protocol::file_coverage::{CoverageResolver, FileOutline};
+use fedvar_protocol::file_coverage::{CoverageResolver, FileOutline, ResolvedCoverage};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::{DatasetSurvey, check_nuclear_contigs};
 use flate2::read::DeflateDecoder;
@@ -19,9 +20,9 @@ use serde::Deserialize;
 
 use super::contig_files::has_known_people;
 use super::head::describe_invalid_summary;
-use super::{ContigFile, FilesPage, PageLocation, PagedSummary, encode_files_page};
+use super::{ContigFile, FilesPage, PageLocation, PagedContig, PagedSummary, encode_files_page};
 use crate::Result;
-use crate::description::SummaryDescription;
+use crate::description::{DatasetDescription, SummaryDescription};
 
 const STATE_VERSION: u8 = 2;
 /// The limit of the decompressed states of one group of 512 files.
@@ -40,7 +41,7 @@ struct ContigRecords {
 #[derive(Deserialize)]
 pub struct Version3File {
     _fingerprint: [u8; 16],
-    profile: FileProfile,
+    pub(super) profile: FileProfile,
     column_count: u32,
     numbering: SampleNumbering,
     _ungenotyped_people: Vec<NameHash>,
@@ -57,7 +58,27 @@ impl Version3File {
     }
 
     fn has_records(&self, key: &ContigKey) -> bool {
-        self.contigs.binary_search_by_key(&key, |contig| &contig.key).is_ok()
+        !self.get_records(key).is_empty()
+    }
+
+    fn get_records(&self, key: &ContigKey) -> &[ContigRecords] {
+        let contigs = &self.contigs[self.contigs.partition_point(|contig| contig.key < *key)..];
+        &contigs[..contigs.partition_point(|contig| contig.key == *key)]
+    }
+
+    pub(super) fn count_records(&self, key: &ContigKey) -> u64 {
+        self.get_records(key).iter().map(|contig| contig.record_count).sum()
+    }
+
+    pub(super) fn has_targets(&self) -> bool {
+        self.profile.targets.is_some()
+    }
+
+    /// Joins the clusters on which the gaps of contig `key` do not depend.
+    fn join_other_clusters(&mut self, key: &ContigKey) {
+        for contig in self.contigs.iter_mut().filter(|contig| contig.key != *key && contig.key.as_str() != "Y") {
+            contig.clusters = Vec::from_iter(contig.clusters.iter().copied().reduce(Interval::enclose));
+        }
     }
 
     fn is_valid(&self, number_count: u32) -> bool {
@@ -68,16 +89,17 @@ impl Version3File {
         has_known_people(&self.numbering, self.column_count, number_count) && self.contigs.iter().all(is_bounded)
     }
 
-    /// Version 3 has the kinds of records only for all files together, in `survey`.
+    /// Version 3 has the kinds of records only for all files together, in `survey`. A file without clusters gets the
+    /// extent of all files.
     fn create_outline(&self, survey: &DatasetSurvey) -> FileOutline {
         let find_survey = |key: &ContigKey| survey.contigs.get(key).map(|contig| &contig.survey);
         let list_surveys = || self.contigs.iter().map(|contig| find_survey(&contig.key));
         let convert_contig = |ContigRecords { key, record_count, clusters, .. }: &ContigRecords| {
+            let clusters = if clusters.is_empty() { vec![find_survey(key)?.get_extent()?] } else { clusters.clone() };
             let positions = clusters.first()?.enclose(*clusters.last()?);
-            Some((
-                key.clone(),
-                RecordDistribution { record_count: *record_count, positions, clusters: clusters.clone() },
-            ))
+            let mut distribution = RecordDistribution { record_count: *record_count, positions, clusters };
+            distribution.simplify_clusters();
+            Some((key.clone(), distribution))
         };
         let covers_small = self.profile.content.covers_small;
         let (mixed_distributions, distributions) =
@@ -102,6 +124,11 @@ impl Version3File {
 
 /// Decodes the update state of a summary with `number_count` person numbers.
 pub fn decode_version_3_files(state: &[u8], number_count: u32) -> Result<Vec<Version3File>> {
+    decode_files(state, number_count, None)
+}
+
+/// With `only_key`, the result takes less memory, and gives the right gaps only on that contig.
+fn decode_files(state: &[u8], number_count: u32, only_key: Option<&ContigKey>) -> Result<Vec<Version3File>> {
     let decode_groups = || {
         let mut files = Vec::new();
         for group in codec::decode::<Vec<&[u8]>>(state.strip_prefix(&[STATE_VERSION])?).ok()? {
@@ -109,14 +136,114 @@ pub fn decode_version_3_files(state: &[u8], number_count: u32) -> Result<Vec<Ver
             DeflateDecoder::new(group).take(MAX_GROUP_SIZE).read_to_end(&mut content).ok()?;
             let mut input = content.as_slice();
             while !input.is_empty() {
-                let file: Version3File;
+                let mut file: Version3File;
                 (file, input) = codec::split_prefix(input).ok()?;
+                only_key.into_iter().for_each(|key| file.join_other_clusters(key));
                 files.push(file.is_valid(number_count).then_some(file)?);
             }
         }
         Some(files)
     };
     decode_groups().ok_or_else(|| describe_invalid_summary("its list of files is malformed"))
+}
+
+/// What the update state and the description of a dataset's summary show about its files.
+pub(super) struct Version3State {
+    pub files: Vec<Version3File>,
+    pub excluded_people: SampleSet,
+    survey: DatasetSurvey,
+    has_other_assembly: bool,
+    /// Those of X and of the contigs of `survey`.
+    pub reference_lengths: BTreeMap<ContigKey, u64>,
+}
+
+impl Version3State {
+    /// Returns `None` for the summary of one file. See [`decode_files`] for `only_key`.
+    pub fn decode(
+        summary: &PagedSummary,
+        metadata: &[u8],
+        only_key: Option<&ContigKey>,
+        get_length: impl Fn(&ContigKey) -> Option<u64>,
+    ) -> Result<Option<Self>> {
+        let offset = summary.get_metadata_range().start;
+        let get_page = |location: &PageLocation| {
+            let page = metadata.get((location.range.start - offset) as usize..(location.range.end - offset) as usize);
+            location.verify(page.unwrap_or_default()).map(|()| page.unwrap_or_default())
+        };
+        let SummaryDescription::Dataset(DatasetDescription { survey, excluded_people, .. }) =
+            SummaryDescription::decode(get_page(&summary.description)?)?
+        else {
+            return Ok(None);
+        };
+        let keys = survey.contigs.keys().cloned().chain([ContigKey::new("X")]);
+        Ok(Some(Self {
+            files: decode_files(get_page(&summary.update_state)?, summary.number_count, only_key)?,
+            excluded_people: excluded_people.into_iter().filter(|&person| person < summary.number_count).collect(),
+            has_other_assembly: check_nuclear_contigs(survey.contigs.values()).is_err(),
+            reference_lengths: keys.filter_map(|key| get_length(&key).map(|length| (key, length))).collect(),
+            survey,
+        }))
+    }
+
+    /// Returns the indexes of the files that can have gaps on contig `key`, and whose clusters are not stored.
+    pub fn iter_files_without_clusters(&self, key: &ContigKey) -> impl Iterator<Item = usize> {
+        (0..self.files.len()).filter(move |&index| {
+            let file = &self.files[index];
+            let is_included = |person: PersonNumber| !self.excluded_people.contains(person.0);
+            file.get_records(key).iter().any(|contig| contig.clusters.is_empty())
+                && (file.column_count == 0
+                    || !file.profile.content.has_reference_blocks && file.iter_people().any(is_included))
+        })
+    }
+
+    /// `correct_outline` receives each file's index.
+    pub fn resolve_coverage(&self, correct_outline: impl Fn(usize, &mut FileOutline)) -> ResolvedCoverage {
+        let mut resolver = CoverageResolver::for_summary();
+        for (index, file) in self.files.iter().enumerate() {
+            let mut outline = file.create_outline(&self.survey);
+            correct_outline(index, &mut outline);
+            resolver.add_file(index, outline, |person| self.excluded_people.contains(person));
+        }
+        // The summary can have had a reference although its assembly has none.
+        let assemblies = match self.reference_lengths.get(&ContigKey::new("X")) {
+            Some(&length) => Vec::from_iter(HumanAssembly::from_x_length(length)),
+            None => vec![HumanAssembly::Grch37, HumanAssembly::Grch38],
+        };
+        resolver.resolve_coverage(&assemblies, |key| self.reference_lengths.get(key).copied())
+    }
+
+    /// Replaces the gaps and the Files page of `contig`, which has `key`.
+    pub fn apply_coverage(&self, coverage: &ResolvedCoverage, key: &ContigKey, contig: &mut PagedContig) {
+        self.replace_gaps(coverage, Some(key), Arc::make_mut(&mut contig.strata));
+        let files = self.files.iter().enumerate().filter(|(_, file)| file.has_records(key)).map(|(index, file)| {
+            let profile = FileProfile { has_records: true, ..file.profile };
+            (index, ContigFile { profile, column_count: file.column_count, numbering: file.numbering.clone() })
+        });
+        contig.files_page = encode_files_page(key, coverage, files).map(FilesPage::Derived);
+    }
+
+    /// `key` is `None` for a contig on which no file has a record.
+    fn replace_gaps(&self, coverage: &ResolvedCoverage, key: Option<&ContigKey>, strata: &mut Strata) {
+        let is_contradicted = self.has_other_assembly
+            || key.and_then(|key| self.survey.contigs.get(key)).is_some_and(|contig| !contig.fits_reference());
+        let mut builder = StrataBuilder::default();
+        for (index, file) in self.files.iter().enumerate() {
+            let profile = FileProfile { has_records: key.is_some_and(|key| file.has_records(key)), ..file.profile };
+            // Version 3 takes every empty file for one of small variants.
+            let gaps =
+                match is_contradicted || coverage.contents.get(&index).is_some_and(|content| !content.covers_small) {
+                    true => &FileGaps::for_whole_contig(),
+                    false => coverage.get_gaps(index, key),
+                };
+            match file.column_count {
+                0 => builder.add_sites_only_file_with_gaps(profile, gaps),
+                _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),
+            }
+        }
+        (strata.gaps, strata.refinement) = Default::default();
+        strata.has_calls_without_reads = true;
+        strata.add_gaps(&builder.finish(&self.excluded_people));
+    }
 }
 
 impl PagedSummary {
@@ -134,60 +261,15 @@ impl PagedSummary {
         metadata: &[u8],
         get_length: impl Fn(&ContigKey) -> Option<u64>,
     ) -> Result<()> {
-        let offset = self.get_metadata_range().start;
-        let get_page = |location: &PageLocation| {
-            let page = metadata.get((location.range.start - offset) as usize..(location.range.end - offset) as usize);
-            location.verify(page.unwrap_or_default()).map(|()| page.unwrap_or_default())
-        };
-        let SummaryDescription::Dataset(description) = SummaryDescription::decode(get_page(&self.description)?)? else {
-            return Ok(());
-        };
-        let files = decode_version_3_files(get_page(&self.update_state)?, self.number_count)?;
-        let excluded_people: SampleSet =
-            description.excluded_people.into_iter().filter(|&person| person < self.number_count).collect();
-        let (mut resolver, surveys) = (CoverageResolver::for_summary(), &description.survey.contigs);
-        for (index, file) in files.iter().enumerate() {
-            resolver
-                .add_file(index, file.create_outline(&description.survey), |person| excluded_people.contains(person));
-        }
-        // The summary can have had a reference although its assembly has none.
-        let assemblies = match get_length(&ContigKey::new("X")) {
-            Some(length) => Vec::from_iter(HumanAssembly::from_x_length(length)),
-            None => vec![HumanAssembly::Grch37, HumanAssembly::Grch38],
-        };
-        let coverage = resolver.resolve_coverage(&assemblies, get_length);
-        let has_other_assembly = check_nuclear_contigs(surveys.values()).is_err();
-        let restrict_strata = |key: Option<&ContigKey>, strata: &mut Arc<Strata>| {
-            let is_contradicted = has_other_assembly
-                || key.and_then(|key| surveys.get(key)).is_some_and(|contig| !contig.fits_reference());
-            let mut builder = StrataBuilder::default();
-            for (index, file) in files.iter().enumerate() {
-                let profile = FileProfile { has_records: key.is_some_and(|key| file.has_records(key)), ..file.profile };
-                // Version 3 takes every empty file for one of small variants.
-                let gaps = match is_contradicted
-                    || coverage.contents.get(&index).is_some_and(|content| !content.covers_small)
-                {
-                    true => &FileGaps::for_whole_contig(),
-                    false => coverage.get_gaps(index, key),
-                };
-                match file.column_count {
-                    0 => builder.add_sites_only_file_with_gaps(profile, gaps),
-                    _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),
-                }
-            }
-            let strata = Arc::make_mut(strata);
-            strata.has_calls_without_reads = true;
-            strata.add_gaps(&builder.finish(&excluded_people));
-        };
+        let Some(state) = Version3State::decode(self, metadata, None, get_length)? else { return Ok(()) };
+        let coverage = state.resolve_coverage(|_, _| {});
         for (key, contig) in &mut self.contigs {
-            restrict_strata(Some(key), &mut contig.strata);
-            let files = files.iter().enumerate().filter(|(_, file)| file.has_records(key)).map(|(index, file)| {
-                let profile = FileProfile { has_records: true, ..file.profile };
-                (index, ContigFile { profile, column_count: file.column_count, numbering: file.numbering.clone() })
-            });
-            contig.files_page = encode_files_page(key, &coverage, files).map(FilesPage::Derived);
+            state.apply_coverage(&coverage, key, contig);
+            contig.needs_cluster_scan =
+                state.iter_files_without_clusters(key).any(|index| !state.files[index].has_targets())
+                    && state.files.iter().map(|file| file.count_records(key)).sum::<u64>() >= MIN_GAP_RECORD_COUNT;
         }
-        restrict_strata(None, &mut self.other_strata);
+        state.replace_gaps(&coverage, None, Arc::make_mut(&mut self.other_strata));
         Ok(())
     }
 }

@@ -166,6 +166,7 @@ impl<W: Write> SummaryWriter<W> {
                 index: ContigIndex::default(),
                 has_canonical_alleles: true,
                 files_page: None,
+                needs_cluster_scan: false,
             },
             keys: Run::default(),
             counts: Run::default(),

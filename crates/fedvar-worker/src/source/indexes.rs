@@ -7,7 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::Strata;
 use fedvar_formats::Index;
-use fedvar_formats::summary::{AnySummary, FilesPage, LegacySummary, PagedSummary, derive_remaining_strata};
+use fedvar_formats::summary::{
+    AnySummary, FilesPage, LegacySummary, PagedContig, PagedSummary, derive_remaining_strata,
+};
+use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
@@ -15,10 +18,11 @@ use futures::TryFutureExt;
 
 use crate::cache::CacheKey;
 use crate::cache::single_flight::SingleFlight;
-use crate::dataset::LoadId;
 use crate::dataset::people::ContigPeople;
+use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::{FileError, describe_panic, retry_corruption};
 use crate::source::site_access::SiteAccess;
+use crate::source::summary::clusters::recover_clusters;
 use crate::source::versions::DatasetAccess;
 
 /// Above the compressed size of any index that [`Index::parse`] accepts in practice.
@@ -26,6 +30,12 @@ const MAX_INDEX_SIZE: u64 = 128 << 20;
 
 /// The loads of cache entries. The key holds the class, so that a load never waits at a lower priority than its caller's.
 pub(crate) type EntryLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<dyn Any + Send + Sync>, TaskError>>;
+
+impl LoadedDataset {
+    pub(super) fn get_reference_length(&self, key: &ContigKey) -> Option<u64> {
+        Some(self.reference.as_ref()?.get_contig(key)?.base_count())
+    }
+}
 
 impl DatasetAccess {
     pub async fn get_index(&self, file_number: u32) -> Result<Arc<Index>, TaskError> {
@@ -75,11 +85,9 @@ impl DatasetAccess {
     ) -> Result<PagedSummary, TaskError> {
         let attempt = || async {
             let metadata = self.site.read_range(object, head.get_metadata_range()).await?;
-            let (mut head, reference) = (head.clone(), self.dataset.reference.clone());
+            let (mut head, dataset) = (head.clone(), self.dataset.clone());
             let derive_coverage = move || {
-                head.derive_version_3_coverage(&metadata, |key| {
-                    Some(reference.as_ref()?.get_contig(key)?.base_count())
-                })?;
+                head.derive_version_3_coverage(&metadata, |key| dataset.get_reference_length(key))?;
                 Ok(head)
             };
             self.site.run_job(derive_coverage).await
@@ -93,19 +101,19 @@ impl DatasetAccess {
             return Ok(people.clone());
         }
         let summary = if self.dataset.has_dataset_summary() { Some(self.get_summary_head(0).await?) } else { None };
-        let remaining_strata = match summary.as_deref() {
-            Some(AnySummary::Paged(summary)) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
-            _ => None,
+        let remaining_strata = match &summary {
+            Some(summary) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
+            None => None,
         };
         let dataset = self.dataset.clone();
         let derive_people = move || {
             let (definition, files, contig) =
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
-                Some(AnySummary::Paged(summary)) => {
-                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata).into()
+                Some(summary) => {
+                    ContigPeople::from_summary(definition, files, &contig.key, summary.expect_paged(), remaining_strata)
+                        .into()
                 }
-                Some(AnySummary::Legacy(_)) => unreachable!("registration accepts only a paged summary for a dataset"),
                 None => ContigPeople::from_files(definition, files, &contig.key).into(),
             });
             people.clone()
@@ -113,22 +121,31 @@ impl DatasetAccess {
         tokio::task::spawn_blocking(derive_people).await.map_err(|_| describe_panic())
     }
 
-    /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig.
+    /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig,
+    /// or `summary` omits clusters on which its gaps depend.
     async fn load_remaining_strata(
         &self,
-        summary: &PagedSummary,
+        summary: &Arc<AnySummary>,
         contig_number: u32,
     ) -> Result<Option<Strata>, TaskError> {
         let (dataset, key) = (&self.dataset, &self.dataset.contigs[contig_number as usize].key);
-        let applies = !dataset.files.withdrawn.is_empty() && dataset.definition.targets.is_none();
-        let contig = summary.contigs.get(key).filter(|_| applies);
-        let Some((page, strata)) = contig.and_then(|contig| Some((contig.files_page.clone()?, contig.strata.clone())))
-        else {
+        let (head, has_withdrawals) = (summary.expect_paged(), !dataset.files.withdrawn.is_empty());
+        let applies =
+            |contig: &PagedContig| contig.needs_cluster_scan || has_withdrawals && contig.files_page.is_some();
+        if dataset.definition.targets.is_some() || !head.contigs.get(key).is_some_and(applies) {
             return Ok(None);
-        };
-        let base_count = dataset.reference.as_ref().and_then(|reference| Some(reference.get_contig(key)?.base_count()));
-        let number_count = summary.number_count;
+        }
+        let (base_count, number_count) = (dataset.get_reference_length(key), head.number_count);
+        let (summary, key) = (summary.clone(), key.clone());
         let load_strata = move |access: Self| async move {
+            let (files_page, strata) = match &summary.expect_paged().contigs[&key] {
+                contig if contig.needs_cluster_scan => {
+                    let contig = recover_clusters(&access, &summary, &key).await?;
+                    (contig.files_page, contig.strata)
+                }
+                contig => (contig.files_page.clone(), contig.strata.clone()),
+            };
+            let Some(page) = files_page.filter(|_| has_withdrawals) else { return Ok(strata) };
             let object = &access.dataset.get_summary(0).object;
             let attempt = || async {
                 let page = match &page {
@@ -146,7 +163,16 @@ impl DatasetAccess {
             };
             retry_corruption(attempt).await.map(Arc::new).map_err(|error| error.into_task_error(&object.path))
         };
-        let load = self.join_load(CacheKey::RemainingStrata { contig_number }, load_strata);
+        let cache_key = CacheKey::RemainingStrata { contig_number };
+        if let Some(strata) = self.find_index(cache_key) {
+            return Ok(Some(Arc::unwrap_or_clone(strata)));
+        }
+        // The cache keeps the result if every caller has timed out.
+        let store_strata = move |access: Self| async move {
+            let strata = Arc::unwrap_or_clone(load_strata(access.clone()).await?);
+            Ok(access.store_index(cache_key, strata.memory_size(), strata))
+        };
+        let load = self.join_load(cache_key, store_strata);
         Ok(Some(Arc::unwrap_or_clone(load.or_else(|error| self.check_file_after_failure(0, error)).await?)))
     }
 

@@ -215,6 +215,7 @@ impl ComputedSummary {
                     index,
                     has_canonical_alleles: true,
                     files_page: None,
+                    needs_cluster_scan: false,
                 },
             );
         }

@@ -1,0 +1,294 @@
+//! Recovers the clusters that a dataset's summary of version 3 omits, from the people on the rows of its Calls pages.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use bytes::Bytes;
+use fedvar_evaluate::sample_set::SetDecoder;
+use fedvar_evaluate::{Block, ClassMembers, Detail, EvaluateError, Row, SampleSet, SitesOnlyEvidence};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordDistribution, RecordKinds};
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::variant_type::VariantClass;
+use fedvar_protocol::file_coverage::{MIN_INDEL_FILE_RECORD_COUNT, ResolvedCoverage};
+
+use super::head::describe_invalid_summary;
+use super::version_3::{Version3File, Version3State};
+use super::{Page, PagedContig, PagedSummary, Section};
+use crate::Result;
+
+/// A round reads an even sample of its candidate pages if they have more bytes. An unread row can only widen a gap.
+const MAX_ROUND_SIZE: u64 = 32 << 20;
+/// A round reads at least one in this many candidate pages, whatever their size.
+const MAX_PAGE_STRIDE: u64 = 64;
+const MAX_ROUND_COUNT: u32 = 4;
+const MAX_EDGE_COUNT: usize = 8;
+
+/// Without a record of one type in this many of its mean distances, a file of that type is missing.
+const MIN_TYPE_GAP_DISTANCE_RATIO: u64 = 50;
+
+/// The rows of one person: substitutions, indels, longer spelled variants, and those of only a structural caller.
+type RowDistributions = [Option<RecordDistribution>; 4];
+/// Ranges of indexes into [`RowDistributions`].
+const SUBSTITUTIONS: Range<usize> = 0..1;
+const INDELS: Range<usize> = 1..2;
+const SMALL_ROWS: Range<usize> = 0..2;
+const STRUCTURAL_ROWS: Range<usize> = 2..4;
+const STRUCTURAL_CALLER_ROWS: Range<usize> = 3..4;
+const ALL_ROWS: Range<usize> = 0..4;
+
+/// The state of the recovery on one contig. Call [`Self::plan_round`] and [`Self::add_page`] until no page is planned.
+pub struct ClusterScan {
+    state: Version3State,
+    key: ContigKey,
+    contig: PagedContig,
+    /// By the index of each file without clusters, the person whose rows stand for it. `None` for a sites-only file.
+    representatives: BTreeMap<usize, Option<u32>>,
+    /// The values of `representatives`.
+    people: SampleSet,
+    people_by_stratum: Vec<SampleSet>,
+    /// The indexes of the files of small variants that have records on the contig, no targets, and the same people.
+    small_file_groups: Vec<Vec<usize>>,
+    /// By round and representative. Within a round, the rows are in ascending order.
+    rounds: Vec<HashMap<Option<u32>, RowDistributions>>,
+    unread_pages: Vec<Page>,
+}
+
+impl ClusterScan {
+    /// The arguments are those of [`PagedSummary::derive_version_3_coverage`], and a `key` of its contigs.
+    pub fn new(
+        summary: &PagedSummary,
+        key: &ContigKey,
+        metadata: &[u8],
+        get_length: impl Fn(&ContigKey) -> Option<u64>,
+    ) -> Result<Self> {
+        let state = Version3State::decode(summary, metadata, Some(key), get_length)?;
+        let state = state.ok_or_else(|| describe_invalid_summary("it is the summary of one file"))?;
+        let mut record_counts = vec![0u64; summary.number_count as usize];
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (index, file) in state.files.iter().enumerate() {
+            let (record_count, content) = (file.count_records(key), file.profile.content);
+            if record_count > 0 && content.covers_small && !content.has_reference_blocks && !file.has_targets() {
+                let people = BTreeSet::from_iter(file.iter_people().map(|person| person.0));
+                groups.entry(people).or_default().push(index);
+            }
+            file.iter_people().for_each(|person| record_counts[person.0 as usize] += record_count);
+        }
+        // A row does not name its file, so the person with the fewest records in other files is the most exact.
+        let select_person = |index: usize| {
+            let people = state.files[index].iter_people().map(|person| person.0);
+            let people = people.filter(|&person| !state.excluded_people.contains(person));
+            (index, people.min_by_key(|&person| record_counts[person as usize]))
+        };
+        let representatives = BTreeMap::from_iter(state.iter_files_without_clusters(key).map(select_person));
+        let contig = summary.contigs[key].clone();
+        let people: SampleSet = representatives.values().flatten().copied().collect();
+        let select_people = |stratum| contig.strata.select_people(|other| other == stratum).intersect(&people);
+        Ok(Self {
+            people_by_stratum: (0..contig.strata.person_counts().len() as u32).map(select_people).collect(),
+            people,
+            unread_pages: contig.index.iter_pages(Section::Calls, 0).collect(),
+            small_file_groups: groups.into_values().collect(),
+            rounds: Vec::new(),
+            key: key.clone(),
+            state,
+            contig,
+            representatives,
+        })
+    }
+
+    /// Returns the next pages to read, in ascending order. After the first round, they overlap a gap.
+    pub fn plan_round(&mut self) -> Vec<Page> {
+        let intervals = match self.rounds.len() as u32 {
+            _ if self.unread_pages.is_empty() => return Vec::new(),
+            MAX_ROUND_COUNT => return Vec::new(),
+            0 => vec![Interval::WHOLE_CONTIG],
+            _ => {
+                let coverage = self.resolve_coverage();
+                let indexes = self.representatives.keys().filter(|&&index| !self.state.files[index].has_targets());
+                let gaps = indexes.flat_map(|&index| &coverage.get_gaps(index, Some(&self.key)).untargeted);
+                merge_intervals(gaps.copied().collect())
+            }
+        };
+        self.rounds.push(HashMap::new());
+        extract_sample(&mut self.unread_pages, &intervals)
+    }
+
+    /// Adds the verified `content` of the next page of the round, which has `interval`.
+    pub fn add_page(&mut self, interval: Interval, content: Bytes) -> Result<()> {
+        self.add_block(&Block::new(interval, Detail::Calls, content)).map_err(describe_invalid_summary)
+    }
+
+    fn add_block(&mut self, block: &Block) -> Result<(), EvaluateError> {
+        let distributions = self.rounds.last_mut().expect("a round was planned");
+        let (mut rows, mut decoder) = (block.read_rows()?, SetDecoder::default());
+        let (number_count, mut listed_people) = (self.contig.strata.number_count(), Vec::new());
+        while let Some(row) = rows.read_row()? {
+            let (span, kind_index) = (row.key.span, classify_row(&row));
+            if span.start < block.interval.start {
+                continue;
+            }
+            let mut push_row = |person| {
+                let distribution = &mut distributions.entry(person).or_default()[kind_index];
+                RecordDistribution::push_record(distribution, span.start, span);
+            };
+            if row.sites_only_evidence != SitesOnlyEvidence::default() {
+                push_row(None);
+            }
+            row.visit_members(Detail::Calls, number_count, &mut decoder, |class, _, members| {
+                if let ClassMembers::Known(people) = members {
+                    people.for_each(|person| listed_people.extend(self.people.contains(person).then_some(person)));
+                } else if let Some(mut people) = self.people_by_stratum.get(class.stratum as usize).cloned() {
+                    listed_people.iter().for_each(|&person| people.remove(person));
+                    people.as_members().for_each(|person| push_row(Some(person)));
+                }
+                Ok(())
+            })?;
+            listed_people.drain(..).for_each(|person| push_row(Some(person)));
+        }
+        Ok(())
+    }
+
+    /// Returns the contig with the gaps and the Files page that follow from the recovered clusters.
+    pub fn finish(self) -> PagedContig {
+        let (coverage, mut contig) = (self.resolve_coverage(), self.contig);
+        self.state.apply_coverage(&coverage, &self.key, &mut contig);
+        contig
+    }
+
+    fn resolve_coverage(&self) -> ResolvedCoverage {
+        let split_files = self.find_split_files();
+        self.state.resolve_coverage(|index, outline| {
+            let distributions = match (split_files.get(&index), self.representatives.get(&index)) {
+                (Some((kinds, distribution)), _) => {
+                    outline.classification = *kinds;
+                    outline.classification.insert(RecordKinds::CLASSIFIED);
+                    [Some(distribution.clone()), None]
+                }
+                (None, Some(&person)) => self.select_rows(person, &self.state.files[index]),
+                (None, None) => return,
+            };
+            if distributions.iter().any(Option::is_some) {
+                let lists = [&mut outline.distributions, &mut outline.mixed_distributions];
+                for (entries, mut distribution) in lists.into_iter().zip(distributions) {
+                    distribution.iter_mut().for_each(RecordDistribution::simplify_clusters);
+                    entries.retain(|(key, _)| *key != self.key);
+                    entries.extend(Some(self.key.clone()).zip(distribution));
+                }
+            }
+        })
+    }
+
+    fn sum_rows(&self, person: Option<u32>, kinds: Range<usize>) -> Option<RecordDistribution> {
+        let rounds = self.rounds.iter().filter_map(|round| round.get(&person));
+        RecordDistribution::sum_parts(rounds.flat_map(|rows| rows[kinds.clone()].iter().flatten()))
+    }
+
+    /// Returns the own and the mixed distribution of `file`, from the rows of `person`.
+    fn select_rows(&self, person: Option<u32>, file: &Version3File) -> [Option<RecordDistribution>; 2] {
+        let (record_count, content) = (file.count_records(&self.key), file.profile.content);
+        let count_rows = |kinds| self.sum_rows(person, kinds).map_or(0, |rows| rows.record_count);
+        let select_kinds =
+            |kinds, record_count| Some(RecordDistribution { record_count, ..self.sum_rows(person, kinds)? });
+        if content.covers_small {
+            let small_count = record_count.saturating_sub(count_rows(STRUCTURAL_ROWS)).max(count_rows(SMALL_ROWS));
+            let is_mixed = content.covers_structural && count_rows(STRUCTURAL_CALLER_ROWS) > 0;
+            let mixed_distribution = select_kinds(ALL_ROWS, record_count).filter(|_| is_mixed);
+            return [select_kinds(SMALL_ROWS, small_count.min(record_count)), mixed_distribution];
+        }
+        // Rows in excess of `record_count` are from the person's file of small variants.
+        let kinds = [ALL_ROWS, STRUCTURAL_ROWS].into_iter().find(|kinds| count_rows(kinds.clone()) <= record_count);
+        let distribution = select_kinds(kinds.unwrap_or(STRUCTURAL_CALLER_ROWS), record_count);
+        [distribution.or_else(|| select_kinds(STRUCTURAL_ROWS, record_count)), None]
+    }
+
+    /// Returns, by file index, the type and the rows of each file whose people have only one small type somewhere.
+    ///
+    /// Gaps depend on the rows of each type, and not on which of the same people's files has that type.
+    fn find_split_files(&self) -> HashMap<usize, (RecordKinds, RecordDistribution)> {
+        let (mut split_files, base_count) = (HashMap::new(), self.state.reference_lengths.get(&self.key).copied());
+        for indexes in &self.small_file_groups {
+            let Some(&person) = indexes.iter().find_map(|index| self.representatives.get(index)) else { continue };
+            let Some(row_count) = self.sum_rows(person, SMALL_ROWS).map(|rows| rows.record_count) else { continue };
+            let record_count: u64 = indexes.iter().map(|&index| self.state.files[index].count_records(&self.key)).sum();
+            let scale_rows = |kinds, file_count: usize| {
+                let rows = self.sum_rows(person, kinds)?;
+                let record_count =
+                    (rows.record_count.saturating_mul(record_count) / row_count / file_count as u64).max(1);
+                Some(RecordDistribution { record_count, ..rows })
+            };
+            let covered = scale_rows(SMALL_ROWS, 1).map_or(Vec::new(), |rows| complement(&rows.find_gaps(base_count)));
+            let has_own_gap = |rows: &RecordDistribution| {
+                let min_length = MIN_TYPE_GAP_DISTANCE_RATIO * rows.positions.base_count() / rows.record_count;
+                intersect_intervals(&rows.find_gaps(base_count), &covered)
+                    .iter()
+                    .any(|gap| gap.base_count() > min_length)
+            };
+            match (scale_rows(SUBSTITUTIONS, 1), scale_rows(INDELS, 1)) {
+                (None, Some(indels)) if row_count >= MIN_INDEL_FILE_RECORD_COUNT => {
+                    let rows = scale_rows(INDELS, indexes.len()).unwrap_or(indels);
+                    split_files.extend(indexes.iter().map(|&index| (index, (RecordKinds::ONLY_INDELS, rows.clone()))));
+                }
+                (Some(snvs), Some(indels)) if indexes.len() > 1 && (has_own_gap(&snvs) || has_own_gap(&indels)) => {
+                    let rows = scale_rows(SUBSTITUTIONS, indexes.len() - 1).unwrap_or(snvs);
+                    split_files.extend(indexes.iter().map(|&index| (index, (RecordKinds::ONLY_SNVS, rows.clone()))));
+                    split_files.insert(indexes[0], (RecordKinds::ONLY_INDELS, indels));
+                }
+                _ => {}
+            }
+        }
+        split_files
+    }
+}
+
+/// Returns an index into [`RowDistributions`].
+fn classify_row(Row { key, .. }: &Row<'_>) -> usize {
+    let class = VariantClass::from_alleles(key.reference, key.alternate, key.attributes);
+    let length = key.reference.len().abs_diff(key.alternate.len()) as u64;
+    match class.is_small() {
+        true if class.is_substitution() => SUBSTITUTIONS.start,
+        true => INDELS.start,
+        false if class.is_spelled() && length < MIN_STRUCTURAL_CALLER_LENGTH => STRUCTURAL_ROWS.start,
+        false => STRUCTURAL_CALLER_ROWS.start,
+    }
+}
+
+/// Removes and returns an even sample of the `pages` that overlap the sorted, disjoint `intervals`, and those next
+/// to the first [`MAX_EDGE_COUNT`] edges of the intervals.
+fn extract_sample(pages: &mut Vec<Page>, intervals: &[Interval]) -> Vec<Page> {
+    let candidates = pages.iter().filter(|page| overlaps_any(intervals, page.interval));
+    let size: u64 = candidates.clone().map(|page| page.location.range.end - page.location.range.start).sum();
+    let stride = size.div_ceil(MAX_ROUND_SIZE).clamp(1, MAX_PAGE_STRIDE) as usize;
+    let mut selection = Vec::from_iter(candidates.step_by(stride).map(|page| page.interval));
+    // Unread pages next to an edge can move it. A run of them is shorter than `MAX_PAGE_STRIDE` after one round.
+    for edge in intervals.iter().flat_map(|interval| [interval.start, interval.end]).take(MAX_EDGE_COUNT) {
+        let (index, margin) = (pages.partition_point(|page| page.interval.end < edge), MAX_PAGE_STRIDE as usize);
+        let neighbors = pages.iter().take(index + margin).skip(index.saturating_sub(margin));
+        selection.extend(neighbors.map(|page| page.interval).filter(|&page| overlaps_any(intervals, page)));
+    }
+    let selection = merge_intervals(selection);
+    pages.extract_if(.., |page| overlaps_any(&selection, page.interval)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::summary::PageLocation;
+
+    #[test]
+    fn large_contig_is_sampled_and_then_read_at_the_edge_of_a_gap() {
+        const PAGE_SIZE: u64 = 32 << 10;
+        let create_page = |index: u64| Page {
+            interval: Interval::new(1000 * index, 1000 * index + 999),
+            location: PageLocation { range: index * PAGE_SIZE..(index + 1) * PAGE_SIZE, checksum: 0 },
+        };
+        let mut pages = Vec::from_iter((0..30_000).map(create_page));
+        for interval in [Interval::WHOLE_CONTIG, Interval::new(9_000_500, 20_000_000)] {
+            let sample = extract_sample(&mut pages, &[interval]);
+            assert!(sample.len() as u64 * PAGE_SIZE < 2 * MAX_ROUND_SIZE);
+            assert!(sample.iter().all(|page| page.interval.overlaps(interval)));
+            assert!(sample.windows(2).all(|pair| pair[1].interval.start - pair[0].interval.start <= 30_000));
+        }
+        assert!(!pages.iter().any(|page| page.interval.overlaps(Interval::new(9_000_500, 9_030_500))));
+    }
+}
