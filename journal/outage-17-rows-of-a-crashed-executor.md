@@ -32,8 +32,7 @@ a segment are therefore recorded for a query that is not running; otherwise the 
 **Options.** Discarding by age would need a fence for every abandoned query. A live writer instead releases its own rows, and only
 removes the record.
 
-**Cost.** Two writes of the manifest's header for a result of over 1 MiB, and one Raft entry less for each MiB of a running query. If a
-batch of an uncommitted query commits after a later one of its segment, and its writer then crashes, it stays until it expires.
+**Cost.** Two writes of the manifest's header for a result of over 1 MiB, and one Raft entry less for each MiB of a running query.
 
 **Tests.** `rows_of_an_uncommitted_query_are_freed_after_a_crash`, `rows_of_a_crashed_executor_are_freed_before_its_successor_ends_the_query`,
 `discarded_rows_of_an_uncommitted_query_are_in_no_outcome` and `rows_of_a_committed_outcome_survive_a_repeated_batch_and_a_crash`.
@@ -59,16 +58,24 @@ rows once it has dropped them. That changes nothing if the outcome was committed
 **Tests.** `rows_that_follow_a_discard_are_freed_when_their_outcome_is_rejected` and
 `rows_of_a_cancelled_commit_are_kept_only_with_their_outcome`.
 
-## Open: rows that are dropped without a quorum
+## Rows that were dropped without a quorum, or committed out of order
 
 **Found by** the tester of the preceding fix.
 
 **Symptom.** Two of three coordinators were down for 15 s while a query in its first 10 s waited for a site. The query got 503, and its
-3.9 MiB of rows stayed in the quota with no ID to release. Version 0.2 does the same.
+3.9 MiB of rows stayed in the quota with no ID to release. Version 0.2 does the same. Rows that were uploaded during an election also
+stayed if their writer then crashed.
 
-**Cause.** `Drop for UploadedChunks` proposes the release once, which fails without a quorum. No upload or commit has failed, so the
-writer then removes the ledger's record of the rows without discarding them. They stay until they expire.
+**Cause.** `Drop for UploadedChunks` proposed the release once, which fails without a quorum. The writer then removed the ledger's record
+of the rows without discarding them. In the election, retried commits overtook each other, and the ledger took the earlier batches for
+repetitions.
 
-**Untried fix.** Retry the release, and keep the record until it is confirmed.
+**Fix.** The release is retried until it is committed, and the record stays until then. The rows that it names are the same as before:
+those of no proposed outcome, or of a permanently rejected one. A writer commits the batches of a row segment one at a time.
 
-**Test.** `rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery` is expected to fail.
+**Options.** The ledger could record a late batch, but cannot always prove that its query has not ended.
+
+**Cost.** A coordinator stores at most one batch of rows, of 1 to 2 MiB, in the time of one commit. The effect on throughput was not measured.
+
+**Tests.** `rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery` and
+`rows_that_are_uploaded_during_an_election_are_freed_after_a_crash`.

@@ -19,6 +19,6 @@ mod store;
 pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject, EventDraft};
 pub use background::StoreStatus;
 pub use queries::{
-    ChunkSet, ChunkWriter, IdempotencyKey, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, Submission,
+    ChunkSet, ChunkWriter, IdempotencyKey, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, RowLease, Submission,
 };
 pub use store::ResultStore;

@@ -69,6 +69,16 @@ impl Item for RowFrames {
     }
 }
 
+impl Store {
+    fn register_upload(self: &Arc<Self>, owner: OwnerHash, query_id: Option<QueryId>) -> Arc<UploadedChunks> {
+        let (locations, is_referenced) = Default::default();
+        let upload =
+            Arc::new(UploadedChunks { store: Arc::downgrade(self), query_id, owner, locations, is_referenced });
+        self.uploads.lock().push(Arc::downgrade(&upload));
+        upload
+    }
+}
+
 impl UploadedChunks {
     fn build_release_command(&self) -> Option<ManifestCommand> {
         let frames: Vec<_> = self.locations.lock().iter().map(|location| (*location, location.size)).collect();
@@ -80,9 +90,12 @@ impl UploadedChunks {
 impl Drop for UploadedChunks {
     fn drop(&mut self) {
         if let Some((store, command)) = self.store.upgrade().zip(self.build_release_command()) {
-            let ledger = store.ledger.clone();
-            // If this fails, the chunks expire with their segments.
-            store.spawn(async move { drop(ledger.propose_manifest_change(command).await) });
+            let (owner, query_id) = (self.owner, self.query_id);
+            store.clone().spawn(async move {
+                // The row cleanup keeps the ledger's record of the rows meanwhile, which frees them after a crash.
+                let _empty_upload = store.register_upload(owner, query_id);
+                store.retry_release(command).await;
+            });
         }
     }
 }
@@ -167,7 +180,7 @@ impl ChunkWriter {
         {
             store.ledger.change_manifest(ManifestCommand::DiscardQueryRows { id: query.id, executor }).await?;
         }
-        store.check_quota(self.owner)
+        store.reclaim_quota(self.owner).await
     }
 
     pub async fn append_chunk(&mut self, chunk: Bytes) -> LedgerResult<()> {
@@ -187,13 +200,7 @@ impl ChunkWriter {
         self.wait_for_uploads(MAX_UPLOADS_IN_FLIGHT - 1).await?;
         let (store, owner, sites, compress) = (self.store.clone(), self.owner, self.sites.clone(), self.compress);
         let query_id = self.query_id;
-        let upload = Arc::clone(self.upload.get_or_insert_with(|| {
-            let (locations, is_referenced) = Default::default();
-            let upload =
-                Arc::new(UploadedChunks { store: Arc::downgrade(&store), query_id, owner, locations, is_referenced });
-            store.uploads.lock().push(Arc::downgrade(&upload));
-            upload
-        }));
+        let upload = Arc::clone(self.upload.get_or_insert_with(|| store.register_upload(owner, query_id)));
         // The permit bounds the bytes that have passed the check of the quota but do not count yet.
         let permit = store.upload_permits.clone().acquire_owned().await;
         if self.is_limited_by_quota {
@@ -225,9 +232,12 @@ impl ChunkWriter {
 
     async fn wait_for_uploads(&mut self, max_pending_count: usize) -> LedgerResult<()> {
         while self.pending_uploads.len() > max_pending_count
-            && let Some(upload) = self.pending_uploads.pop_front()
+            && let Some(upload) = self.pending_uploads.front_mut()
         {
-            self.locations.extend(upload.await.map_err(|error| LedgerError::NoQuorum(error.to_string()))??);
+            // The upload stays in the queue until it has ended, so that `release_chunks` finds it after a cancellation.
+            let result = upload.await;
+            self.pending_uploads.pop_front();
+            self.locations.extend(result.map_err(|error| LedgerError::NoQuorum(error.to_string()))??);
         }
         Ok(())
     }

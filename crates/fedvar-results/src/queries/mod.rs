@@ -5,6 +5,7 @@ mod lookup;
 mod lost_index;
 mod record;
 mod release;
+mod revocation;
 mod submit;
 
 pub(crate) use self::chunks::UploadedChunks;
@@ -12,5 +13,7 @@ pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
+pub use self::revocation::RowLease;
+pub(crate) use self::revocation::RowLeases;
 pub use self::submit::MAX_QUERY_SIZE;
 pub(crate) use self::submit::NewQuery;

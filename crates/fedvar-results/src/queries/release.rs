@@ -1,11 +1,25 @@
 //! Removes results before they expire. A tombstone counts at once; the holders rewrite their files later.
 
+use std::time::Duration;
+
 use fedvar_ledger::manifest::{BitSet, ManifestCommand};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 
 use super::lookup::Entry;
 use super::{StoredQuery, hash_owner};
-use crate::store::ResultStore;
+use crate::store::{ResultStore, Store};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Store {
+    /// Proposes `command` until it is committed. Its frames must be unreferenced for good.
+    pub(crate) async fn retry_release(&self, command: ManifestCommand) {
+        while self.ledger.propose_manifest_change(command.clone()).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+            self.ledger.wait_until_ready().await;
+        }
+    }
+}
 
 impl ResultStore {
     /// Frees the quota of a finished query, which [`Self::get_query`] has returned. Its audit record stays.

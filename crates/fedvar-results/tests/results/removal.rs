@@ -429,7 +429,6 @@ async fn rows_of_a_cancelled_commit_are_kept_only_with_their_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-17")]
 async fn rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery() {
     let cluster = start_small_cluster(3, LedgerConfig::default()).await;
     let outcome = upload_rows(&cluster[0], create_submission(&cluster[0], None).id, 512).await;
@@ -442,5 +441,47 @@ async fn rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery() {
     sleep(Duration::from_secs(60)).await;
     assert!(cluster[0].read_manifest().header.uncommitted_row_writers.is_empty());
     let byte_count = cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>();
-    assert_eq!(byte_count, 0, "outage-17: dropped rows count in the quota");
+    assert_eq!(byte_count, 0, "dropped rows count in the quota");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_are_uploaded_during_an_election_are_freed_after_a_crash() {
+    let mut cluster = Cluster::new(5, LedgerConfig::default());
+    cluster.start_all().await;
+    for round in 0..8 {
+        let leader_index = cluster.find_leader().await;
+        let member = cluster[(leader_index + 1 + round % 4) % 5].clone();
+        cluster.isolate_node(leader_index);
+        // Their commits are retried, and reach the next leader in another order.
+        let uploads = (0..8).map(async |index| {
+            sleep(Duration::from_millis(37 * index)).await;
+            std::mem::forget(upload_rows(&member, create_submission(&member, None).id, 1056).await);
+        });
+        futures::future::join_all(uploads).await;
+        drop(member);
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0, "round {round}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leased_rows_are_released_for_a_submission_at_any_coordinator() {
+    for node_index in 0..3 {
+        let cluster = start_small_cluster(3, LedgerConfig { query_quota_mib: 2, ..LedgerConfig::default() }).await;
+        let (results, id) = (&cluster[0].results, create_submission(&cluster[0], None).id);
+        let mut writer = results.create_chunk_writer("alice", Default::default(), Clone::clone).with_query_id(id);
+        writer.append_chunk(vec![7; (1 << 20) + 1].into()).await.unwrap();
+        let mut lease = results.create_row_lease();
+        tokio::spawn(async move {
+            lease.wait_for_revocation().await;
+            writer.release_chunks().await;
+        });
+        sleep(Duration::from_secs(2)).await;
+        let results = &cluster[node_index].results;
+        assert_eq!(results.request_admission("bob").await, Ok(()));
+        assert!(results.check_admission("alice").is_err());
+        assert_eq!(results.request_admission("alice").await, Ok(()), "node {node_index}");
+    }
 }
