@@ -12,8 +12,20 @@ A lone busy reader now gets 89% at a cap of 300. The reported scan averages 77 t
 
 Tests: `idle_readers_yield_their_share_of_a_byte_rate` and `task_that_waits_for_the_byte_rate_is_not_hedged`.
 
-## What remains (guard-24)
+## A reader that had finished kept its share (guard-24)
 
-A reader's demand is its peak of 10 s, so one that has finished its task keeps its share for that long, and the others get 45 to 78%. A shorter
-peak would make every intermittent query wait for several grants. The reported scan was still partial in one of four runs. The expected failure is
-`recently_active_reader_yields_its_share_of_a_byte_rate`.
+Found by the developer of that fix. A reader's demand is its peak of 10 s, so one that had finished its task kept its share for that long.
+
+A reader now also reports whether it has needed a permit in the last 0.5 s. Without such a need it yields, but only to readers that have one. A
+shorter peak would instead make every intermittent query wait for several grants.
+
+Moving shares showed a second bug: a reader that got a larger share computed its saved 0.25 s at the new rate, which another reader had just
+used. With a move every second, the site got 116% of its limit. The balance is now settled before the rate changes.
+
+Three counts at caps of 40 and 300, twice each on real processes, got 55 to 78% of the rate before, and get 82 to 88%. Each lasts about 10 s, and
+has 90% apart from the moves.
+
+Cost: a share is unused for about 1 s while it moves, and a reader that has yielded has one permit until its next grant. A reader that reads at
+least every 0.5 s keeps its share.
+
+Tests: `recently_active_reader_yields_its_share_of_a_byte_rate` and `moving_shares_do_not_exceed_max_bytes_per_second`.

@@ -24,8 +24,21 @@ is partial unless one of its reads ends within 0.35 s. A reader in that state ge
 
 Test: `site_that_answers_only_the_probe_is_silent_until_a_file_answers` in `fedvar-storage`.
 
+## A site whose only requested file hung
+
+Found by the developer of that fix. The requests for one hung file and the probe look the same at such a site and at a healthy one. No rule
+on them could pass both the expected failure and `hung_file_leaves_other_files_readable_and_the_site_responsive`, whose model was the same.
+
+When one file has been silent for 3 s and no other is requested, the reader now requests one byte of the last other file that it has read, which can
+be an index. If that hangs too, two files hang. Cost: one such request every 3 s from each reader, or one withheld permit.
+
+The test's control also failed: with 90 permits and a read every second, the reads of one hung file took every turn from the probe, and a healthy
+site counted as silent. They now wait for the probe from three unanswered requests on, not from a quarter of the permits.
+
+Test: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too`.
+
 ## What remains
 
-A reader cannot tell a site whose only requested file hangs from one hung file at a healthy site. Queries of that file wait for their timeout,
-or for their failed reads. The expected failure is `site_whose_only_file_hangs_is_silent`. At a cap of 300, such a file was read again 16 s after its
+A reader that has read no other file, or has at most half of its permits free, sends no such request. Queries of the hung file then wait for their
+timeout or their failed reads, as at a site whose other files answer. At a cap of 300, such a file was read again 16 s after its
 recovery if its hung requests were never answered. With two files at a cap of 40, the silence can lapse for about 11 s between paced retries.

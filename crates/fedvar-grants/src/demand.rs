@@ -7,21 +7,36 @@ const MIN_SHARE_DIVISOR: u32 = 3;
 /// With fewer permits, a reader cannot hedge.
 const MIN_READER_SHARE: u32 = 4;
 
-/// Returns the permits of readers whose recent peaks are `demands`, at most `budget` in total.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// The most permits that the reader has needed recently.
+    pub peak: u32,
+    /// The reader needs none now.
+    pub is_idle: bool,
+}
+
+impl From<u32> for Demand {
+    fn from(peak: u32) -> Self {
+        Self { peak, is_idle: peak == 0 }
+    }
+}
+
+/// Returns the permits of the readers with `demands`, at most `budget` in total.
 ///
-/// Each gets at least twice its demand, or else a max-min fair share. A site's byte rate is divided like its permits, so
+/// Each gets at least twice its peak, or else a max-min fair share. A site's byte rate is divided like its permits, so
 /// with `has_byte_rate` an idle reader keeps only what the others do not request, and at least one permit.
-pub(crate) fn compute_shares(cap: u32, budget: u32, demands: &[u32], has_byte_rate: bool) -> Vec<u32> {
+pub(crate) fn compute_shares(cap: u32, budget: u32, demands: &[Demand], has_byte_rate: bool) -> Vec<u32> {
     let reader_count = demands.len() as u32;
     let min_share = cap.div_ceil(MIN_SHARE_DIVISOR * reader_count.max(1)).max(MIN_READER_SHARE);
     // Every change is a commit, so a share moves in steps.
-    let compute_request = |&demand: &u32| (2 * demand.min(cap)).next_multiple_of(min_share).max(min_share);
+    let compute_request = |demand: &Demand| (2 * demand.peak.min(cap)).next_multiple_of(min_share).max(min_share);
     let mut shares: Vec<_> = demands.iter().map(compute_request).collect();
-    if has_byte_rate && shares.iter().sum::<u32>() > budget && demands.iter().any(|&demand| demand > 0) {
-        let idle_count = demands.iter().filter(|&&demand| demand == 0).count() as u32;
-        let busy_request: u32 = demands.iter().filter(|&&demand| demand > 0).map(compute_request).sum();
+    if has_byte_rate && shares.iter().sum::<u32>() > budget && demands.iter().any(|demand| !demand.is_idle) {
+        let idle_count = demands.iter().filter(|demand| demand.is_idle).count() as u32;
+        let busy_request: u32 = demands.iter().filter(|demand| !demand.is_idle).map(compute_request).sum();
         let idle_share = (budget.saturating_sub(busy_request) / idle_count.max(1)).max(1);
-        shares.iter_mut().zip(demands).filter(|(_, demand)| **demand == 0).for_each(|(share, _)| *share = idle_share);
+        let idle_shares = shares.iter_mut().zip(demands).filter(|(_, demand)| demand.is_idle);
+        idle_shares.for_each(|(share, _)| *share = idle_share.min(*share));
     }
     let mut ascending_shares: Vec<_> = shares.iter_mut().collect();
     ascending_shares.sort();
@@ -42,7 +57,11 @@ pub(crate) fn compute_shares(cap: u32, budget: u32, demands: &[u32], has_byte_ra
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::Demand;
+
+    fn compute_shares(cap: u32, budget: u32, peaks: &[u32], has_byte_rate: bool) -> Vec<u32> {
+        super::compute_shares(cap, budget, &Vec::from_iter(peaks.iter().copied().map(Demand::from)), has_byte_rate)
+    }
 
     #[test]
     fn shares_cover_twice_the_demand_within_the_budget() {
@@ -52,11 +71,17 @@ mod tests {
         assert_eq!(compute_shares(2, 2, &[0, 5], false), [1, 1]);
     }
 
-    /// The second reader has requested one byte within the last 10 s.
     #[test]
-    #[should_panic(expected = "guard-24")]
     fn recently_active_reader_yields_its_share_of_a_byte_rate() {
-        assert!(compute_shares(300, 270, &[202, 1, 0], true)[0] >= 260, "guard-24");
+        for peak in [1, 202] {
+            let demands = [202.into(), Demand { peak, is_idle: true }, 0.into()];
+            assert_eq!(super::compute_shares(300, 270, &demands, true), [268, 1, 1]);
+            assert_eq!(
+                super::compute_shares(300, 270, &demands, false),
+                compute_shares(300, 270, &[202, peak, 0], false)
+            );
+        }
+        assert_eq!(super::compute_shares(300, 270, &[Demand { peak: 90, is_idle: true }; 3], true), [90; 3]);
     }
 
     #[test]

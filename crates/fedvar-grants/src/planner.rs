@@ -13,7 +13,7 @@ use fedvar_protocol::tuning::StorageTuning;
 
 use crate::candidates::Contacts;
 use crate::daily_budget::{build_allowance, update_daily_budgets};
-use crate::demand::compute_shares;
+use crate::demand::{Demand, compute_shares};
 use crate::placement::{Domains, Group, balance_groups, compute_group_size};
 use fedvar_lease::protocol::WorkerReport;
 use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
@@ -226,8 +226,11 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         }
         // A new leader keeps the grant of a worker that has not reported to it yet.
         let get_demand = |worker| match observations.reports.get(worker) {
-            Some(report) => report.usage.get(&key).map_or(0, |usage| usage.demand),
-            None => pool.grants.get(worker).map_or(0, |grant| grant.permit_count / 2),
+            Some(report) => report
+                .usage
+                .get(&key)
+                .map_or(0.into(), |usage| Demand { peak: usage.demand, is_idle: usage.is_idle || usage.demand == 0 }),
+            None => pool.grants.get(worker).map_or(0, |grant| grant.permit_count / 2).into(),
         };
         let demands: Vec<_> = members.iter().map(get_demand).collect();
         let site = find_pool_site(observations.catalog, &key);

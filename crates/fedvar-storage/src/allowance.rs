@@ -37,6 +37,9 @@ pub struct PermitUsage {
     pub in_flight_count: u32,
     /// The most permits that the worker has used or waited for in the last 10 s.
     pub demand: u32,
+    /// The worker has neither used nor waited for a permit in the last 0.5 s.
+    #[serde(default)]
+    pub is_idle: bool,
     /// The bytes requested since the worker started.
     pub byte_count: u64,
     /// The bytes of the reads that wait for a higher [`DailyAllowance::byte_ceiling`].

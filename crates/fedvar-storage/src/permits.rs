@@ -61,7 +61,7 @@ impl PermitPool {
     pub fn try_acquire_probe_permit(self: &Arc<Self>, last_path: &str, progress: &Progress) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        let path = schedule.health.stalls.select_probe_path(last_path, schedule.permit_count);
+        let path = &schedule.select_probe_path(last_path, now)?;
         schedule.can_start_probe(path, now).then(|| {
             let mut permit = self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now);
             permit.assign_object(schedule, path, progress);

@@ -234,7 +234,10 @@ impl SiteReader {
         let result = self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await;
         let health = &mut self.0.permits.lock_schedule().health;
         match &result {
-            Ok(_) => drop(health.invalid_objects.remove(&object.path)),
+            Ok(_) => {
+                health.invalid_objects.remove(&object.path);
+                health.stalls.record_readable_path(&object.path);
+            }
             Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))
                 if self.1 == Purpose::RegisteredObjects =>
             {

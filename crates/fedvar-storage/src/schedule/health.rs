@@ -146,6 +146,8 @@ impl SiteHealth {
     pub fn clear_data_errors(&mut self) {
         self.invalid_objects.clear();
         self.content_errors.clear();
+        // They can belong to a removed dataset.
+        self.stalls.clear_readable_paths();
     }
 
     pub(super) fn get_silence(&self, now: Instant) -> Duration {

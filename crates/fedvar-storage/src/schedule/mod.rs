@@ -186,6 +186,7 @@ impl Schedule {
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
             in_flight_count: self.active_counts_by_duration.values().map(|&count| count as u32).sum(),
             demand: self.demand.get_peak(),
+            is_idle: self.demand.is_idle(Instant::now()),
             contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
             silence_ms: convert_duration(self.health.get_silence(Instant::now())),
             byte_count: self.quota.byte_count,
@@ -272,10 +273,18 @@ impl Schedule {
             && self.quota.check_request(size) == Ok(true)
     }
 
+    /// Returns `None` if no probe is due. The probe of a control path leaves half of the permits free.
+    pub fn select_probe_path(&self, last_path: &str, now: Instant) -> Option<String> {
+        if self.health.needs_probe(now) {
+            return Some(self.health.stalls.select_probe_path(last_path, self.permit_count).into());
+        }
+        let is_allowed = !self.health.is_failing(now) && 2 * self.count_free_permits() > self.permit_count + 1;
+        self.health.stalls.find_control_path().filter(|_| is_allowed).cloned()
+    }
+
     pub fn can_start_probe(&mut self, path: &str, now: Instant) -> bool {
         self.quota.refill_balance(now);
-        self.health.needs_probe(now)
-            && !self.site.paused
+        !self.site.paused
             && self.has_free_permit(0, now)
             && self.quota.check_request(1) == Ok(true)
             && self.start_object_attempt(path, now).is_some()

@@ -28,6 +28,8 @@ impl ByteQuota {
     }
 
     pub fn configure(&mut self, site: &Site, allowance: Allowance) {
+        // Until now, another reader can have used the added share.
+        self.refill_balance(Instant::now());
         let total_count = site.max_concurrent_reads.max(1) + allowance.excess_count;
         let share = f64::from(allowance.permit_count) / f64::from(total_count);
         self.bytes_per_second = site.max_bytes_per_second.map(|rate| rate as f64 * share.min(1.0));

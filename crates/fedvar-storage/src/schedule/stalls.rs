@@ -60,6 +60,10 @@ pub(crate) struct ObjectStalls {
     pub data_arrival_time: Option<Instant>,
     /// The start of the first request after `data_arrival_time`, while at least two objects leave such requests unanswered.
     pub data_silence_start: Option<Instant>,
+    /// Only one object was requested after `data_arrival_time`, and it is silent.
+    has_single_silent_object: bool,
+    /// The last two objects that were read, the latest first.
+    readable_paths: [String; 2],
 }
 
 /// Returns the number of unanswered requests at which an object gets no hedge, and no further read once it is overdue.
@@ -104,7 +108,7 @@ impl ObjectStalls {
         let mut was_data_silent = false;
         // A request that was sent ends under the path of its target, not under its key.
         if path != ABSENT_PATH {
-            self.data_arrival_time = Some(now);
+            (self.data_arrival_time, self.has_single_silent_object) = (Some(now), false);
             was_data_silent = self.data_silence_start.take().is_some();
         }
         self.objects.remove(path);
@@ -141,13 +145,33 @@ impl ObjectStalls {
         let is_after_arrival = |time: &Instant| Some(*time) > self.data_arrival_time;
         let is_silent =
             |request: &&UnansweredRequest| is_after_arrival(&request.start_time) && now > request.start_time + min_age;
+        let is_requested = |object: &&UnansweredObject| is_after_arrival(&object.latest_start_time);
+        let requested_count = objects.clone().filter(is_requested).count();
         let silent_count = objects.filter(|object| object.requests.iter().any(|request| is_silent(&request))).count();
         // Withheld permits alone are no evidence that the site still hangs.
         let has_open_request = requests.clone().filter(is_silent).any(|request| request.release_time.is_none());
         let first_start = requests.filter(is_silent).map(|request| request.start_time).min();
+        self.has_single_silent_object = requested_count == 1 && has_open_request;
         let first_start = first_start.filter(|_| silent_count > 1 && has_open_request);
         let previous_start = self.data_silence_start.filter(is_after_arrival);
         self.data_silence_start = first_start.map(|time| previous_start.unwrap_or(time));
+    }
+
+    pub fn record_readable_path(&mut self, path: &str) {
+        if self.readable_paths[0] != path {
+            self.readable_paths.swap(0, 1);
+            path.clone_into(&mut self.readable_paths[0]);
+        }
+    }
+
+    pub fn clear_readable_paths(&mut self) {
+        self.readable_paths = Default::default();
+    }
+
+    /// Returns the path of an object whose probe shows whether the only silent object hangs alone.
+    pub fn find_control_path(&self) -> Option<&String> {
+        let mut paths = self.readable_paths.iter().filter(|_| self.has_single_silent_object);
+        paths.find(|path| !path.is_empty() && !self.is_overdue(path)).filter(|path| !self.objects.contains_key(*path))
     }
 
     pub fn has_overdue_object(&self) -> bool {
@@ -180,18 +204,20 @@ impl ObjectStalls {
     pub fn allows_read(&self, path: &str, is_site_overdue: bool, input: PacingInput) -> bool {
         let PacingInput { allowance, withholding_time, now, .. } = input;
         let permit_count = allowance.permit_count as usize;
-        let Some(object) =
-            self.objects.get(path).filter(|object| object.requests.len() >= compute_stall_limit(permit_count))
-        else {
+        let Some(object) = self.objects.get(path) else { return true };
+        // The next turn of a silent site belongs to the probe.
+        let awaits_probe = object.overdue_since.is_some()
+            && !object.is_isolated
+            && is_site_overdue
+            && self.needs_absent_probe(permit_count);
+        if object.requests.len() < if awaits_probe { MIN_SUSPECT_COUNT } else { compute_stall_limit(permit_count) } {
             return true;
-        };
+        }
         let Some(overdue_since) = object.overdue_since else {
             return !object.has_other_response
                 || object.requests.len() + compute_reserve_count(allowance) < permit_count;
         };
         if !object.is_isolated {
-            // The next turn of a silent site belongs to the probe.
-            let awaits_probe = is_site_overdue && self.needs_absent_probe(permit_count);
             let timeout = if awaits_probe { INACTIVITY_TIMEOUT } else { ISOLATION_TIMEOUT };
             return object.is_retry_due || now > overdue_since + timeout;
         }

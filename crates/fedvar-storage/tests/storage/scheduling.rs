@@ -109,3 +109,19 @@ async fn readers_share_max_bytes_per_second() {
     assert!((2.8e6..3.06e6).contains(&rate), "rate is {rate}");
     assert!(times[197] < SECOND, "p99 is {:?}", times[197]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn moving_shares_do_not_exceed_max_bytes_per_second() {
+    let model = ModelSite::with_latency(1);
+    let site = Site { max_bytes_per_second: Some(3_000_000), ..build_model_site(30) };
+    let storages = [(); 2].map(|()| create_storage(&StorageTuning::default(), model.clone()));
+    let start_time = Instant::now();
+    for turn in 0..40 {
+        grant_permits(&storages[1 - turn % 2], &site, 1, 99 * SECOND);
+        let reader = grant_permits(&storages[turn % 2], &site, 29, 99 * SECOND);
+        let _load = start_load(&reader, 4, 20_000, INTERACTIVE);
+        sleep(SECOND).await;
+    }
+    let rate = model.0.lock().byte_count as f64 / start_time.elapsed().as_secs_f64();
+    assert!((2.7e6..3.03e6).contains(&rate), "rate is {rate}");
+}

@@ -79,11 +79,20 @@ async fn site_that_answers_only_the_probe_is_silent_until_a_file_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-34")]
-async fn site_whose_only_file_hangs_is_silent() {
-    let (_site, storage, reader) = open_warm_reader(90, HANG).await;
-    let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
-    assert!(silence_ms >= 11_000, "outage-34: {silence_ms}");
+async fn site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too() {
+    for permit_count in [12, 34, 90] {
+        for (earlier_path, duration_s) in [("faulty-index", 14), ("faulty-index", 35), ("index", 14), ("index", 35)] {
+            let (site, storage, reader) = open_warm_reader(permit_count, Action::Respond(SECOND / 100)).await;
+            for path in [earlier_path, "faulty0"] {
+                time_path_read(reader.clone(), path.into(), 1, INTERACTIVE).await.unwrap();
+            }
+            sleep(SECOND).await;
+            site.0.lock().faulty_path_action = Some(HANG);
+            let silence_ms = measure_silence_ms(&storage, &reader, 1, duration_s).await;
+            let expected_ms = if earlier_path == "index" { 0..1 } else { (duration_s - 3) * 1000..u32::MAX };
+            assert!(expected_ms.contains(&silence_ms), "{permit_count}, {earlier_path}, {duration_s} s: {silence_ms}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
