@@ -11,8 +11,16 @@
 
 **Tests.** `test_genome_beside_sparse_files_cannot_become_a_panel` and `test_panel_whose_person_loses_a_genome_is_refused`.
 
-## Open: the active summary is of 0.2
+## The active summary is of 0.2
 
-Its record has only each file's path, and its update state only one hash of the manifest row, the size and the times, which any copy changes. So a file that became a panel cannot be told
-from a panel that 0.2 accepted. Refusing both [kept withdrawn people counted](found-withdrawal-refused.md), and was undone. This concerns only the first registration of an updated summary,
-and only if it withdraws somebody: `test_rewritten_file_of_an_old_summary_is_checked` in `tests/known_bugs`.
+Its record has only each file's path, and its update state only one hash of the manifest row, the size and the times, which any copy changes. So a file that became a panel could not be told
+from a panel that 0.2 accepted. Refusing both [kept withdrawn people counted](found-withdrawal-refused.md), and was undone.
+
+**Fix.** The state does have each file's people and record count. An update keeps the sum for each person without a fault, and marks a faulty file if one of its people has lost
+over a tenth of it, or had only files with targets. Registration exempts no marked file.
+
+**Cost.** Up to five bytes for each person in the description of each later version.
+
+**Tests.** `test_rewritten_file_of_an_old_summary_is_checked` and `test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets`.
+
+**Open.** A summary in a new directory has no predecessor, and so no marks: `test_rewritten_file_in_a_new_directory_is_checked` in `tests/known_bugs`.

@@ -1,7 +1,12 @@
 """A withdrawal exempts the active dataset's files from the check for undeclared panels, and no other file."""
 
+import shutil
+import subprocess
+from pathlib import Path
+
 import pytest
 from known_bugs.harness import format_snv, start_federation
+from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 SHEET_OPTIONS = ["--samples", "samples.tsv"]
 
@@ -77,6 +82,63 @@ def test_withdrawal_can_drop_a_column_of_a_sparse_file(federation, register_rows
     federation.write_vcf("cohort", "B C", [format_snv(100, "0/1 0/1")])
     assert "--whole-genome" not in register_rows(names, *SHEET_OPTIONS)
     assert count_carriers(federation) == 2
+
+
+def write_joint_file(federation, name, samples, positions):
+    calls = " ".join("0/1" for _ in samples.split())
+    return federation.write_vcf(name, samples, [format_snv(position, calls) for position in positions])
+
+
+def test_withdrawal_can_drop_another_column_of_a_sparse_file(federation, register_rows):
+    register_rows([write_joint_file(federation, "panel", "A B C D", [100])], whole_genome=True)
+    assert "error" not in register_rows([write_joint_file(federation, "panel", "B C", [100])], *SHEET_OPTIONS)
+    assert count_carriers(federation) == 2
+
+
+@pytest.mark.parametrize("rewritten_name", ["genome", "panel"])
+def test_column_can_be_erased_from_one_of_two_joint_files(federation, register_rows, rewritten_name):
+    """The genome of E goes beyond the joint one, so only the joint files' own gap leaves their people out there."""
+    positions = {"genome": range(100, 200_000, 100), "panel": [150]}
+    names = [write_joint_file(federation, name, "A B C D", positions[name]) for name in positions]
+    names.append(write_joint_file(federation, "E", "E", range(100, 600_000, 100)))
+    assert "error" not in register_rows(names)
+    write_joint_file(federation, "genome", "B C", positions["genome"])
+    assert "Nobody was withdrawn" in register_rows(names, *SHEET_OPTIONS)
+    for name in positions:
+        write_joint_file(federation, name, "B C D" if name == rewritten_name else "A B C D", positions[name])
+    assert "--whole-genome" in register_rows(names)
+    for _ in range(2):
+        assert "error" not in register_rows(names, *SHEET_OPTIONS)
+        assert count_carriers(federation) == 4
+        assert federation.get_result(variant="chr1:500001:A:G")["sample_count"] == 1
+
+
+def test_rewritten_file_of_an_old_summary_is_checked(federation):
+    """The summary has the genomes `A.vcf.gz` and `B.vcf.gz`, with an SNV in every 100 bases up to 200,000."""
+    shutil.copytree(Path(__file__).with_name("summaries-0.2") / "two-genomes", federation.directory / "summary")
+    federation.add_dataset("--summary", "summary", whole_genome=False)
+    for write_file, is_refused in [(write_panel, True), (write_panel, True), (write_genome, False)]:
+        federation.write_table("files.tsv", write_genome(federation, "A"), write_file(federation, "B"))
+        federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+        process = federation.add_dataset("--summary", "summary", *SHEET_OPTIONS, whole_genome=False, check=False)
+        assert (process.returncode != 0, "--whole-genome" in process.stderr) == (is_refused, is_refused)
+
+
+@NEEDS_PREVIOUS_RELEASE
+def test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets(federation):
+    federation.write_table("panel.bed", "chr1 0 1000")
+    names = [write_joint_file(federation, "joint", "A B", [100, 200, 300]), write_panel(federation, "C")]
+    rows = ["path targets_path", *(f"{name} " for name in names), f"{write_panel(federation, 'D')} "]
+    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
+    federation.write_table("files.tsv", *rows[:-1], rows[-1] + "panel.bed")
+    subprocess.run([PREVIOUS_BINARY, *arguments], cwd=federation.directory, check=True)
+    federation.add_dataset("--summary", "summary")
+    write_joint_file(federation, "joint", "B", [100])
+    for targets, is_refused in [("", True), ("panel.bed", False)]:
+        federation.write_table("files.tsv", *rows[:-1], rows[-1] + targets)
+        federation.run_command(*arguments)
+        assert federation.is_refused("--summary", "summary", *SHEET_OPTIONS, whole_genome=False) == is_refused
+    assert count_carriers(federation) == 3
 
 
 def collect_counts(federation):

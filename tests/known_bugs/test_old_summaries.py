@@ -25,6 +25,18 @@ def test_withdrawal_removes_ungenotyped_variant(federation):
     check_promise(verdict != "present", verdict)
 
 
+@mark_known_bug("absent-39: beside a withdrawal, a summary in a new directory can turn a genome of 0.2 into a panel")
+def test_rewritten_file_in_a_new_directory_is_checked(federation):
+    """The summary has the genomes `A.vcf.gz` and `B.vcf.gz`, with an SNV in every 100 bases up to 200,000."""
+    shutil.copytree(Path(__file__).parents[1] / "interfaces/summaries-0.2/two-genomes", federation.directory / "old")
+    federation.add_dataset("--summary", "old", whole_genome=False)
+    federation.write_table("files.tsv", *(federation.write_vcf(name, name, [format_snv(100)]) for name in "AB"))
+    federation.write_table("samples.tsv", "sample withdrawn", "A yes")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    arguments = ["--summary", "summary", "--samples", "samples.tsv"]
+    check_promise(federation.is_refused(*arguments, whole_genome=False), "an accepted panel")
+
+
 @mark_known_bug("absent-12: a summary of 0.2 holds a call without reads as reference")
 def test_call_without_reads_beside_a_carrier_is_missing(federation):
     """At chr1:100, P1 is `0/1`, and P2 is `0/0` with DP 0."""
@@ -32,18 +44,6 @@ def test_call_without_reads_beside_a_carrier_is_missing(federation):
     federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     federation.check_not_absent(variant="chr1:100:A:G")
-
-
-@mark_known_bug("absent-39: beside a withdrawal, the first update of a summary of 0.2 can turn a genome into a panel")
-def test_rewritten_file_of_an_old_summary_is_checked(federation):
-    """The summary has the genomes `A.vcf.gz` and `B.vcf.gz`, with an SNV in every 100 bases up to 200,000."""
-    copy_summary(federation, "two-genomes")
-    federation.add_dataset("--summary", "summary", whole_genome=False)
-    federation.write_table("files.tsv", *(federation.write_vcf(name, name, [format_snv(100)]) for name in "AB"))
-    federation.write_table("samples.tsv", "sample withdrawn", "A yes")
-    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
-    arguments = ["--summary", "summary", "--samples", "samples.tsv"]
-    check_promise(federation.is_refused(*arguments, whole_genome=False), "an accepted panel")
 
 
 @mark_known_bug("absent-18: a summary of 0.2 does not link a breakend to a mate without a record")

@@ -31,7 +31,7 @@ pub use answer::{
     RelatedVariant, TaskAnswer,
 };
 pub use baseline::{Baseline, BaselineCursor};
-pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, Totals};
+pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals};
 pub use build::{BlockBuilder, BlockOptions, FileColumns, Line, PersonSpan, SampleNumbering};
 pub use call::{Call, CallClass, Callability, Genotype, SitesOnlyEvidence};
 pub use combination::{CombinedPeople, SetOperation};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_genome::coverage::{MIN_GAP_RECORD_COUNT, RecordDistribution, join_clusters};
-use fedvar_genome::gaps::FileGaps;
+use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,11 @@ impl FileExtent {
             mixed_clusters: merge_intervals(mixed_clusters),
             classes: Vec::new(),
         }
+    }
+
+    /// Returns whether the file has small variants on the contig, and is no gVCF.
+    pub fn has_small_class(&self) -> bool {
+        self.classes.iter().any(|&(class, _)| class != FileClass::Structural)
     }
 
     fn merge_clusters(&self) -> Vec<Interval> {
@@ -83,6 +88,17 @@ pub fn find_common_clusters<'a>(extents: impl Iterator<Item = &'a FileExtent>) -
 /// Returns whether the arithmetic of [`find_shared_gaps`] cannot overflow on `interval`.
 pub fn is_bounded(interval: &Interval) -> bool {
     interval.start <= interval.end && interval.end <= 4 * MAX_POSITION
+}
+
+/// Returns the gaps of `extents` as one group of files. They have no targets, and a withdrawal gave them the same people.
+/// The other arguments are those of [`find_shared_gaps`].
+pub fn find_merged_gaps(extents: &[&FileExtent], common_clusters: &[Interval], base_count: Option<u64>) -> FileGaps {
+    let total = RecordDistribution::sum_parts(extents.iter().filter_map(|extent| extent.distribution.as_ref()));
+    let Some(total) = total else { return FileGaps::default() };
+    let clusters = join_clusters([&total.clusters, common_clusters].concat());
+    let mixed_clusters = extents.iter().flat_map(|extent| &extent.mixed_clusters).copied().collect();
+    let distributions = vec![RecordDistribution { clusters, ..total }];
+    find_group_gaps(&[FileGroup { person_count: 1, distributions, mixed_clusters }], true, base_count).swap_remove(0)
 }
 
 /// Returns the gaps that each of `extents` has because of all of them. They are those of the remaining files with

@@ -64,6 +64,8 @@ impl Version {
             let people: SampleSet = files.iter().flat_map(Version3File::iter_people).map(|person| person.0).collect();
             let excluded_people = description.excluded_people.iter().copied();
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
+            let metadata = read_range(&file, head.get_metadata_range())?;
+            description.version_3_record_counts = head.count_version_3_records(&metadata)?;
         }
         let files = decode_files(&state)?;
         Ok(Self { path: path.into(), file, head, description, files })

@@ -155,7 +155,7 @@ impl DatasetDraft {
             |hash: &NameHash| identities.as_ref().map(|list| list.contains(&record.create_pseudonym(hash)));
         // A withdrawal can drop columns of a multi-sample file.
         let max_dropped_count = match self.withdraws_somebody() {
-            true => (self.withdrawn_people.len() + self.summary_withdrawals.len()) as u32,
+            true => description.people.len() as u32,
             false => 0,
         };
         let is_rewritten = |path: &NameHash, column_count: u32| {
@@ -164,20 +164,37 @@ impl DatasetDraft {
                 |count| identities.as_ref().is_some_and(|list| list.contains(&record.identify_columns(path, count)));
             column_count > 0 && previous_counts.any(has_count)
         };
-        let new_faults = faulty_files.iter().filter(|FaultyFile { manifest_index, identity, column_count, faults }| {
+        let is_new = |file: &&FaultyFile| {
+            let FaultyFile { manifest_index, identity, column_count, faults, .. } = file;
             let had_targets = is_known_identity(&mark_targeted_identity(*identity)) == Some(true);
             let is_unchanged = match faults.is_mistargeted {
                 true => had_targets && self.can_have_previous_fault(),
                 // A known file that had no fault gets one if its people lose another file.
-                false => is_known_identity(identity).is_none_or(|is_known| is_known && self.can_have_previous_fault()),
+                false => is_known_identity(identity)
+                    .map_or(!file.is_new_since_version_3, |is_known| is_known && self.can_have_previous_fault()),
             };
             let has_lost_targets = had_targets && !faults.is_mistargeted;
             let known_path = description.file_hashes.get(*manifest_index).filter(|path| is_known_path(path));
             has_lost_targets || !known_path.is_some_and(|path| is_unchanged || is_rewritten(path, *column_count))
-        });
-        let findings = new_faults.map(|file| (file.manifest_index, file.faults)).collect();
+        };
+        // `is_rewritten` costs a hash for each person if it fails, so each search ends at its first new fault.
+        let find_fault = |kind: usize| {
+            let has_kind = |FaultyFile { faults, .. }: &&FaultyFile| {
+                faults.density_faults.get(kind).map_or(faults.is_mistargeted, Option::is_some)
+            };
+            self.iter_remaining_faults(faulty_files).filter(has_kind).find(is_new)
+        };
+        let findings = (0..3).filter_map(find_fault).map(|file| (file.manifest_index, file.faults)).collect();
         let new_files_message = self.check_findings(&findings, &samples, describe_manifest_file).err();
         Some(CoverageFault { message, new_files_message })
+    }
+
+    /// Leaves out the `files` that have the people of a whole genome after the sheet's withdrawals.
+    fn iter_remaining_faults<'a>(&self, files: &'a [FaultyFile]) -> impl Iterator<Item = &'a FaultyFile> {
+        files.iter().filter(|file| {
+            let is_withdrawn = |person| self.files.withdrawn.binary_search(person).is_ok();
+            !file.differing_people.as_ref().is_some_and(|people| people.iter().all(is_withdrawn))
+        })
     }
 
     fn check_summary_coverage(
@@ -188,6 +205,9 @@ impl DatasetDraft {
         let contigs = description.survey.contigs.values();
         let exome_fault = self.coverage_checker.find_exome(contigs.clone());
         if let Some(mut findings) = description.coverage_findings.clone() {
+            if let Some(files) = &description.faulty_files {
+                findings = self.iter_remaining_faults(files).map(|file| (file.manifest_index, file.faults)).collect();
+            }
             let dataset_index = description.file_hashes.len();
             findings.add_partial_file(exome_fault.map(|fault| (dataset_index, fault)));
             let describe_file = |index: usize| match index < dataset_index {

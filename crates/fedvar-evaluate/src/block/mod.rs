@@ -16,6 +16,7 @@ use fedvar_genome::varint::{read_byte_string, read_varint};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT};
+pub use self::refinement::StrataMapping;
 pub(crate) use self::row::REMAINDER_MARKER;
 pub use self::row::{ClassMembers, Row, RowReader};
 pub use self::slices::SliceTotals;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
-    Operation, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, TaskAnswer, Totals, visit_rows,
+    Operation, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
@@ -82,7 +82,8 @@ impl<'a> LoadedPlan<'a> {
             && evaluator.strata.is_refined
         {
             let intervals = merge_intervals(plan.selections.iter().map(|selection| selection.interval).collect());
-            let refine_block = |block: &Block| block.refine_strata(&contig.strata, evaluator.strata, &intervals);
+            let mapping = StrataMapping::new(&contig.strata, evaluator.strata);
+            let refine_block = |block: &Block| block.refine_strata(&mapping, &intervals);
             blocks = blocks.iter().map(refine_block).collect::<Result<_, _>>()?;
         }
         if !self.plan.has_totals() {

@@ -1,12 +1,16 @@
 //! The files of one contig of a dataset's summary, from which its gaps follow after a withdrawal that it lacks.
 
+use std::collections::{BTreeSet, HashMap};
+
 use bytes::Bytes;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, complement};
 use fedvar_protocol::codec;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
-use fedvar_protocol::file_extents::{FileExtent, can_open_gap, find_common_clusters, find_shared_gaps, is_bounded};
+use fedvar_protocol::file_extents::{
+    FileExtent, can_open_gap, find_common_clusters, find_merged_gaps, find_shared_gaps, is_bounded,
+};
 use serde::{Deserialize, Serialize};
 
 use super::PageLocation;
@@ -59,6 +63,30 @@ pub fn encode_files_page(
     Some(codec::encode(&(files, common_clusters)).into())
 }
 
+/// Returns the indexes of each group of `files` of small variants without targets that have the same
+/// `remaining_people`, but not the same `stored_people`.
+fn list_merged_groups(
+    files: &[(ContigFile, Option<FileExtent>)],
+    stored_people: &SampleSet,
+    remaining_people: &SampleSet,
+) -> Vec<Vec<usize>> {
+    let select_people = |index: usize, people: &SampleSet| {
+        BTreeSet::from_iter(
+            files[index].0.iter_people().map(|person| person.0).filter(|&person| people.contains(person)),
+        )
+    };
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for (index, (file, extent)) in files.iter().enumerate() {
+        if file.profile.targets.is_none() && extent.as_ref().is_some_and(FileExtent::has_small_class) {
+            groups.entry(select_people(index, remaining_people)).or_default().push(index);
+        }
+    }
+    let is_merged = |indexes: &Vec<usize>| {
+        indexes.windows(2).any(|pair| select_people(pair[0], stored_people) != select_people(pair[1], stored_people))
+    };
+    groups.into_values().filter(is_merged).collect()
+}
+
 /// Returns `strata` with the gaps that the files of `page` have without those of the `withdrawn` people.
 /// `base_count` is the contig's length, and `number_count` that of the summary.
 pub fn derive_remaining_strata(
@@ -76,13 +104,20 @@ pub fn derive_remaining_strata(
     let content = content.filter(|(files, clusters)| files.iter().all(is_valid) && clusters.iter().all(is_bounded));
     let (mut files, common_clusters) =
         content.ok_or_else(|| describe_invalid_summary("a contig's list of files is malformed"))?;
-    let mut people = strata.select_people(|_| true);
+    let stored_people = strata.select_people(|_| true);
+    let mut people = stored_people.clone();
     let withdrawn: SampleSet = withdrawn.iter().copied().collect();
     people.remove_all(&withdrawn);
     files.retain(|(file, _)| file.column_count == 0 || file.iter_people().any(|person| people.contains(person.0)));
     let extents = Vec::from_iter(files.iter().map(|(_, extent)| extent.as_ref()));
     let mut builder = StrataBuilder::default();
-    for ((file, _), gaps) in files.iter().zip(find_shared_gaps(&extents, &common_clusters, base_count)) {
+    let mut gap_lists = find_shared_gaps(&extents, &common_clusters, base_count);
+    for indexes in list_merged_groups(&files, &stored_people, &people) {
+        let extents = Vec::from_iter(indexes.iter().filter_map(|&index| extents[index]));
+        let gaps = find_merged_gaps(&extents, &common_clusters, base_count);
+        indexes.into_iter().for_each(|index| gap_lists[index] = gap_lists[index].union(&gaps));
+    }
+    for ((file, _), gaps) in files.iter().zip(gap_lists) {
         match file.column_count {
             0 => builder.add_sites_only_file_with_gaps(file.profile, &gaps),
             _ => builder.add_people_with_gaps(file.profile, &gaps, file.iter_people()),

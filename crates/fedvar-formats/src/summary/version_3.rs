@@ -253,6 +253,30 @@ impl PagedSummary {
         state.start.min(description.start)..state.end.max(description.end)
     }
 
+    /// Returns [`DatasetDescription::version_3_record_counts`]. `metadata` holds [`Self::get_metadata_range`].
+    pub fn count_version_3_records(&self, metadata: &[u8]) -> Result<Vec<u32>> {
+        let Some(state) = Version3State::decode(self, metadata, None, |_| None)? else { return Ok(Vec::new()) };
+        let faults = state.resolve_coverage(|_, _| {}).collect_faults(&Default::default(), &self.targets);
+        // By person, the records in files without targets, and whether a file has targets or a fault.
+        let mut totals = vec![(0u64, false, false); self.number_count as usize + 1];
+        for (index, file) in state.files.iter().enumerate() {
+            let record_count: u64 = file.contigs.iter().map(|contig| contig.record_count).sum();
+            let people = file.iter_people().map(|person| person.0);
+            for person in people.chain((file.column_count == 0).then_some(self.number_count)) {
+                let (total_count, has_targets, has_fault) = &mut totals[person as usize];
+                *total_count += if file.has_targets() { 0 } else { record_count };
+                *has_targets |= file.has_targets();
+                *has_fault |= faults.contains_key(&index);
+            }
+        }
+        let convert_total = |total| match total {
+            (_, _, true) => 0,
+            (0, true, _) => u32::MAX,
+            (record_count, ..) => u32::try_from(record_count).unwrap_or(u32::MAX),
+        };
+        Ok(totals.into_iter().map(convert_total).collect())
+    }
+
     /// Adds the gaps of each file to the strata: see [`Strata::add_gaps`].
     ///
     /// `metadata` holds [`Self::get_metadata_range`], and `get_length` returns the length of a contig of the reference.

@@ -1,5 +1,6 @@
 //! Merges runs, and the people who stay from the previous version, into a summary.
 
+mod faults;
 mod part;
 mod survey;
 

@@ -1,17 +1,12 @@
 //! Derives the survey of a new version, from which registration finds the dataset's gaps.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use fedvar_formats::description::FaultyFile;
-use fedvar_formats::summary::TargetSets;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::coverage_check::PositionSamples;
-use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
-use itertools::Itertools;
 
 use super::Merge;
 
@@ -54,26 +49,5 @@ impl Merge<'_> {
         }
         total.contigs.retain(|_, contig| contig.survey.get_extent().is_some());
         Ok(total)
-    }
-
-    /// Returns [`fedvar_formats::description::DatasetDescription::faulty_files`].
-    /// `file_hashes` are the path hashes in the order of the manifest, and `targets` are the files' own.
-    pub fn collect_faults(&self, file_hashes: &[NameHash], targets: &TargetSets) -> Vec<FaultyFile> {
-        let mut samples = HashMap::<_, PositionSamples>::new();
-        for file in self.iter_files().filter(|file| !file.is_excluded(self.excluded_people)) {
-            let samples = samples.entry(file.profile.targets).or_default();
-            file.contigs.iter().for_each(|contig| samples.add_sample(&contig.key, &contig.sample));
-        }
-        let faults = self.coverage.collect_faults(&samples, targets);
-        let manifest_indexes: HashMap<_, _> = file_hashes.iter().zip(0..).collect();
-        let files = self.iter_files().enumerate().filter_map(|(index, file)| {
-            Some(FaultyFile {
-                faults: *faults.get(&index)?,
-                manifest_index: manifest_indexes[&file.path_hash],
-                identity: file.get_whole_path_identity(),
-                column_count: file.column_count,
-            })
-        });
-        files.sorted_by_key(|file| file.manifest_index).collect()
     }
 }
