@@ -1,6 +1,6 @@
 # A manifest with remarks is refused
 
-Finder: a tester. The bug is open.
+Finder: a tester.
 
 Cause: every unknown title is refused, so that a misspelled `person` or `targets_path` cannot be ignored.
 
@@ -8,4 +8,6 @@ Failed attempt: the last columns could have a title of free text, unless a note 
 that such a column absorbed half of an unquoted `Smith, John`, which merged two people, and that `consent revoked` was accepted and
 counted. No list of words recognizes every withdrawal, and wrong counts are worse than a refusal, so the change was undone.
 
-Tests: `note_hides_no_moved_cell_or_withdrawal`, and `test_manifest_with_notes`, which is expected to fail.
+Decision: the refusal is the intended behavior. Its message names the column and the accepted titles, and a note can be a `#` line.
+
+Tests: `note_hides_no_moved_cell_or_withdrawal` and `test_manifest_with_notes_is_refused_with_the_column`.

@@ -1,5 +1,7 @@
 //! BED files, whose intervals are 0-based and half-open.
 
+use std::collections::HashSet;
+
 use crate::interval::Interval;
 use crate::text::parse_formatted_number;
 
@@ -15,6 +17,27 @@ const UNCALLABLE_NAMES: [&str; 5] =
     ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N"];
 /// With these in its title, a track of a capture design lists the bases without probes.
 const EXCLUDING_TRACK_WORDS: [&str; 4] = ["missed", "not covered", "notcovered", "uncovered"];
+const DEPTH_TITLES: [&str; 5] = ["depth", "coverage", "mean", "reads", "dp"];
+const NAME_TITLES: [&str; 5] = ["name", "id", "exon", "target", "index"];
+const AMBIGUOUS_ZERO_CAUSE: &str = "the 0 in the last column can be a depth, or a target's number or score; if the \
+     column holds depths, add the line `track type=bedGraph` above the intervals, and otherwise remove the column";
+
+/// The meaning of a 0 in a file's last column.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastColumn {
+    Depth,
+    /// A name, a score or a placeholder.
+    Label,
+    Ambiguous,
+}
+
+/// A line of four or five fields that ends with a number.
+struct NumericLine<'a> {
+    text: &'a str,
+    value: f64,
+    has_name: bool,
+    adjoins_previous: bool,
+}
 
 /// Each entry is a contig name and a 1-based, inclusive interval, in file order.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -27,7 +50,8 @@ pub struct BedIntervals<'a> {
 /// A line of BED12 stands for its blocks.
 pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-    let has_depths = is_depth_track(lines.clone());
+    let last_column = classify_last_column(lines.clone());
+    let has_depths = last_column == LastColumn::Depth;
     let (mut intervals, mut is_excluding_track, mut is_bedgraph_track) = (BedIntervals::default(), false, false);
     for (line, line_number) in lines.zip(1..) {
         let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
@@ -40,39 +64,100 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
         };
         // Without tabs, each word of a name is a field.
         let fields: Vec<_> = split_bed_fields(line).take(if line.contains('\t') { 12 } else { 16 }).collect();
+        let ends_with_zero = fields[3..].last().is_some_and(|depth| depth.parse() == Ok(0.0));
         let is_excluded = is_excluding_track
             || fields.get(3).is_some_and(|name| is_uncallable_name(name))
-            || (has_depths || is_bedgraph_track) && fields.last().is_some_and(|depth| depth.parse() == Ok(0.0));
+            || (has_depths || is_bedgraph_track) && ends_with_zero;
+        if ends_with_zero && !is_excluded && last_column == LastColumn::Ambiguous {
+            return Err(BedError { line_number, cause: AMBIGUOUS_ZERO_CAUSE });
+        }
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
         let blocks =
             parse_blocks(&fields, line.contains("\t\t"), interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
-    if has_depths && intervals.included.is_empty() {
+    if (has_depths || is_bedgraph_track) && intervals.included.is_empty() {
         let cause = "every depth is 0; if the last column holds no depths, remove it";
         return Err(BedError { line_number: 1, cause });
     }
     Ok(intervals)
 }
 
-/// Returns whether the last field of each line is a depth, and not a number that names or scores a target.
-///
-/// A region's mean has decimals. In mosdepth's per-base output, and in bedGraph, lines with different fourth fields adjoin.
-fn is_depth_track<'a>(lines: impl Iterator<Item = &'a str>) -> bool {
-    let (mut has_means, mut has_adjoining_depths) = (false, false);
-    let mut previous = None;
+/// A title such as `score` decides only if the numbers do not, because programs also give it to depths.
+fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>) -> LastColumn {
+    let (mut numeric_lines, mut title, mut next_locus) = (Vec::new(), String::new(), None);
     for line in lines {
-        let Ok(Some((contig, interval))) = parse_bed_line(line) else { continue };
         let fields: Vec<_> = split_bed_fields(line).skip(3).take(3).collect();
-        let ([text] | [_, text]) = fields[..] else { return false };
-        let Ok(depth) = text.parse::<f64>() else { return false };
-        has_means |= text.contains('.');
+        let Ok(Some((contig, interval))) = parse_bed_line(line) else {
+            if split_bed_fields(line.trim_start_matches('#')).nth(1).is_some_and(is_start_title) {
+                title = fields.last().unwrap_or(&"").to_ascii_lowercase();
+            }
+            continue;
+        };
+        let ([text] | [_, text]) = fields[..] else { return LastColumn::Label };
+        let Ok(value) = text.parse::<f64>() else { return LastColumn::Label };
         let has_empty_name = line.split('\t').nth(3).is_some_and(|name| split_bed_fields(name).next().is_none());
-        let is_step = previous.is_some_and(|(locus, other)| locus == (contig, interval.start) && other != depth);
-        has_adjoining_depths |= is_step && fields.len() == 1 && !has_empty_name;
-        previous = Some(((contig, interval.end + 1), depth));
+        let adjoins_previous = next_locus.replace((contig, interval.end + 1)) == Some((contig, interval.start));
+        numeric_lines.push(NumericLine {
+            text,
+            value,
+            has_name: fields.len() == 2 || has_empty_name,
+            adjoins_previous,
+        });
     }
-    has_means || has_adjoining_depths
+    let has_title = |words: &[&str]| title.split([' ', '_', '.']).any(|word| words.contains(&word));
+    match classify_numbers(&numeric_lines) {
+        _ if has_title(&DEPTH_TITLES) => LastColumn::Depth,
+        LastColumn::Ambiguous if has_title(&NAME_TITLES) || title == "score" && numeric_lines[0].has_name => {
+            LastColumn::Label
+        }
+        last_column => last_column,
+    }
+}
+
+/// A region's mean has decimals. In per-base output and in bedGraph, adjoining lines have different depths.
+fn classify_numbers(lines: &[NumericLine<'_>]) -> LastColumn {
+    let has_names = lines.iter().all(|line| line.has_name);
+    let has_decimals = lines.iter().any(|line| line.text.contains('.'));
+    if lines.iter().all(|line| line.value == 0.0) {
+        // `0` and `0.0` are the usual scores of BED5, and mosdepth writes `0.00`.
+        return match has_decimals {
+            _ if has_names && lines.iter().all(|line| !line.text.contains(".00")) => LastColumn::Label,
+            true => LastColumn::Depth,
+            false => LastColumn::Ambiguous,
+        };
+    }
+    let is_step = |pair: &[NumericLine<'_>]| pair[1].adjoins_previous && pair[0].value != pair[1].value;
+    let can_be_numbered_subset = lines.get(1).is_some_and(|line| line.value == 1.0)
+        && lines.is_sorted_by(|left, right| left.value < right.value);
+    if has_decimals {
+        LastColumn::Depth
+    } else if is_numbering(lines) {
+        LastColumn::Label
+    } else if !has_names && !can_be_numbered_subset && lines.windows(2).any(is_step) {
+        LastColumn::Depth
+    } else {
+        LastColumn::Ambiguous
+    }
+}
+
+/// Returns whether the values count from 0: the whole file in any order, or the targets of each gene in either direction.
+fn is_numbering(lines: &[NumericLine<'_>]) -> bool {
+    let has_distinct_values = |lines: &[NumericLine<'_>]| {
+        lines.iter().map(|line| line.value.to_bits()).collect::<HashSet<_>>().len() == lines.len()
+    };
+    let has_predecessor = |(index, line): (usize, &NumericLine<'_>)| {
+        let mut neighbors = lines[index.saturating_sub(1)..lines.len().min(index + 2)].iter();
+        line.value == 0.0 || neighbors.any(|other| other.value == line.value - 1.0)
+    };
+    lines.iter().all(|line| line.value < lines.len() as f64) && has_distinct_values(lines)
+        || lines.iter().enumerate().all(has_predecessor)
+            && lines.chunk_by(|_, line| line.adjoins_previous).all(has_distinct_values)
+}
+
+fn is_start_title(field: &str) -> bool {
+    let word = field.split([' ', '(']).next().unwrap_or_default();
+    ["start", "chromStart"].iter().any(|title| word.eq_ignore_ascii_case(title))
 }
 
 /// Without labels, mosdepth names a bin by its range of depths. That of `0:4` includes the bases without reads.
@@ -114,10 +199,6 @@ fn parse_blocks(fields: &[&str], has_empty_fields: bool, interval: Interval) -> 
 /// An empty interval is an insertion point, and becomes the two bases around it.
 pub fn parse_bed_line(line: &str) -> Result<Option<(&str, Interval)>, &'static str> {
     let fields: Vec<_> = split_bed_fields(line).take(8).collect();
-    let is_start_title = |field: &str| {
-        let word = field.split([' ', '(']).next().unwrap_or_default();
-        ["start", "chromStart"].iter().any(|title| word.eq_ignore_ascii_case(title))
-    };
     match fields[..] {
         [] | ["track" | "browser", ..] => Ok(None),
         [first, ..] if first.starts_with('#') => Ok(None),
@@ -192,7 +273,12 @@ mod tests {
             assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
         }
         // Placeholders, exon numbers, scores and names.
-        for text in ["1 0 10 0\n1 10 20 0", "1 0 10 0\n1 50 60 1", "1 0 10 A 0\n1 10 20 B 5", "1 0 10 0\n1 10 20 B"] {
+        for text in [
+            "chrom start end name\n1 0 10 0\n1 10 20 0",
+            "1 0 10 0\n1 50 60 1",
+            "chrom start end name score\n1 0 10 A 0\n1 10 20 B 5",
+            "1 0 10 0\n1 10 20 B",
+        ] {
             assert_eq!(parse_included(text).unwrap().len(), 2, "{text}");
         }
     }
@@ -219,8 +305,52 @@ mod tests {
     }
 
     #[test]
+    fn placeholder_scores_and_numbered_targets_are_included() {
+        for text in [
+            "1 0 10 A 0.0\n1 50 60 B 0.0",
+            "1 0 10 A 0\n1 50 60 B 0",
+            "1 0 10 A 7\n1 50 60 B 500",
+            "1 0 10 0\n1 10 20 1\n1 20 30 2",
+            "1 0 10 2\n1 10 20 0\n1 20 30 1",
+            "1 0 10 0\n1 10 20 1\n2 0 10 2\n2 10 20 1\n2 20 30 0",
+            "1 0 10 A 0\n1 20 30 A 1\n1 50 60 B 0",
+        ] {
+            assert_eq!(parse_included(text).map(|lines| lines.len()), Ok(text.lines().count()), "{text}");
+        }
+    }
+
+    #[test]
+    fn low_or_titled_depths_are_no_numbering() {
+        for text in
+            ["1 0 10 0\n1 10 20 1\n1 20 30 2\n1 30 40 1", "#chrom start end name depth\n1 0 10 A 0\n1 50 60 B 1"]
+        {
+            assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
+        }
+        assert_eq!(parse_bed("1 0 10 0\n1 10 20 1\n1 20 30 0").unwrap().excluded.len(), 2);
+    }
+
+    #[test]
+    fn ambiguous_zero_is_refused_until_a_track_line_declares_depths() {
+        for text in [
+            "1 0 10 0\n1 50 60 0",
+            "1 0 10 0\n1 10 20 0",
+            "1 0 10 0\n1 50 60 31",
+            "1 0 10 A 0\n1 10 20 B 5",
+            "1\t0\t10\t\t0\n1\t10\t20\t\t5",
+            "1 0 10 0\n1 10 20 1\n1 50 60 5",
+        ] {
+            assert_eq!(parse_bed(text), Err(BedError { line_number: 1, cause: AMBIGUOUS_ZERO_CAUSE }), "{text}");
+            let text = format!("track type=bedGraph\n{text}");
+            assert_eq!(parse_bed(&text).unwrap().excluded[0], ("1", Interval::new(1, 10)), "{text}");
+        }
+    }
+
+    #[test]
     fn scores_are_neither_depths_nor_blocks() {
-        for text in ["1\t0\t10\t\t0\n1\t10\t20\t\t5", "1\t0\t10\t2\t8,9\t0,0\n1\t10\t20\t1\t7\t0"] {
+        for text in [
+            "#chrom\tstart\tend\tname\tscore\n1\t0\t10\t\t0\n1\t10\t20\t\t5",
+            "1\t0\t10\t2\t8,9\t0,0\n1\t10\t20\t1\t7\t0",
+        ] {
             assert_eq!(parse_included(text), Ok(vec![("1", Interval::new(1, 10)), ("1", Interval::new(11, 20))]));
         }
     }
