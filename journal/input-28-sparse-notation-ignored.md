@@ -22,6 +22,15 @@ Tests: `change_in_a_sparse_column` and `coordinates_in_a_sparse_column` in `test
 
 The tester of the clients found that the rsID was answered alone beside a change under `HGVS cDNA`. That title is now known.
 
-Open: it is still answered alone beside a change under an unknown title, whose cells can be private text, or on a transcript without a
-version, which does not resolve. No fix has been tried for these. Two cases of `test_change_that_contradicts_the_identifier_is_refused`
-are expected to fail.
+It was also answered alone beside a change under an unknown title, on a transcript without a version, or without a transcript and a gene.
+
+Cause: cells under unknown titles were not sent, because they can be private, and the other two changes did not resolve.
+
+Fix: beside a queried rsID, every cell that is wholly a variant is compared, except under a title of other names. Of a change under an unknown
+title, only the transcript and the change are sent. The coordinator uses the annotation's version of the transcript. It tries a change
+without one on every transcript at the rsID's position, so the word before it, which can be a name, stays on the user's machine.
+
+Cost: such a row is refused if a column such as `Mother` holds just another variant, or if its change is numbered on a transcript that
+the row omits and the annotation lacks.
+
+Tests: `test_change_that_contradicts_the_identifier_is_refused`, and `change_under_an_unknown_title` with the next two cases.

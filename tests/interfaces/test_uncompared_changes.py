@@ -1,23 +1,14 @@
-"""Rows that are answered for their rsID, although their change is another variant."""
+"""A row whose rsID is queried is refused if its change is another variant."""
 
 import pytest
-from known_bugs.harness import check_promise, mark_known_bug
-
-UNCOMPARED = mark_known_bug("input-28: a change on an unversioned transcript or under an unknown title is not compared")
 
 
-@pytest.mark.parametrize(
-    ("title", "change"),
-    [
-        ("HGVSc", "NM_000001.2:c.8C>T"),
-        ("HGVS cDNA", "NM_000001.2:c.8C>T"),
-        pytest.param("HGVSc", "NM_000001:c.8C>T", marks=UNCOMPARED),
-        pytest.param("Finding", "NM_000001.2:c.8C>T", marks=UNCOMPARED),
-    ],
-)
-def test_change_that_contradicts_the_identifier_is_refused(client, tmp_path, title, change):
+@pytest.mark.parametrize("title", ["HGVSc", "HGVS cDNA", "Finding"])
+@pytest.mark.parametrize("prefix", ["NM_000001.2:", "NM_000001:", "NM_000001.1(ABC1):", "ABC1 ", ""])
+def test_change_that_contradicts_the_identifier_is_refused(client, tmp_path, title, prefix):
     path = tmp_path / "list.csv"
-    path.write_text(f"rsID,{title}\nrs11,\nrs11,\nrs11,\nrs11,{change}\n")
+    rows = ["rs11,"] * 9 + [f"rs11,{prefix}{change}" for change in ("c.7A>G", "c.7A>C", "c.8C>T")]
+    path.write_text("\n".join([f"rsID,{title}", *rows]))
     entries = client.count(client.read_variants(path, assembly="GRCh38"), assembly="GRCh38")["variants"]
-    assert entries[0]["verdict"] == "present"
-    check_promise("error" in entries[-1], entries[-1])
+    assert [entry.get("verdict") for entry in entries[:-2]] == ["present"] * 10
+    assert [entry.get("error", {}).get("code") for entry in entries[-2:]] == ["ambiguous_variant"] * 2

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::sync::OnceLock;
 
 use anyhow::{Context, bail, ensure};
 use fedvar_genome::assembly::HumanAssembly;
@@ -26,6 +27,7 @@ use crate::hash_file;
 
 /// The lines that are parsed in parallel.
 const BATCH_LINE_COUNT: usize = 16_384;
+const BIN_BASE_COUNT: u64 = 1 << 20;
 const MAX_SUGGESTION_COUNT: usize = 5;
 const MAX_SUGGESTION_DISTANCE: usize = 2;
 /// The directives and comments in which Ensembl, RefSeq and GENCODE name the assembly.
@@ -73,6 +75,8 @@ pub struct Annotation {
     loci: Vec<GeneLocus>,
     locus_indexes: NameIndex,
     alias_indexes: NameIndex,
+    /// By contig and by position divided by [`BIN_BASE_COUNT`].
+    locus_indexes_by_bin: OnceLock<HashMap<(ContigKey, u64), Vec<usize>>>,
     transcripts: Vec<AnnotatedTranscript>,
     /// By identifier without its version.
     transcript_indexes: NameIndex,
@@ -204,6 +208,24 @@ impl Annotation {
             .iter()
             .filter(|locus| locus.contig == *contig && overlaps_any(locus.get_intervals(Feature::Gene), interval));
         loci.min_by_key(|locus| locus.get_intervals(Feature::Cds).is_empty())
+    }
+
+    /// Returns the transcripts of the genes that contain `position`.
+    pub fn list_transcripts_at(&self, contig: &ContigKey, position: u64) -> Vec<&AnnotatedTranscript> {
+        let indexes_by_bin = self.locus_indexes_by_bin.get_or_init(|| {
+            let entries = self.loci.iter().enumerate().flat_map(|(index, locus)| {
+                let spans = locus.get_intervals(Feature::Gene).iter();
+                let bins = spans.flat_map(|span| span.start / BIN_BASE_COUNT..=span.end / BIN_BASE_COUNT);
+                bins.dedup().map(move |bin| ((locus.contig.clone(), bin), index))
+            });
+            entries.into_group_map()
+        });
+        let indexes = indexes_by_bin.get(&(contig.clone(), position / BIN_BASE_COUNT)).into_iter().flatten();
+        indexes
+            .map(|&index| &self.loci[index])
+            .filter(|locus| overlaps_any(locus.get_intervals(Feature::Gene), Interval::new(position, position)))
+            .flat_map(|locus| self.list_transcripts(locus))
+            .collect()
     }
 
     /// Returns the symbols of the genes that have `alias`.

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from fedvar.lists.cells import RowError, VariantCell, get_cell, parse_variant_cell
 from fedvar.lists.layout import Layout
-from fedvar.lists.rules import is_match
+from fedvar.lists.rules import capture_group, is_match
 from fedvar.lists.statements import is_lifted, parse_position
 from fedvar.lists.transcripts import format_gene_change, format_stated_change
 
@@ -19,24 +19,32 @@ def format_other_spellings(layout: Layout, cells: list[str], variants: list[Vari
     if len(variants) > 1 or is_match("structural_allele", variant.text):
         return ""
     texts = []
-    for index, role in enumerate(layout.roles):
-        if index in layout.columns or (role != "variant" and index not in layout.identifier_indexes):
+    # An rsID states no allele, so it is compared with every other notation of its row.
+    is_identifier = variant.spelling == "identifier"
+    for index, cell in enumerate(cells):
+        role = get_cell(layout.roles, index)
+        is_compared = role == "variant" or (is_identifier and role != "alias")
+        if index in layout.columns or not (is_compared or index in layout.identifier_indexes):
             continue
-        if not (other := parse_variant_cell(get_cell(cells, index))):
+        if not (other := parse_variant_cell(cell)):
             continue
-        if other.get_notation() == variant.get_notation() or is_match("alias_title", layout.titles.cells[index]):
+        title = get_cell(layout.titles.cells, index)
+        if other.get_notation() == variant.get_notation() or is_match("alias_title", title):
             continue
         if other.spelling == "identifier":
             # In upper case, it can be a person's number in a study.
             texts.append("" if other.text.startswith("RS") else other.text)
-        elif role != "variant":
+        elif not is_compared:
             continue
         elif other.get_notation() == "change":
-            texts.append(format_stated_change(layout, cells, other, index))
-            # An rsID states no allele, so it is also compared with a change on a gene's main transcript.
-            if not texts[-1] and variant.spelling == "identifier":
+            text = format_stated_change(layout, cells, other, index)
+            # Under an unknown title, any word before the change can be a person's name.
+            if not text and is_identifier and role == "variant":
                 with suppress(RowError):
-                    texts.append(format_gene_change(layout, cells, other))
+                    text = format_gene_change(layout, cells, other)
+            if not text and is_identifier:
+                text = capture_group("change", other.text) or ""
+            texts.append(text)
         elif needs_comparison(variant, other) and not is_lifted(layout, variant, other, index, expected):
             texts.append(other.text)
     return "".join(f" ALSO={text}" for text in list(dict.fromkeys(filter(None, texts)))[:MAX_OTHER_SPELLING_COUNT])

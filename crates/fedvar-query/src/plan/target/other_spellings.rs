@@ -2,10 +2,12 @@
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::target::{
-    MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, TargetError, VariantSpelling, parse_spelling,
+    MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, TargetError, TranscriptText, VariantSpelling, parse_spelling,
 };
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::variant::Variant;
+use fedvar_reference::is_transcript_accession;
+use itertools::Itertools;
 
 use super::{Locus, TargetContig, TargetResolver, format_locus, is_primary_contig};
 use crate::QueryError;
@@ -34,12 +36,16 @@ impl TargetResolver<'_> {
         contig: &TargetContig,
         locus: &Locus,
         texts: &str,
+        is_identifier_queried: bool,
     ) -> Result<(), QueryError> {
         if texts.split(OTHER_SPELLING_PREFIX).count() > MAX_OTHER_SPELLING_COUNT {
             return Err(TargetError::Syntax(format!("ALSO can occur at most {MAX_OTHER_SPELLING_COUNT} times")).into());
         }
         // An rsID and a transcript resolve to their copy on a primary contig.
         for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
+            if matches!(text.as_bytes(), [b'c' | b'C' | b'n' | b'N', b'.', ..]) {
+                self.check_bare_change(contig, locus, text).await?;
+            }
             let spelling = match parse_spelling(text) {
                 Ok(spelling) => spelling,
                 Err(_) if text.to_ascii_uppercase().contains(" END=") => {
@@ -51,7 +57,7 @@ impl TargetResolver<'_> {
             let result = match spelling {
                 VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant).map(|other| vec![other]),
                 VariantSpelling::Transcript(variant) => {
-                    self.resolve_transcript_variant(&variant).await.map(|other| vec![other])
+                    self.resolve_on_any_version(variant, is_identifier_queried).await
                 }
                 VariantSpelling::Identifier(identifier) => self.list_identified_variants(identifier).await,
             };
@@ -73,6 +79,58 @@ impl TargetResolver<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The annotation's versions stand in for an omitted version, and beside a queried rsID also for another one.
+    async fn resolve_on_any_version(
+        &self,
+        variant: TranscriptText<'_>,
+        is_identifier_queried: bool,
+    ) -> Result<Vec<(TargetContig, Locus)>, QueryError> {
+        let is_replaceable =
+            |name: &&&str| is_transcript_accession(name) && (is_identifier_queried || !name.contains('.'));
+        let id = match (self.resolve_transcript_variant(&variant).await, variant.names.iter().find(is_replaceable)) {
+            (Err(error), Some(id)) if error.code == "unknown_transcript" => *id,
+            (result, _) => return Ok(vec![result?]),
+        };
+        let (annotation, mut candidates) = (self.open_annotation().await?, Vec::new());
+        for transcript in annotation.find_transcripts(id) {
+            let mut other_variant = variant.clone();
+            other_variant.names = vec![&transcript.id];
+            candidates.extend(self.resolve_transcript_variant(&other_variant).await);
+        }
+        Ok(candidates)
+    }
+
+    /// Refuses a change without a transcript or a gene if it maps on transcripts at `locus`, and is its variant on none.
+    async fn check_bare_change(&self, contig: &TargetContig, locus: &Locus, text: &str) -> Result<(), QueryError> {
+        // The parser requires a name, which each transcript replaces.
+        let named_text = format!("transcript:{text}");
+        let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&named_text) else { return Ok(()) };
+        if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
+            return Ok(());
+        }
+        let (annotation, mut is_contradicted) = (self.open_annotation().await?, false);
+        let transcripts = annotation.list_transcripts_at(&contig.key, locus.interval.start);
+        for transcript in transcripts.into_iter().sorted_by_key(|transcript| transcript.rank).rev() {
+            tokio::task::coop::consume_budget().await;
+            let mut other_variant = variant.clone();
+            other_variant.names = vec![&transcript.id];
+            match self.resolve_transcript_variant(&other_variant).await {
+                Ok((_, other)) if other.variant == locus.variant => return Ok(()),
+                Ok(_) => is_contradicted = true,
+                Err(error) => is_contradicted |= error.code == "reference_mismatch",
+            }
+        }
+        if !is_contradicted {
+            return Ok(());
+        }
+        let message = format!(
+            "{} is {} on no transcript at that position; state its transcript, or remove one notation",
+            abbreviate_text(text),
+            abbreviate_text(&format_locus(contig, locus))
+        );
+        Err(QueryError::unanswerable("ambiguous_variant", message))
     }
 
     /// An rsID names a site, and annotators give it to every allele there.

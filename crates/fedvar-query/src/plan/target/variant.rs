@@ -42,7 +42,9 @@ impl TargetResolver<'_> {
         let target = PastedTarget::new(text);
         let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let (text, other_texts) = split_spellings(&text);
-        let (contig, locus) = match parse_spelling(text)? {
+        let spelling = parse_spelling(text)?;
+        let is_identifier = matches!(spelling, VariantSpelling::Identifier(_));
+        let (contig, locus) = match spelling {
             VariantSpelling::Genomic(variant) => {
                 if is_hg19 && !variant.is_mitochondrial_hgvs {
                     self.check_hg19_contig(variant.contig)?;
@@ -53,7 +55,7 @@ impl TargetResolver<'_> {
             VariantSpelling::Identifier(identifier) => self.resolve_identifier(identifier).await?,
         };
         if let Some(other_texts) = other_texts {
-            Box::pin(self.check_other_spellings(&contig, &locus, other_texts)).await?;
+            Box::pin(self.check_other_spellings(&contig, &locus, other_texts, is_identifier)).await?;
         }
         self.check_variant_coverage(&contig, &locus).await?;
         Ok((contig, locus))
