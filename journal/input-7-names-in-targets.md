@@ -14,3 +14,18 @@ an unknown gene would lose its suggestions.
 Cost: a list cannot name a contig such as `ctgA`. A typed target and `variants` can.
 
 Tests: `name_in_the_contig_column` and `test_page_sends_typed_words_only_if_they_can_be_a_target`.
+
+## The audit log
+
+Cause: a list was stored as it was sent. A single target that does not resolve is refused before anything is stored.
+
+Fix: in the stored request, an entry or another notation whose gene is not in the annotation becomes `unknown gene #CHECKSUM`, with its
+transcript. The checksum has 16 bits: enough to notice another list under one idempotency key, and too few to identify a name. Hiding the text
+only in audit pages was rejected, because disks and backups would keep it.
+
+Cost: after a takeover, `input` shows the placeholder. A reused key goes unnoticed for 1 in 65,536 changes of such an entry.
+
+Open: the word is still sent, and is in its owner's result until that expires or is released. It is also stored while any coordinator is of
+version 0.2. `test_name_in_the_gene_column` is expected to fail.
+
+Tests: `tests/interfaces/test_unknown_genes.py`.

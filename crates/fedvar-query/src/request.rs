@@ -1,5 +1,6 @@
 //! The options of a request, and the form in which the ledger stores it.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use fedvar_protocol::codec;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::plan::matches_stored_entry;
 use crate::{QueryError, format_1};
 
 pub const MAX_PAGE_ROW_COUNT: u32 = 100_000;
@@ -133,6 +135,15 @@ pub(crate) fn encode_versioned(request: &StoredRequest) -> Bytes {
     codec::encode_after(vec![FORMAT_VERSION], request).into()
 }
 
+/// Encodes `request` with each of `redacted_entries` at its index in `variants`.
+pub(crate) fn encode_redacted(request: &StoredRequest, redacted_entries: &[(usize, String)]) -> Bytes {
+    let mut request = Cow::Borrowed(request);
+    for (index, entry) in redacted_entries {
+        request.to_mut().request.variants.as_mut().expect("only a list has entries")[*index].clone_from(entry);
+    }
+    encode_versioned(&request)
+}
+
 pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {
     match bytes.split_first() {
         Some((1..=FORMAT_VERSION, body)) => Ok(body),
@@ -191,7 +202,13 @@ pub(crate) fn check_repeated_request(first_request: &[u8], request: &QueryReques
     // Both pass through the same encoding, so that the rounding of a number cannot make them differ.
     let repeated: QueryRequest =
         serde_json::to_vec(request).and_then(|json| serde_json::from_slice(&json)).map_err(QueryError::internal)?;
-    if decode_request(first_request)? != repeated {
+    let mut first = decode_request(first_request)?;
+    for (stored_entry, entry) in first.variants.iter_mut().flatten().zip(repeated.variants.iter().flatten()) {
+        if matches_stored_entry(stored_entry, entry) {
+            stored_entry.clone_from(entry);
+        }
+    }
+    if first != repeated {
         let message = "this Idempotency-Key was used for a query with another body; send a new key";
         return Err(QueryError::unanswerable("idempotency_key_reused", message));
     }

@@ -95,7 +95,7 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
     })
 }
 
-fn is_name_separator(character: char) -> bool {
+pub fn is_name_separator(character: char) -> bool {
     matches!(character, ':' | '(' | ')' | ',' | ';') || character.is_whitespace()
 }
 

@@ -11,7 +11,7 @@ mod region;
 mod row_error;
 
 use self::edit::{Edit, Replacement};
-pub use self::hgvs::TranscriptText;
+pub use self::hgvs::{TranscriptText, is_name_separator};
 pub use self::identifier::IdentifierText;
 pub use self::pasted::PastedTarget;
 pub use self::region::{RegionText, parse_region};

@@ -241,7 +241,10 @@ impl QueryEngine {
         let (progress, duration) = (query.get_progress(), query.start_time.elapsed());
         let timing = Timing::new(query.earlier_duration + duration, progress.list_slowest_sites());
         let mut document = StoredDocument { timing: Some(timing), ..StoredDocument::new(&progress.plan, answer) };
-        let encoded = encode_within_limit(&mut document, || encode_versioned(&query.stored_request).len());
+        let encoded = encode_within_limit(&mut document, || match query.submission.get() {
+            Some(submission) => submission.request.len(),
+            None => encode_versioned(&query.stored_request).len(),
+        });
         self.0.metrics.record_outcome(query.id, &progress.plan, &document, duration);
         Ok(Outcome { document: encoded, chunks: if document.answer.is_ok() { chunks } else { ChunkSet::default() } })
     }

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
-use crate::request::{StoredRequest, append_catalog_version, check_repeated_request, encode_versioned};
+use crate::request::{StoredRequest, append_catalog_version, check_repeated_request, encode_redacted};
 use crate::{ErrorKind, QueryError};
 
 /// The audit log keeps a whole request, so its bytes beyond this size count against the budget of variants.
@@ -115,7 +115,11 @@ impl QueryEngine {
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let plan = self.plan_query(&stored_request, &catalog).await?;
         drop(planning_permit);
-        let (user, encoded_request) = (stored_request.principal.user.clone(), encode_versioned(&stored_request));
+        // A coordinator of version 0.2 would refuse the repetition of a redacted request.
+        let redacted_entries =
+            if self.0.ledger.has_command_version(3) { &plan.target.redacted_entries[..] } else { &[] };
+        let user = stored_request.principal.user.clone();
+        let encoded_request = encode_redacted(&stored_request, redacted_entries);
         let charged_size = encoded_request.len().saturating_sub(FREE_REQUEST_SIZE);
         let locus_count = plan.target.loci.len().max(charged_size / REQUEST_BYTES_PER_LOCUS) as u64;
         self.0.variant_budget.check_amount(&user, locus_count)?;

@@ -35,7 +35,7 @@ use self::filter::{build_frequency_request, build_matcher};
 use self::scope::Scope;
 pub(crate) use self::scope::{ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
-pub(crate) use self::target::{Locus, TargetForm, format_variant};
+pub(crate) use self::target::{Locus, TargetForm, format_variant, matches_stored_entry};
 use self::target::{Target, TargetResolver};
 pub(crate) use self::task::TaskBuilder;
 use crate::QueryError;

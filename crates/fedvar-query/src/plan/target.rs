@@ -6,6 +6,7 @@ mod lift;
 mod other_spellings;
 mod position_limits;
 mod stated_transcripts;
+mod unknown_genes;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -28,6 +29,7 @@ use fedvar_reference::{Reference, ReferenceStore};
 use itertools::Itertools;
 
 use self::lift::LiftedLoci;
+pub(crate) use self::unknown_genes::matches_stored_entry;
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
@@ -77,11 +79,13 @@ pub(crate) struct Target {
     /// Sorted and distinct. Regions neither overlap nor touch.
     pub loci: Vec<Locus>,
     pub lifts: Vec<LiftedLoci>,
+    /// The index of each entry with an unknown gene, and the text that the stored request has instead.
+    pub redacted_entries: Vec<(usize, String)>,
 }
 
 impl Target {
     fn new(form: TargetForm, contigs: Vec<TargetContig>, loci: Vec<Locus>) -> Self {
-        Self { form, contigs, loci, lifts: Vec::new() }
+        Self { form, contigs, loci, lifts: Vec::new(), redacted_entries: Vec::new() }
     }
 
     /// Returns the first base of each of `contigs`, in the query's assembly and in each of `lifts`.
@@ -96,7 +100,13 @@ impl Target {
             .lifts
             .iter()
             .map(|lift| LiftedLoci { assembly: lift.assembly.clone(), loci: list_loci().map(Ok).collect() });
-        Self { form: TargetForm::Regions, loci: list_loci().collect(), lifts: lifts.collect(), contigs }
+        Self {
+            form: TargetForm::Regions,
+            loci: list_loci().collect(),
+            lifts: lifts.collect(),
+            contigs,
+            redacted_entries: Vec::new(),
+        }
     }
 
     /// Returns a locus in the query's assembly, or in that of one of `lifts` if it maps there.

@@ -17,6 +17,10 @@ pub(super) fn split_spellings(text: &str) -> (&str, Option<&str>) {
     text.split_once(OTHER_SPELLING_PREFIX).map_or((text, None), |(own, others)| (own, Some(others)))
 }
 
+pub(super) fn is_transcript_change(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'c' | b'C' | b'n' | b'N', b'.', ..])
+}
+
 fn compute_length_change(variant: &Variant) -> isize {
     variant.alternate.len() as isize - variant.reference.len() as isize
 }
@@ -43,7 +47,7 @@ impl TargetResolver<'_> {
         }
         // An rsID and a transcript resolve to their copy on a primary contig.
         for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
-            if matches!(text.as_bytes(), [b'c' | b'C' | b'n' | b'N', b'.', ..]) {
+            if is_transcript_change(text) {
                 self.check_bare_change(contig, locus, text).await?;
             }
             let spelling = match parse_spelling(text) {

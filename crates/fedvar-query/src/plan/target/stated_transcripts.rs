@@ -8,6 +8,7 @@ use fedvar_reference::is_transcript_accession;
 use itertools::Itertools;
 
 use super::other_spellings::split_spellings;
+use super::unknown_genes::find_placeholder_transcript;
 use super::{Locus, TargetResolver, yield_periodically};
 use crate::QueryError;
 
@@ -28,6 +29,7 @@ impl StatedTranscripts {
         let mut transcripts = Self::default();
         for (index, text) in texts.iter().enumerate().filter(|(_, text)| text.contains('.')) {
             yield_periodically(index).await;
+            transcripts.accessions.extend(find_placeholder_transcript(text).map(remove_version));
             let text = PastedTarget::new(text).text;
             let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else { continue };
             let (ids, genes) = partition_names(&variant);

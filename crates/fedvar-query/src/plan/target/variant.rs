@@ -15,6 +15,7 @@ use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
 use super::other_spellings::split_spellings;
 use super::stated_transcripts::StatedTranscripts;
+use super::unknown_genes::check_placeholder;
 use super::{
     Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
 };
@@ -39,6 +40,7 @@ impl TargetResolver<'_> {
     }
 
     pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
+        check_placeholder(text)?;
         let target = PastedTarget::new(text);
         let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let (text, other_texts) = split_spellings(&text);
@@ -168,6 +170,7 @@ impl TargetResolver<'_> {
         let mut entries = Vec::with_capacity(texts.len());
         let mut resolved = Vec::with_capacity(texts.len());
         let (mut allele_length, mut total_base_count, mut long_range_guard) = (0, 0, None);
+        let mut redacted_entries = Vec::new();
         let transcripts = StatedTranscripts::collect(texts).await;
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
@@ -186,6 +189,7 @@ impl TargetResolver<'_> {
                 }
                 tokio::task::yield_now().await;
             }
+            redacted_entries.extend(self.redact_entry(text, result.is_ok()).await.map(|entry| (index, entry)));
             match result.map_err(|error| error.in_field(&format!("variants[{index}]"), text)) {
                 Ok((contig, locus)) => {
                     entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
@@ -227,7 +231,7 @@ impl TargetResolver<'_> {
             equal_entries.iter().for_each(|&(.., index)| entries[index].1 = Ok(loci.len() as u32));
             loci.push(Locus { contig_index: contigs.len() as u32 - 1, ..locus.clone() });
         }
-        Ok(Target::new(TargetForm::VariantList(entries), contigs, loci))
+        Ok(Target { redacted_entries, ..Target::new(TargetForm::VariantList(entries), contigs, loci) })
     }
 }
 

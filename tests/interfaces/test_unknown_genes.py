@@ -1,0 +1,45 @@
+"""A word that is no gene can be a person's name, so the audit log does not keep it."""
+
+import pytest
+import urllib3
+
+ENTRIES = [
+    "ABC1:c.7A>G",
+    "OLD1:c.7C>G",
+    "row 3 (invalid ALT)",
+    "Surname:c.7A>G",
+    "NM_000009.1(Surname):c.7A>G",
+    "rs11 ALSO=SURNAME c.7A>G (GRCh37)",
+    "rs11 ALSO=SURNAME c.7A>G (GRCh38)",
+]
+
+
+def submit_list(service, variants, key):
+    headers = {"Authorization": f"Bearer {service.token}", "Idempotency-Key": key}
+    request = {"kind": "count", "assembly": "GRCh38", "variants": variants}
+    return urllib3.request("POST", f"{service.url}/v1/queries?wait=60", json=request, headers=headers).json()
+
+
+def test_audit_log_has_no_unknown_gene(service):
+    for target in ("Surname", "Surname c.7A>G"):
+        assert service.run_query(kind="count", target=target)["error"]["code"] == "unknown_gene"
+    document = service.run_query(kind="count", variants=ENTRIES)
+    entries = document["result"]["variants"]
+    assert [entry["input"] for entry in entries] == ENTRIES
+    assert [entry.get("verdict") for entry in entries] == ["present", *[None] * 5, "present"]
+    page = service.administer("GET", "/v1/audit?user=researcher&limit=3", None)
+    assert "surname" not in str(page).lower()
+    [stored] = [entry["query"]["variants"] for entry in page["entries"] if entry["query_id"] == document["id"]]
+    assert stored[:3] == ENTRIES[:3]
+    # A takeover plans the stored request.
+    replanned = service.run_query(kind="count", variants=stored)["result"]["variants"]
+    assert [entry.get("verdict") for entry in replanned] == [entry.get("verdict") for entry in entries]
+    assert replanned[3]["error"]["code"] == "unknown_gene"
+
+
+@pytest.mark.parametrize("index", [0, 3, 6])
+def test_idempotency_key_applies_to_a_list_with_an_unknown_gene(service, index):
+    key = f"unknown-gene-{index}"
+    assert submit_list(service, ENTRIES, key)["id"] == submit_list(service, ENTRIES, key)["id"]
+    changed = [*ENTRIES[:index], ENTRIES[index].replace("7A>G", "7A>C"), *ENTRIES[index + 1 :]]
+    assert submit_list(service, changed, key)["error"]["code"] == "idempotency_key_reused"
