@@ -37,3 +37,18 @@ def test_symbolic_allele_is_exported_with_only_its_own_end(service):
         process = service.run_command("records", "17:1-1000", "--assembly", "ends", "--format", "vcf")
     lines = [line for line in process.stdout.splitlines() if not line.startswith("#")]
     assert [line.partition(";END=")[2].split(";")[0] for line in lines] == ["", "900"]
+
+
+def test_exported_records_are_a_variant_list(service, tmp_path):
+    path = tmp_path / "records.tsv"
+    variants = ["17-101-A-G", "17-101-A-C", "17-508-ACA-A", "17-1201-N-<DEL> END=1500", "17-1050-N-<DEL> END=1500"]
+    document = service.run_query(kind="records", variants=variants)
+    path.write_bytes(download_export(service, document, "tsv").read())
+    process = service.run_command("count", "--variants-file", path, "--format", "tsv")
+    frame = pandas.read_csv(io.StringIO(process.stdout), sep="\t", comment="#")
+    expected = [[entry["variant"], entry["verdict"]] for entry in document["result"]["variants"]]
+    assert frame[["variant", "verdict"]].values.tolist() == expected
+
+    path.write_bytes(download_export(service, service.run_query(kind="records", region="17:1-1500"), "tsv").read())
+    process = service.run_command("count", "--variants-file", path, "--format", "tsv")
+    assert list(pandas.read_csv(io.StringIO(process.stdout), sep="\t", comment="#")["verdict"]) == ["present"] * 5

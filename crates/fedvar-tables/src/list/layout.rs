@@ -250,6 +250,10 @@ fn find_titles(sample: &[Row], columns: Columns) -> Option<&Row> {
 }
 
 fn find_coordinate_columns(titles: &[String]) -> Result<Option<Columns>, ListError> {
+    // In an exported list, an entry without a record has no coordinates.
+    if PATTERNS.answer_titles.is_match(&join_cells(titles)) {
+        return Ok(None);
+    }
     let roles = classify_titles(titles);
     let find_indexes = |role| roles.iter().positions(|candidate| *candidate == Some(role)).collect::<Vec<_>>();
     let indexes =

@@ -39,6 +39,7 @@ pub(super) struct Rules {
 pub(super) struct Patterns {
     pub alias_title: Pattern,
     pub alternate: Pattern,
+    pub answer_titles: Pattern,
     pub assembly_cell: Pattern,
     pub assembly_declaration: Pattern,
     pub assembly_footer: Pattern,

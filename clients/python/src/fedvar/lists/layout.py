@@ -207,6 +207,9 @@ def find_titles(sample: list[Row], columns: Columns) -> Row:
 
 
 def find_coordinate_columns(titles: list[str]) -> Columns | None:
+    # In an exported list, an entry without a record has no coordinates.
+    if is_match("answer_titles", join_cells(titles)):
+        return None
     roles = [classify_title(title) for title in titles]
     missing_roles = [role for role in COORDINATE_ROLES if role not in roles]
     if missing_roles == ["position"] and "start" in roles:
