@@ -37,6 +37,6 @@ Cost: without titles, a BED4 whose names are all `0`, and a BED5 with 0 among ot
 had expected them to be targets; they now have titles, and are refused without.
 
 Impossible: depths after a name that are all `0` or `0.0` are the bytes of the usual BED5, and depths that happen to be 0, 1, 2 those of numbered targets.
-Both need the `track` line, and so do depths after more than four columns.
+Both need the `track` line or a title, and so do depths after more than four columns.
 
 Tests: `tests/interfaces/test_dataset_tables.py`, and `ambiguous_zero_is_refused_until_a_track_line_declares_depths` with the two tests above it.

@@ -17,7 +17,8 @@ const UNCALLABLE_NAMES: [&str; 5] =
     ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N"];
 /// With these in its title, a track of a capture design lists the bases without probes.
 const EXCLUDING_TRACK_WORDS: [&str; 4] = ["missed", "not covered", "notcovered", "uncovered"];
-const DEPTH_TITLES: [&str; 5] = ["depth", "coverage", "mean", "reads", "dp"];
+const DEPTH_TITLES: [&str; 8] =
+    ["depth", "coverage", "meandepth", "meancoverage", "readdepth", "readcount", "reads", "dp"];
 const NAME_TITLES: [&str; 5] = ["name", "id", "exon", "target", "index"];
 const AMBIGUOUS_ZERO_CAUSE: &str = "the 0 in the last column can be a depth, or a target's number or score; if the \
      column holds depths, add the line `track type=bedGraph` above the intervals, and otherwise remove the column";
@@ -50,8 +51,10 @@ pub struct BedIntervals<'a> {
 /// A line of BED12 stands for its blocks.
 pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-    let last_column = classify_last_column(lines.clone());
-    let has_depths = last_column == LastColumn::Depth;
+    let titles = list_titles(lines.clone());
+    let depth_index = (3..titles.len()).find(|&index| DEPTH_TITLES.contains(&titles[index].as_str()));
+    let last_column = classify_last_column(lines.clone(), titles.last().map_or("", String::as_str));
+    let has_depths = depth_index.is_some() || last_column == LastColumn::Depth;
     let (mut intervals, mut is_excluding_track, mut is_bedgraph_track) = (BedIntervals::default(), false, false);
     for (line, line_number) in lines.zip(1..) {
         let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
@@ -64,11 +67,19 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
         };
         // Without tabs, each word of a name is a field.
         let fields: Vec<_> = split_bed_fields(line).take(if line.contains('\t') { 12 } else { 16 }).collect();
-        let ends_with_zero = fields[3..].last().is_some_and(|depth| depth.parse() == Ok(0.0));
+        let depth = match depth_index {
+            // `fields` lacks the empty ones.
+            Some(index) if line.contains("\t\t") => {
+                line.split('\t').nth(index).and_then(|field| split_bed_fields(field).next())
+            }
+            Some(index) => split_bed_fields(line).nth(index),
+            None => fields[3..].last().copied(),
+        };
+        let has_zero = depth.and_then(parse_depth) == Some(0.0);
         let is_excluded = is_excluding_track
             || fields.get(3).is_some_and(|name| is_uncallable_name(name))
-            || (has_depths || is_bedgraph_track) && ends_with_zero;
-        if ends_with_zero && !is_excluded && last_column == LastColumn::Ambiguous {
+            || (has_depths || is_bedgraph_track) && has_zero;
+        if has_zero && !is_excluded && last_column == LastColumn::Ambiguous {
             return Err(BedError { line_number, cause: AMBIGUOUS_ZERO_CAUSE });
         }
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
@@ -76,26 +87,39 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
             parse_blocks(&fields, line.contains("\t\t"), interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
-    if (has_depths || is_bedgraph_track) && intervals.included.is_empty() {
+    if (has_depths || is_bedgraph_track) && intervals.included.is_empty() && !intervals.excluded.is_empty() {
         let cause = "every depth is 0; if the last column holds no depths, remove it";
         return Err(BedError { line_number: 1, cause });
     }
     Ok(intervals)
 }
 
+/// Returns the letters of each column's title in lower case, or nothing if the file has no titles.
+fn list_titles<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let header_lines = lines.take_while(|line| parse_bed_line(line) == Ok(None));
+    let title_line = header_lines
+        .map(|line| line.trim_start_matches(['#', ' ']))
+        .find(|line| split_bed_fields(line).nth(1).is_some_and(is_start_title));
+    let titles = split_bed_fields(title_line.unwrap_or_default());
+    titles.map(|title| title.to_ascii_lowercase().replace([' ', '_', '.'], "")).collect()
+}
+
+/// Also accepts grouped digits and a decimal comma.
+fn parse_depth(text: &str) -> Option<f64> {
+    parse_formatted_number(text).map(|number| number as f64).or_else(|| text.replace(',', ".").parse().ok())
+}
+
 /// A title such as `score` decides only if the numbers do not, because programs also give it to depths.
-fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>) -> LastColumn {
-    let (mut numeric_lines, mut title, mut next_locus) = (Vec::new(), String::new(), None);
+fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>, title: &str) -> LastColumn {
+    let (mut numeric_lines, mut next_locus) = (Vec::new(), None);
     for line in lines {
+        let Ok(Some((contig, interval))) = parse_bed_line(line) else { continue };
         let fields: Vec<_> = split_bed_fields(line).skip(3).take(3).collect();
-        let Ok(Some((contig, interval))) = parse_bed_line(line) else {
-            if split_bed_fields(line.trim_start_matches('#')).nth(1).is_some_and(is_start_title) {
-                title = fields.last().unwrap_or(&"").to_ascii_lowercase();
-            }
-            continue;
-        };
         let ([text] | [_, text]) = fields[..] else { return LastColumn::Label };
-        let Ok(value) = text.parse::<f64>() else { return LastColumn::Label };
+        if matches!(text, "." | "NA") {
+            continue;
+        }
+        let Some(value) = parse_depth(text) else { return LastColumn::Label };
         let has_empty_name = line.split('\t').nth(3).is_some_and(|name| split_bed_fields(name).next().is_none());
         let adjoins_previous = next_locus.replace((contig, interval.end + 1)) == Some((contig, interval.start));
         numeric_lines.push(NumericLine {
@@ -105,10 +129,8 @@ fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>) -> LastColumn 
             adjoins_previous,
         });
     }
-    let has_title = |words: &[&str]| title.split([' ', '_', '.']).any(|word| words.contains(&word));
     match classify_numbers(&numeric_lines) {
-        _ if has_title(&DEPTH_TITLES) => LastColumn::Depth,
-        LastColumn::Ambiguous if has_title(&NAME_TITLES) || title == "score" && numeric_lines[0].has_name => {
+        LastColumn::Ambiguous if NAME_TITLES.contains(&title) || title == "score" && numeric_lines[0].has_name => {
             LastColumn::Label
         }
         last_column => last_column,
@@ -340,8 +362,20 @@ mod tests {
             "1 0 10 0\n1 10 20 1\n1 50 60 5",
         ] {
             assert_eq!(parse_bed(text), Err(BedError { line_number: 1, cause: AMBIGUOUS_ZERO_CAUSE }), "{text}");
-            let text = format!("track type=bedGraph\n{text}");
+            let text = format!("track type=bedGraph\n{text}\n2 0 10 9");
             assert_eq!(parse_bed(&text).unwrap().excluded[0], ("1", Interval::new(1, 10)), "{text}");
+        }
+    }
+
+    #[test]
+    fn depths_are_read_as_spreadsheets_save_them() {
+        for text in [
+            "1\t0\t10\t0\n1\t10\t20\t1,200",
+            "1\t0\t10\tA\t0.00\n1\t50\t60\tB\tNA\n1\t70\t80\tC\t31.20",
+            "# chrom start end name depth note\n1 0 10 A 0 low\n1 50 60 B 1,200 0",
+            "chrom\tstart\tend\tname\tMean coverage\tnote\n1\t0\t10\t\t0,00\tlow\n1\t50\t60\tB\t1 200\t",
+        ] {
+            assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
         }
     }
 
