@@ -14,4 +14,7 @@ Accepting the row answers the second file on the wrong assembly, which can be "a
 Rejected: letting the other rows decide, which answers the one unlifted indel of a lifted table. Measuring the repeat, which needs the
 reference of GRCh37, and a service on GRCh38 lacks it.
 
+The tester of answers found the same refusal for an SNV that has one position on both assemblies, such as JAK2 V617F. Its row equals that of
+an SNV that was not lifted.
+
 Test: `test_indel_near_its_position_on_another_assembly`, which is expected to fail.
