@@ -5,7 +5,8 @@ The variant is "present" with an off-target carrier, and the target's region is 
 
 **Cause.** Regions and coverage use the left-aligned span, as the manual says.
 
-**Open.** No fix was built. A region without a hit would have to read the repeat before its start, in workers and in hot blocks, and relate each indel whose repeat reaches it. About a third of
-all regions start inside some repeat, and would pay that read. Coverage by the repeat's span needs the reference wherever a baseline is added to a row.
+**Open.** The specification requires this answer. A variant is in a region if its left-aligned span overlaps it, and the cases `indel-left-alignment` (regions 53-99 and 101-149) and
+`long-insertion-in-large-file` (2400-2600) expect `"exists": false` for a region in which a carried indel is written. A fix that gave such regions the reason `related_variants` was built, and failed those three queries.
+No rule separates them from the reported input, so a fix needs a decision to change them.
 
 **Test.** `test_indel_in_a_repeat_across_the_start_of_a_region` in `tests/known_bugs`, which is expected to fail.

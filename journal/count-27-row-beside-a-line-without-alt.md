@@ -11,8 +11,5 @@ query gave a frequency of 0.5, and its row 0.1, so that `max_carrier_frequency` 
 
 **Cost.** A field of protocol 3, for which the helpers for versioned fields moved to `fedvar-evaluate`. Rows of an all-sites VCF take a second pass, and about 100 bytes for each run of bases with equal missing counts.
 The pass counts one class where the files cover all small types alike, and is skipped if the filter keeps no small variant.
-A deletion that starts before a region gets no such line at its first base in that region's rows.
 
 **Test.** `test_row_counts_the_lines_without_alternate_allele_of_another_dataset` in `test_implied_lines.py`.
-
-**Open.** count-33 and count-34 are the remaining cases.

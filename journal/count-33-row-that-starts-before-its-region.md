@@ -4,6 +4,11 @@
 
 **Cause.** A region's task reads only the lines without an ALT that overlap the region, and a deletion takes those at its first base.
 
-**Open.** No fix was built. It needs a second read at the first base of each such row, as `early_positions` has for blocks. The variant's own query is right.
+**Fix.** Rows have a left margin of 1,000 bases, which exceeds the REF of every small variant, and the baseline includes the lines without an ALT there. The margin is part of the region's read.
+If a cached window or a shard lacks it, the worker answers the margin separately.
 
-**Test.** `test_row_that_starts_before_its_region_at_an_uncalled_base` in `tests/known_bugs/test_wrong_counts.py`, which is expected to fail.
+**Options.** A second pass with `early_positions` would read every dataset twice for any region that starts inside a deletion, because the coordinator does not know which datasets have such lines.
+
+**Cost.** A `records` query whose filter can keep a small variant decodes 1,000 more bases for each region.
+
+**Test.** `test_row_that_starts_before_its_region_at_an_uncalled_base` in `test_region_start.py`.

@@ -3,9 +3,9 @@
 **Found by** the tester of count-27. A dataset has per-file summaries, one of them of a gVCF. A line with the ALT `.`, no call and a REF of several bases
 crosses a multiple of 32,768, and another dataset has an SNV in that REF, after the boundary. A repeated `records` query gave the frequency 0.5 four times, and then 0.25.
 
-**Likely cause**, from reading the code. `merge_files` drops the lines that start before the selection's `min_position`, so the uncalled people count as reference.
-The boundaries between the tasks of a region may have the same effect, which was not tested.
+**Cause.** `merge_files` dropped the lines that start before the selection's `min_position`, so the uncalled people counted as reference. That applied to every task but the first of a region,
+and to every region but the first of a list. A list of regions inside one such line was also "absent".
 
-**Open.** No fix was tried, for lack of time. For rows, the plan would have to read and merge those earlier lines too. The variant's own query and a dataset summary are right.
+**Fix.** It keeps the lines without an ALT that overlap the selection. They are on the pages that it reads anyway.
 
-**Test.** `test_row_inside_an_uncalled_line_across_the_start_of_a_hot_block` in `tests/known_bugs/test_wrong_counts.py`, which is expected to fail.
+**Tests.** `test_row_inside_an_uncalled_line_across_the_start_of_a_hot_block` and `test_uncalled_line_that_starts_in_an_earlier_region` in `test_region_start.py`.

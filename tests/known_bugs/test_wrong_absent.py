@@ -34,14 +34,6 @@ def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
     federation.check_not_absent(region="chr1:1001-1200")
 
 
-@mark_known_bug("absent-35: a person without a call on the line of another ALT is assumed to be reference")
-def test_other_alternate_allele_at_an_uncalled_base(federation):
-    alleles = {499: ".", 500: "G", 501: "."}
-    records = [f"chr1 {position} . A {allele} . PASS . GT ./." for position, allele in alleles.items()]
-    federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 100 . A G . PASS . GT 0/1", *records]))
-    federation.check_not_absent(variant="chr1:500:A:T")
-
-
 @mark_known_bug("absent-42: a dataset with over 500,000 unpaired breakends lacks their mates' positions")
 def test_unfiltered_region_at_one_of_too_many_mates(federation):
     federation.add_dataset(federation.write_vcf("P1", "P1", ["chr2 900000 . A G . PASS . GT 0/1"]), dataset_id="other")

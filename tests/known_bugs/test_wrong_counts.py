@@ -4,7 +4,7 @@ import random
 
 from conftest import write_reference
 
-from .harness import check_promise, format_snv, mark_known_bug, poll_condition
+from .harness import check_promise, format_snv, mark_known_bug
 
 
 @mark_known_bug("count-14: the count of an unverified dataset misses a record that its index hides")
@@ -28,30 +28,3 @@ def test_many_mates_of_a_withdrawn_person(federation):
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
     check_promise(result["verdict"] == "absent", result)
-
-
-@mark_known_bug("count-33: the row of a deletion that starts before its region ignores the lines without an ALT there")
-def test_row_that_starts_before_its_region_at_an_uncalled_base(federation):
-    federation.add_dataset(federation.write_vcf("P", "P", ["chr1 498 . ACGT A . PASS . GT 0/1"]), dataset_id="other")
-    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 498 . A . . . . GT ./."]))
-    assert federation.get_result(variant="chr1:498:ACGT:A")["missing_sample_count"] == 1
-    row = federation.get_result(kind="records", region="chr1:500-600")["records"][0]
-    check_promise(row["missing_sample_count"] == 1, row)
-
-
-@mark_known_bug("count-34: with per-file summaries, a hot block lacks a line without an ALT that starts before it")
-def test_row_inside_an_uncalled_line_across_the_start_of_a_hot_block(federation):
-    federation.run_command("admin", "site", "set", "a", "--cache-ttl-s", 600)
-    records = {"A": f"chr1 32767 . {'A' * 10} . . PASS . GT ./.", "G": "chr1 11 . A <NON_REF> . PASS END=50000 GT 0/0"}
-    names = [federation.write_vcf(name, name, [format_snv(10), record]) for name, record in records.items()]
-    for name in names:
-        federation.run_command("summarize", name, "--threads", 1)
-    federation.add_dataset(*names, "--summaries")
-    federation.add_dataset(federation.write_vcf("X", "X", [format_snv(32_772)]), dataset_id="other")
-    assert federation.get_result(variant="chr1:32772:A:G")["carrier_frequency"] == 0.5
-
-    def has_wrong_frequency():
-        row = federation.get_result(kind="records", region="chr1:32747-32787")["records"][0]
-        return row["carrier_frequency"] != 0.5
-
-    check_promise(not poll_condition(has_wrong_frequency, 30), "carrier_frequency differs from the lookup's 0.5")

@@ -13,6 +13,7 @@ use crate::lookup_results::LookupResults;
 use crate::operation::Operation;
 use crate::row_batch::RowBatch;
 use crate::sample_set::SampleSet;
+use crate::version::OmittedBefore;
 
 /// An answer names at most this many related variants: the first in row order.
 pub const MAX_RELATED_VARIANT_COUNT: usize = 20;
@@ -70,6 +71,11 @@ impl LookupResult {
         self.details = (details != LookupDetails::default()).then(|| details.into());
     }
 
+    /// Returns whether somebody's call, or the assumption that they are reference, supports "absent".
+    pub fn has_genotypes(&self) -> bool {
+        self.counts.has_genotypes() && self.details.as_ref().is_none_or(|details| !details.has_uncalled_base)
+    }
+
     pub fn is_covered(&self) -> bool {
         self.covered_sample_count > 0 || self.is_covered_by_sites_only_file
     }
@@ -96,6 +102,9 @@ pub struct LookupDetails {
     /// For an ALT that is not spelled out, each matching variant with its counts minus `baseline`.
     pub rows: Vec<(Variant, VariantCounts)>,
     pub baseline: VariantCounts,
+    /// Nobody is called, and each unlisted person has no call on the line of another small variant at the same position.
+    #[serde(with = "OmittedBefore::<3>")]
+    pub(crate) has_uncalled_base: bool,
     /// For [`crate::EvaluationOptions::returns_carriers`]. It stays on the worker, which combines those of a task.
     #[serde(skip)]
     pub(crate) people: Option<Box<LookupPeople>>,
@@ -205,6 +214,9 @@ pub struct RegionAnswer {
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
+    /// The blocks held [`crate::Evaluator::select_left_margin`]. It stays on the worker.
+    #[serde(skip)]
+    pub has_left_margin: bool,
 }
 
 impl RegionAnswer {
@@ -212,8 +224,15 @@ impl RegionAnswer {
         self.has_carrier || self.has_uncounted_evidence
     }
 
+    /// Adds `margin_answer`, which answers the left margin with the selection's start as `min_end`.
+    pub fn add_left_margin(&mut self, margin_answer: Self) {
+        self.baseline.invariant_changes.splice(..0, margin_answer.baseline.invariant_changes);
+        self.has_left_margin = true;
+    }
+
     /// Adds the answer of the same dataset for a later selection.
     pub fn append(&mut self, other: Self) {
+        self.has_left_margin |= other.has_left_margin;
         self.has_carrier |= other.has_carrier;
         self.has_uncounted_evidence |= other.has_uncounted_evidence;
         let mut other_groups = other.groups.into_iter();

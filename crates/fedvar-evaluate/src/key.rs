@@ -61,6 +61,13 @@ impl<'a> RowKey<'a> {
         self.reference == self.alternate
     }
 
+    /// Returns whether both are small variants with the same position.
+    #[inline]
+    pub fn shares_first_base(&self, other: &RowKey<'_>) -> bool {
+        let is_small_variant = |key: &RowKey<'_>| !key.is_invariant() && TypeSet::SMALL.contains(key.classify());
+        self.span.start == other.span.start && is_small_variant(self) && is_small_variant(other)
+    }
+
     /// Returns a key that is ordered as [`Variant`] is.
     #[inline]
     pub fn sort_key(&self) -> (u64, &'a str, &'a str, u64) {

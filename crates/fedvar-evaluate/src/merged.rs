@@ -351,7 +351,8 @@ impl MergedBlock {
     }
 
     /// Returns each part's result for `query`. Returns `None` unless it is a small, spelled variant inside the
-    /// block, without a related variant, another spelling, uncounted evidence or a [`RowKey::is_invariant`] row.
+    /// block, without a related variant, another spelling, uncounted evidence, a [`RowKey::is_invariant`] row or an
+    /// uncalled variant at its position.
     pub fn look_up(
         &self,
         contig: &ContigKey,
@@ -390,9 +391,14 @@ impl MergedBlock {
             }
         }
         for row_index in overlapping_indexes {
-            let hash = RowKey::new(&self.rows[row_index].variant, VariantAttributes::default()).compute_hash();
+            let other_key = RowKey::new(&self.rows[row_index].variant, VariantAttributes::default());
+            let (hash, shares_first_base) = (other_key.compute_hash(), other_key.shares_first_base(&key));
             for (part_index, counts) in self.iter_entries(row_index) {
                 let result = &mut results[part_index];
+                let lacks_call = result.counts.called_sample_count == 0 && counts.called_sample_count <= 0;
+                if shares_first_base && lacks_call && result.counts.unlisted_sample_count > 0 {
+                    return None;
+                }
                 result.overlapping_variants.extend((counts.exists() && !result.counts.exists()).then_some(hash));
             }
         }

@@ -25,6 +25,9 @@ impl Evaluator<'_> {
         blocks: &'a [Block],
         invariant_rows: &[Row<'a>],
     ) -> Result<Vec<InvariantChange>, EvaluateError> {
+        if invariant_rows.is_empty() || !self.options.get_types().overlaps(TypeSet::SMALL) {
+            return Ok(Vec::new());
+        }
         // Each position with the index of a row that overlaps it.
         let mut bases = Vec::with_capacity(invariant_rows.len());
         for (index, row) in invariant_rows.iter().enumerate() {

@@ -101,7 +101,7 @@ impl Evaluator<'_> {
         }
         let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
-        let mut last_end = 0;
+        let (mut last_end, mut has_uncalled_line) = (0, false);
         for ListedKey { variant, attributes, bits } in keys {
             let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
             if bits == 0 || is_junction(key.alternate) {
@@ -124,6 +124,8 @@ impl Evaluator<'_> {
                 }
                 continue;
             }
+            has_uncalled_line |= bits & (IS_LISTED | HAS_CALL) == IS_LISTED
+                && key.shares_first_base(&RowKey::new(&lookup.variant, Default::default()));
             has_related_variant |= matcher.relate(self.contig, variant, *attributes).is_some();
             if bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0 && key.span.overlaps(lookup.variant.span()) {
                 result.overlapping_variants.push(key.compute_hash());
@@ -131,7 +133,7 @@ impl Evaluator<'_> {
         }
         let key = lookup.create_key(last_end, self.coverage);
         self.add_variant_coverage(&key, &mut result);
-        if matching_bits == 0 && !has_related_variant && !self.coverage.has_blocks() {
+        if matching_bits == 0 && !has_related_variant && !has_uncalled_line && !self.coverage.has_blocks() {
             let mut details = LookupDetails::default();
             self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
             if !self.options.can_keep_query(&lookup.variant) {

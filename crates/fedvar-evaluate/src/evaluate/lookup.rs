@@ -135,6 +135,9 @@ impl Evaluator<'_> {
         }
         if !is_mate_search && !result.counts.exists() {
             details.related_variants.extend(is_filtered.then(|| RelatedVariant::from_filtered_match(&lookup.variant)));
+            if result.counts.called_sample_count == 0 && result.counts.unlisted_sample_count > 0 {
+                self.mark_uncalled_base(lookup, &key, blocks, &matching_rows, &overlapping_rows, &mut details)?;
+            }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());
@@ -143,6 +146,39 @@ impl Evaluator<'_> {
         }
         result.set_details(details);
         Ok(result)
+    }
+
+    /// Sets [`LookupDetails::has_uncalled_base`] if nobody has a genotype for the small variant `key` once the other
+    /// small variants at its position count as its lines.
+    fn mark_uncalled_base(
+        &self,
+        lookup: &Lookup,
+        key: &RowKey<'_>,
+        blocks: &[Block],
+        matching_rows: &[Row<'_>],
+        overlapping_rows: &[Row<'_>],
+        details: &mut LookupDetails,
+    ) -> Result<(), EvaluateError> {
+        let (mut rows, mut is_called, decoder) = (Vec::new(), None, &mut SetDecoder::default());
+        for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
+            // A line without GT does not show that a call failed.
+            if !row.has_uncounted_evidence(self.options.pass_only)? {
+                is_called = is_called.max(self.find_call(row, decoder)?);
+                rows.push(*row);
+            }
+        }
+        if is_called != Some(false) {
+            return Ok(());
+        }
+        rows.extend(matching_rows);
+        rows.sort_by_key(|row| row.key.span.start);
+        let (mut base_result, mut base_details) = Default::default();
+        self.count_matching_rows(lookup, key, blocks, &rows, &mut base_result, &mut base_details)?;
+        if !base_result.counts.has_genotypes() {
+            details.has_uncalled_base = true;
+            details.people = details.people.take().and(base_details.people);
+        }
+        Ok(())
     }
 
     pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {

@@ -3,6 +3,7 @@
 mod combination;
 mod invariant_lines;
 mod keys;
+mod left_margin;
 mod lookup;
 mod region;
 mod table;
@@ -46,11 +47,14 @@ pub struct Evaluator<'a> {
 impl Evaluator<'_> {
     /// Returns the sorted, disjoint intervals for which blocks should be loaded.
     pub fn list_intervals(&self, operation: &Operation) -> Vec<Interval> {
-        match *operation {
-            Operation::Lookup(ref lookups) => merge_intervals(lookups.iter().map(|lookup| lookup.interval).collect()),
-            Operation::Exists(selection) | Operation::Count(selection) => vec![selection.interval],
-            Operation::Rows(selection) => vec![self.add_baseline_margin(selection)],
-        }
+        let interval = match *operation {
+            Operation::Lookup(ref lookups) => {
+                return merge_intervals(lookups.iter().map(|lookup| lookup.interval).collect());
+            }
+            Operation::Exists(selection) | Operation::Count(selection) => selection.interval,
+            Operation::Rows(selection) => self.add_baseline_margin(selection),
+        };
+        vec![self.select_left_margin(operation).map_or(interval, |margin| interval.enclose(margin.interval))]
     }
 
     /// Returns the detail that `operation` needs, unless several rows match one lookup.
@@ -97,8 +101,15 @@ impl Evaluator<'_> {
     ///
     /// Some callers list a structural variant that they found without a GT, so an uncalled one may exist.
     fn find_structural_call(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<bool>, EvaluateError> {
-        let mut is_called = (row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed).then_some(false);
-        for group in self.list_groups().take_while(|_| TypeSet::STRUCTURAL.contains(row.key.classify())) {
+        let is_called =
+            if TypeSet::STRUCTURAL.contains(row.key.classify()) { self.find_call(row, decoder)? } else { None };
+        Ok(is_called.or((row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed).then_some(false)))
+    }
+
+    /// Returns whether anybody has a call on the lines of `row`, or `None` if nobody is on them.
+    fn find_call(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<bool>, EvaluateError> {
+        let mut is_called = None;
+        for group in self.list_groups() {
             row.count_classes(group, self.strata, decoder, |class, person_count| {
                 let genotype = class.call.get_genotype(self.options.pass_only).filter(|_| person_count > 0);
                 is_called = is_called.max(genotype.map(|genotype| genotype.called_count > 0));

@@ -39,9 +39,12 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let selection = operation.get_selection().expect("a lookup has no region");
         let selected_blocks = select_blocks(blocks, selection.interval)?;
+        // A cached window or a page can lack the margin, which the worker then reads.
+        let margin = self.select_left_margin(operation).filter(|margin| select_blocks(blocks, margin.interval).is_ok());
+        answer.has_left_margin |= margin.is_some();
         match operation {
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
-            Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
+            Operation::Rows(_) => self.list_rows(selection, margin, blocks, answer)?,
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
         if !answer.has_hit() {
@@ -264,9 +267,18 @@ impl Evaluator<'_> {
     fn list_rows(
         &self,
         selection: Selection,
+        left_margin: Option<Selection>,
         blocks: &[Block],
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
+        if let Some(Selection { interval, .. }) = left_margin {
+            let (blocks, mut invariant_rows) = (select_blocks(blocks, interval)?, Vec::new());
+            visit_rows(blocks, Selection::overlapping(interval), |row| {
+                invariant_rows.extend(row.key.is_invariant().then_some(row));
+                Ok(ControlFlow::Continue(()))
+            })?;
+            answer.baseline.invariant_changes.extend(self.list_invariant_changes(interval, blocks, &invariant_rows)?);
+        }
         let interval = self.add_baseline_margin(selection);
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
         let table = CallTable::new(self, selection.interval);
@@ -306,10 +318,8 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
-        if !invariant_rows.is_empty() && self.options.get_types().overlaps(TypeSet::SMALL) {
-            let changes = self.list_invariant_changes(selection.interval, blocks, &invariant_rows)?;
-            answer.baseline.invariant_changes.extend(changes);
-        }
+        let changes = self.list_invariant_changes(selection.interval, blocks, &invariant_rows)?;
+        answer.baseline.invariant_changes.extend(changes);
         if self.coverage.has_blocks() {
             for block in blocks {
                 answer.baseline.tracks.push(self.compute_tracks(block, interval)?);

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
-    Operation, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_rows,
+    Operation, PersonSpan, RegionAnswer, Row, RowKey, Selection, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals,
+    visit_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
@@ -162,8 +163,12 @@ impl<'a> LoadedPlan<'a> {
                 }
                 let blocks = &blocks[blocks.partition_point(|block| block.interval.end < selection.interval.start)..];
                 let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
-                visit_rows(blocks, selection, |row| {
-                    push_line(StoredRow::Paged(row));
+                // A line without an ALT applies to every base of its REF, even if it starts before `min_position`.
+                let min_position = if selection == plan.selections[0] { 0 } else { selection.min_position };
+                visit_rows(blocks, Selection { min_position, ..selection }, |row| {
+                    if row.key.is_invariant() || selection.selects(row.key.span) {
+                        push_line(StoredRow::Paged(row));
+                    }
                     Ok(ControlFlow::Continue(()))
                 })?;
             }

@@ -183,7 +183,7 @@ impl DatasetTotals {
         if !counts.exists() {
             self.has_possible_hit |= result.is_listed && !counts.has_genotypes()
                 || details.is_some_and(|details| !details.related_variants.is_empty());
-            self.is_inconclusive |= !counts.has_genotypes() && !result.is_covered_by_sites_only_file;
+            self.is_inconclusive |= !result.has_genotypes() && !result.is_covered_by_sites_only_file;
         }
         self.lookup_count += length as usize;
         self.hit_count += length as usize * usize::from(counts.exists());

@@ -164,7 +164,7 @@ impl VariantBuilder {
     fn add_result(&mut self, merger: &Merger, dataset_index: usize, result: &LookupResult) {
         let (planned, counts) = (&merger.plan.datasets[dataset_index], result.counts);
         let details = result.details.as_deref();
-        self.has_genotypes |= counts.has_genotypes() || result.is_covered_by_sites_only_file;
+        self.has_genotypes |= result.has_genotypes() || result.is_covered_by_sites_only_file;
         self.has_call |= counts.called_sample_count > 0;
         self.is_listed |= result.is_listed;
         self.is_listed_without_genotypes |= result.is_listed && !counts.has_genotypes();
