@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use fedvar_genome::Digest;
 use fedvar_genome::gaps::LIST_TYPES;
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals, overlaps_any};
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::call::get_profile_bit;
@@ -35,6 +35,40 @@ pub struct Declarations<'a> {
     pub variant_types: Option<TypeSet>,
     /// The sorted intervals that a file without targets does not cover.
     pub gaps: &'a [Interval],
+}
+
+impl Declarations<'_> {
+    /// Returns the types that the files with `profile` cover. Declared types of both kinds can describe two callers
+    /// with separate files, each of which covers only its own kind.
+    fn select_types(&self, profile: &FileProfile, has_file_pairs: bool) -> TypeSet {
+        let own_types = get_own_types(profile);
+        let Some(types) = self.variant_types else { return own_types };
+        // `DEL` and `INS` include short variants, but alone they name no caller of small variants.
+        let has_both_kinds = types.overlaps(TypeSet::STRUCTURAL)
+            && types.overlaps(TypeSet::SUBSTITUTIONS.union(VariantClass::ShortComplex.into()));
+        match has_both_kinds && (has_file_pairs || own_types == TypeSet::STRUCTURAL) {
+            true => types.intersect(own_types),
+            false => types,
+        }
+    }
+}
+
+/// Returns the types that the files with `profile` cover if their dataset declares none.
+fn get_own_types(profile: &FileProfile) -> TypeSet {
+    match (profile.content.covers_small, profile.content.covers_structural) {
+        (true, true) => TypeSet::ALL,
+        (false, true) => TypeSet::STRUCTURAL,
+        (true, false) => TypeSet::SMALL,
+        (false, false) => TypeSet::NONE,
+    }
+}
+
+/// Returns whether somebody has a file of only structural variants beside one that covers small variants.
+fn has_file_pairs(strata: &Strata) -> bool {
+    (0..strata.person_counts().len() as u32).map(|stratum| strata.get_profiles(stratum)).any(|profiles| {
+        profiles.iter().any(|profile| profile.content.covers_small)
+            && profiles.iter().any(|profile| get_own_types(profile) == TypeSet::STRUCTURAL)
+    })
 }
 
 /// What the files with one profile cover.
@@ -102,7 +136,7 @@ impl ContigCoverage {
     ) -> Self {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
-        let mut structural_gaps = HashMap::new();
+        let (mut structural_gaps, has_file_pairs) = (HashMap::new(), has_file_pairs(strata));
         let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
@@ -115,13 +149,7 @@ impl ContigCoverage {
                 }),
             };
             let list_indexes = gaps.select_lists(has_targets).map(find_list);
-            let own_types = match (profile.content.covers_small, profile.content.covers_structural) {
-                (true, true) => TypeSet::ALL,
-                (false, true) => TypeSet::STRUCTURAL,
-                (true, false) => TypeSet::SMALL,
-                (false, false) => TypeSet::NONE,
-            };
-            let (content, types) = (profile.content, declarations.variant_types.unwrap_or(own_types));
+            let (content, types) = (profile.content, declarations.select_types(profile, has_file_pairs));
             if types.overlaps(TypeSet::STRUCTURAL) {
                 let select_gaps = || {
                     let [own_gaps, ..] = gaps.select_lists(has_targets);
@@ -131,7 +159,7 @@ impl ContigCoverage {
             }
             let mut block_types = [TypeSet::NONE; 2];
             if content.has_reference_blocks {
-                block_types[0] = declarations.variant_types.unwrap_or(TypeSet::SMALL);
+                block_types[0] = if declarations.variant_types.is_some() { types } else { TypeSet::SMALL };
             }
             if content.has_blocks() && content.covers_structural {
                 block_types[1] = types.intersect(TypeSet::STRUCTURAL);

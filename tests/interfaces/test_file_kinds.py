@@ -1,0 +1,44 @@
+"""What a file covers follows from the kind of caller that wrote it, whatever other files its people have."""
+
+import pytest
+from known_bugs.harness import format_snv, start_federation
+from test_coverage import register_source, write_sources
+
+DELETION = "chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with start_federation(tmp_path) as federation:
+        federation.write_table("targets.bed", "chr1 0 100000", "chr2 0 100000", "chrM 0 16569")
+        yield federation
+
+
+def check_counts(federation, names, expected_counts, *options):
+    """`expected_counts` has, by variant, the verdict and the numbers of called, missing and unlisted people."""
+    keys = ["verdict", "called_sample_count", "missing_sample_count", "unlisted_sample_count"]
+    for source in write_sources(federation, names):
+        process = register_source(federation, source, *options, targets="targets.bed", whole_genome=False)
+        assert process.returncode == 0, process.stderr
+        results = {variant: federation.get_result(kind="count", target=variant) for variant in expected_counts}
+        counts = {variant: tuple(result[key] for key in keys) for variant, result in results.items()}
+        assert counts == expected_counts, source
+
+
+def write_panels(federation):
+    """Writes a file for each of P0 to P2, of whom P0 carries chr1:60000:A:G and chr2:100:A:G."""
+    records = [format_snv(100), format_snv(60000), format_snv(100, contig="chr2")]
+    return [federation.write_vcf(f"P{index}", f"P{index}", records[: 1 if index else 3]) for index in range(3)]
+
+
+def test_declared_types_are_divided_between_the_files_of_two_callers(federation):
+    names = write_panels(federation) + [federation.write_vcf(f"{name}.cnv", name, [DELETION]) for name in ("P0", "P3")]
+    expected = {"chr1:600:A:G": ("absent", 0, 0, 3), "chr1:5000:N:<DEL>": ("present", 2, 0, 0)}
+    expected |= {"chr2:600:AC:A": ("absent", 0, 0, 3), "chr2:5000:N:<DUP>": ("absent", 0, 0, 2)}
+    check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+def test_declared_types_apply_to_every_small_file_of_one_caller(federation):
+    names = [*write_panels(federation), federation.write_vcf("P3", "P3", [format_snv(100), DELETION])]
+    expected = {"chr1:600:A:G": ("absent", 0, 0, 4), "chr1:5000:N:<DEL>": ("present", 1, 0, 3)}
+    check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
