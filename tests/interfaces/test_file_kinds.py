@@ -42,3 +42,16 @@ def test_declared_types_apply_to_every_small_file_of_one_caller(federation):
     names = [*write_panels(federation), federation.write_vcf("P3", "P3", [format_snv(100), DELETION])]
     expected = {"chr1:600:A:G": ("absent", 0, 0, 4), "chr1:5000:N:<DEL>": ("present", 1, 0, 3)}
     check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+def test_empty_file_takes_no_kind_from_a_withdrawn_person(federation):
+    header = ['##FORMAT=<ID=CN,Number=1,Type=Integer,Description="">']
+    names = [*write_panels(federation)[:2], federation.write_vcf("sv", "P5", [DELETION])]
+    names.append(federation.write_vcf("empty", "P5", [], header))
+    for source in write_sources(federation, names):
+        for rows, expected in [(["P0 yes"], "absent"), (["P0 yes", "P1 yes"], "inconclusive")]:
+            sheet = federation.write_table(f"samples-{len(rows)}.tsv", "sample withdrawn", *rows).name
+            assert register_source(federation, source, "--samples", sheet, targets="targets.bed").returncode == 0
+            for target in ("chr1:600:A:G", "chr1:600-700"):
+                assert federation.get_result(target=target)["verdict"] == expected, (source, rows, target)
+            assert federation.get_result(target="chr1:20000:N:<DUP>")["verdict"] == "absent"

@@ -87,7 +87,14 @@ impl ContigPeople {
         remaining_strata: Option<Strata>,
     ) -> Self {
         let stored_strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata);
-        let strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        let mut strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        // An empty file beside a structural one can have taken its kind from the files of the withdrawn people.
+        let all_strata = summary.contigs.values().map(|contig| &*contig.strata);
+        if !files.withdrawn.is_empty()
+            && Strata::are_small_files_withdrawn(all_strata, &files.withdrawn.iter().copied().collect())
+        {
+            Arc::make_mut(&mut strata).remove_inferred_small_coverage();
+        }
         Self::from_strata(dataset, files, contig, &summary.targets, strata)
     }
 
