@@ -55,3 +55,20 @@ def test_empty_file_takes_no_kind_from_a_withdrawn_person(federation):
             for target in ("chr1:600:A:G", "chr1:600-700"):
                 assert federation.get_result(target=target)["verdict"] == expected, (source, rows, target)
             assert federation.get_result(target="chr1:20000:N:<DUP>")["verdict"] == "absent"
+
+
+@pytest.mark.parametrize("has_equal_header", [True, False])
+def test_person_of_a_gvcf_without_records_is_missing(federation, has_equal_header):
+    header = ['##ALT=<ID=NON_REF,Description="">', '##FORMAT=<ID=MIN_DP,Number=1,Type=Integer,Description="">']
+    records = ["chr1 400 . A <NON_REF> . . END=600 GT:DP 0/0:0", format_snv(601)]
+    names = [federation.write_vcf("P0", "P0", records, header)]
+    names.append(federation.write_vcf("P1", "P1", [], header[: 1 + has_equal_header]))
+    check_counts(federation, names, {"chr1:500:A:G": ("inconclusive", 0, 2, 0), "chr1:601:A:G": ("present", 1, 1, 0)})
+
+
+def test_mitochondrial_gvcf_covers_no_other_contig(federation):
+    names, block = write_panels(federation), "chrM 1 . G <NON_REF> . . END=16000 GT:DP 0/0:900"
+    names += [federation.write_vcf(f"M{index}", f"P{index}", [block]) for index in range(4)]
+    expected = dict.fromkeys(["chr1:60000:A:G", "chr2:100:A:G"], ("present", 1, 0, 2))
+    expected |= {"chrM:100:A:G": ("absent", 4, 0, 0), "chrM:16100:A:G": ("inconclusive", 0, 4, 0)}
+    check_counts(federation, names, expected)

@@ -1,6 +1,6 @@
 //! What each file of a dataset covers, given the other files. Registration and `fedvar summarize` share it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
@@ -226,6 +226,10 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
+    /// The signatures of the files with reference blocks.
+    gvcf_callers: HashSet<CallerSignature>,
+    /// The index and the contig of each gVCF with only mitochondrial records.
+    mitochondrial_gvcfs: Vec<(usize, ContigKey)>,
     keeps_extents: bool,
     gvcf_extents: BTreeMap<ContigKey, BTreeMap<usize, FileExtent>>,
 }
@@ -258,6 +262,12 @@ impl CoverageResolver {
         if covers_small || file.shows_structural_caller || file.caller.has_structural_key {
             self.people_files[people_index].kinds[usize::from(covers_small)] = true;
             self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
+        }
+        if file.content.has_reference_blocks {
+            self.gvcf_callers.insert(file.caller);
+            if person_count > 0 && file.distributions.iter().all(|(key, _)| key.is_mitochondrial()) {
+                self.mitochondrial_gvcfs.extend(file.distributions.first().map(|(key, _)| (file_index, key.clone())));
+            }
         }
         // Outside its reference blocks, the people of a gVCF are missing anyway.
         if !file.content.has_reference_blocks || person_count == 0 {
@@ -344,10 +354,16 @@ impl CoverageResolver {
         for files in &self.people_files {
             for &(file_index, caller) in &files.empty_files {
                 let [covers_structural, covers_small] = self.infer_kinds(caller, files, all_kinds, has_file_pairs);
-                coverage
-                    .contents
-                    .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
+                let has_reference_blocks = covers_small && self.is_gvcf_caller(caller);
+                let content =
+                    FileContent { covers_small, covers_structural, has_reference_blocks, ..FileContent::default() };
+                coverage.contents.insert(file_index, content);
             }
+        }
+        // With targets, such a gVCF would make its person missing on the contigs that their other files cover.
+        for (file_index, key) in std::mem::take(&mut self.mitochondrial_gvcfs) {
+            coverage.gaps.entry(file_index).or_default().insert(key, FileGaps::default());
+            coverage.other_gaps.insert(file_index, FileGaps::for_whole_contig());
         }
         let groups = self.group_files(assemblies, &mut coverage);
         coverage.partial_files = [
@@ -382,6 +398,14 @@ impl CoverageResolver {
         }
         class_gaps.into_iter().for_each(|((index, key), gaps)| coverage.add_gaps(index, &key, &gaps));
         coverage
+    }
+
+    /// Returns whether a gVCF has the signature `caller`. If no file with records has it, all small files decide.
+    fn is_gvcf_caller(&self, caller: CallerSignature) -> bool {
+        if self.gvcf_callers.is_empty() || self.kinds_by_caller.contains_key(&caller) {
+            return self.gvcf_callers.contains(&caller);
+        }
+        self.kinds_by_caller.iter().all(|(other, kinds)| !kinds[1] || self.gvcf_callers.contains(other))
     }
 
     /// Returns what an empty one of `files` covers, which is nothing if either kind of caller can have written it.

@@ -229,12 +229,16 @@ impl Version3State {
         let mut builder = StrataBuilder::default();
         for (index, file) in self.files.iter().enumerate() {
             let profile = FileProfile { has_records: key.is_some_and(|key| file.has_records(key)), ..file.profile };
-            // Version 3 takes every empty file for one of small variants.
-            let gaps =
-                match is_contradicted || coverage.contents.get(&index).is_some_and(|content| !content.covers_small) {
-                    true => &FileGaps::for_whole_contig(),
-                    false => coverage.get_gaps(index, key),
-                };
+            // Version 3 takes every empty file for one of small variants without reference blocks.
+            let gaps = match is_contradicted
+                || coverage
+                    .contents
+                    .get(&index)
+                    .is_some_and(|content| !content.covers_small || content.has_reference_blocks)
+            {
+                true => &FileGaps::for_whole_contig(),
+                false => coverage.get_gaps(index, key),
+            };
             match file.column_count {
                 0 => builder.add_sites_only_file_with_gaps(profile, gaps),
                 _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),

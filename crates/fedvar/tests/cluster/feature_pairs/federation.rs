@@ -89,6 +89,19 @@ impl ManifestEntry {
     }
 }
 
+/// Returns whether a gVCF has the header of `file`, or else, if no file with records has it, that of each small file.
+fn has_gvcf_header(file: &File, files: &[File], people: &[u32]) -> bool {
+    let files =
+        files.iter().filter(|file| !file.records.is_empty() && (file.people.is_empty() || file.has_person(people)));
+    let select_files = |key: bool| files.clone().filter(move |other| other.has_structural_key == key);
+    let has_gvcf = |file: &File| select_files(file.has_structural_key).any(|other| other.content.has_reference_blocks);
+    let mut small_files = files.clone().filter(|other| other.content.covers_small).peekable();
+    match select_files(file.has_structural_key).next() {
+        Some(_) => has_gvcf(file),
+        None => small_files.peek().is_some() && small_files.all(has_gvcf),
+    }
+}
+
 /// Returns whether `file`, which has no record, covers small variants, and whether it covers structural ones.
 fn find_empty_file_kinds(file: &File, files: &[File], people: &[u32]) -> (bool, bool) {
     let list_people = |file: &File| Vec::from_iter(people.iter().filter(|person| file.people.contains(person)));
@@ -138,6 +151,10 @@ impl Dataset {
         let kinds = Vec::from_iter(model.files.iter().map(|file| find_empty_file_kinds(file, &model.files, &people)));
         for (file, kinds) in model.files.iter_mut().zip(kinds).filter(|(file, _)| file.records.is_empty()) {
             (file.content.covers_small, file.content.covers_structural) = kinds;
+        }
+        let gvcf_flags = Vec::from_iter(model.files.iter().map(|file| has_gvcf_header(file, &model.files, &people)));
+        for (file, is_gvcf) in model.files.iter_mut().zip(gvcf_flags).filter(|(file, _)| file.records.is_empty()) {
+            file.content.has_reference_blocks = file.content.covers_small && is_gvcf;
         }
         let form = *[Form::Files, Form::FileSummaries, Form::DatasetSummary].choose(random).unwrap();
         let max_detail = match random.random_range(0..6) {
