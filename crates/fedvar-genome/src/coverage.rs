@@ -70,6 +70,8 @@ impl RecordKinds {
     pub const CLUSTERED: Self = Self(1 << 10);
     /// A repeat genotyper's record without a variant.
     pub const REFERENCE_REPEAT: Self = Self(1 << 11);
+    /// Marks a file that was inspected by this release's rules. Move it to the next bit if an inspection measures more.
+    pub const CURRENT_INSPECTION: Self = Self(1 << 12);
 
     /// Returns the kinds that version 0.2 can decode.
     pub fn remove_classification(self) -> Self {
