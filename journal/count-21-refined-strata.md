@@ -10,6 +10,6 @@ to their own stratum. A region with a carrier still takes its totals from the st
 
 **Options.** Separate stored strata for sparse and dense files would not repair a summary of 0.2, or a missing shard of one batch.
 
-**Cost.** Inside those intervals, each row takes time in proportion to the people on its lines, until the summary is updated. A task that only touches one [pays that for all its rows](outage-40-refined-strata-are-slow.md).
+**Cost.** Inside those intervals, each row is read with its calls and encoded again, until the summary is updated. A task that only touches one [pays that for all its rows](outage-40-refined-strata-are-slow.md).
 
 **Tests.** `test_sparse_files_beside_a_dense_one_do_not_count_in_their_gap`, and `summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file`.

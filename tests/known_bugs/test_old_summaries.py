@@ -1,11 +1,7 @@
 """Wrong answers and excess reads from the summaries that version 0.2 wrote."""
 
-import random
 import shutil
-import subprocess
 from pathlib import Path
-
-from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 from .harness import check_promise, format_snv, mark_known_bug
 
@@ -52,29 +48,3 @@ def test_mate_without_a_record_is_not_absent(federation):
     copy_summary(federation, "unpaired-mate")
     federation.add_dataset("--summary", "summary")
     federation.check_not_absent(region="chr2:4900-5100", filter={"variant_types": ["SV"]})
-
-
-@NEEDS_PREVIOUS_RELEASE
-@mark_known_bug("outage-40: one truncated genome makes a query of a summary of 0.2 read the calls of its whole region")
-def test_truncated_genome_does_not_multiply_reads(federation):
-    generator, samples = random.Random(1), " ".join(f"P{index}" for index in range(1000))
-    calls = [" ".join(generator.choices(["0/0", "0/1"], k=1000)) for _ in range(50)]
-    records = [format_snv(position, generator.choice(calls)) for position in range(100, 10_000_000, 2000)]
-    names = [federation.write_vcf("cohort", samples, records, compression_level=1)]
-    names.append(federation.write_vcf("B", "B", map(format_snv, range(100, 10_000_000, 1200))))
-
-    def measure_read_size(name, end):
-        genome = federation.write_vcf(name, name, map(format_snv, range(100, end, 1200)))
-        manifest = federation.write_table(f"{name}.tsv", *names, genome)
-        command = [PREVIOUS_BINARY, "summarize", "--manifest", manifest, "--output", name]
-        subprocess.run(command, cwd=federation.directory, check=True)
-        federation.add_dataset("--summary", name, dataset_id=name)
-        initial_byte_count = federation.get_counters()["byte_count"]
-        request = {"kind": "exists", "region": "chr1", "filter": {"variant_types": ["INDEL"]}, "datasets": [name]}
-        assert federation.get_result(**request)["verdict"] != "present"
-        read_size = federation.get_counters()["byte_count"] - initial_byte_count
-        federation.run_command("dataset", "remove", name)
-        return read_size
-
-    whole_size, truncated_size = measure_read_size("whole", 10_000_000), measure_read_size("truncated", 8_500_000)
-    check_promise(truncated_size < 3 * whole_size, (whole_size, truncated_size))

@@ -90,3 +90,44 @@ def compare_with_files(federation, name, files):
 def test_summary_has_the_gaps_of_its_files(federation, name):
     actual, expected = compare_with_files(federation, name, DATASETS[name])
     assert actual == expected
+
+
+def test_truncated_genome_does_not_multiply_reads(federation):
+    generator, samples = random.Random(1), " ".join(f"P{index}" for index in range(1000))
+    calls = [" ".join(generator.choices(["0/0", "0/1"], k=1000)) for _ in range(50)]
+    records = [format_snv(position, generator.choice(calls)) for position in range(100, 10_000_000, 2000)]
+    names = [federation.write_vcf("cohort", samples, records, compression_level=1)]
+    names.append(federation.write_vcf("B", "B", map(format_snv, range(100, 10_000_000, 1200))))
+
+    def measure_read_size(name, end):
+        genome = federation.write_vcf(name, name, map(format_snv, range(100, end, 1200)))
+        manifest = federation.write_table(f"{name}.tsv", *names, genome)
+        command = [PREVIOUS_BINARY, "summarize", "--manifest", manifest, "--output", name]
+        subprocess.run(command, cwd=federation.directory, check=True)
+        federation.add_dataset("--summary", name, dataset_id=name)
+        initial_byte_count = federation.get_counters()["byte_count"]
+        request = {"kind": "exists", "region": "chr1", "filter": {"variant_types": ["INDEL"]}, "datasets": [name]}
+        assert federation.get_result(**request)["verdict"] != "present"
+        read_size = federation.get_counters()["byte_count"] - initial_byte_count
+        federation.run_command("dataset", "remove", name)
+        return read_size
+
+    whole_size, truncated_size = measure_read_size("whole", 10_000_000), measure_read_size("truncated", 8_500_000)
+    assert truncated_size < 3 * whole_size
+
+
+def test_rows_beside_a_truncated_genome_equal_those_of_the_files(federation):
+    """The rows of the cohort have lists, bitmaps and remainders of people, in a stratum that the gaps divide."""
+    generator, samples = random.Random(1), " ".join(f"P{index}" for index in range(200))
+    calls = [" ".join(generator.choices(["0/0", "0/1", "./."], [weight, 1, 1], k=200)) for weight in (1, 5, 100)]
+    records = [format_snv(position, generator.choice(calls)) for position in range(100, 500_000, 100)]
+    paths = [federation.write_vcf("cohort", samples, records)]
+    paths.append(federation.write_vcf("trio", "A B C", [format_reference_calls(100 * n, "") for n in range(1, 2000)]))
+    command = [PREVIOUS_BINARY, "summarize", "--manifest", federation.write_table("files.tsv", *paths)]
+    subprocess.run([*command, "--output", "rows"], cwd=federation.directory, check=True)
+    rows = []
+    for source in (["--summary", "rows"], paths):
+        federation.add_dataset(*source)
+        rows.append(federation.get_result(kind="records", region="chr1:195000-205000")["records"])
+        federation.run_command("dataset", "remove", "lab")
+    assert rows[0] == rows[1] != []

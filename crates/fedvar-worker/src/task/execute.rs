@@ -167,6 +167,7 @@ impl Execution<'_> {
     }
 
     /// The carriers of a region do not depend on the strata, so those of refined strata can come from stored totals.
+    /// A stored stratum has the gaps of all its people, so genotypes that it shows need no refinement either.
     async fn find_unrefined_hit(&self, context: &TaskContext) -> Result<Option<PartAnswer>, TaskError> {
         let operation = &self.task.operation;
         if !context.people.strata.is_refined
@@ -177,7 +178,9 @@ impl Execution<'_> {
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
         let answer = Box::pin(answer_operation(&context, operation)).await?;
-        Ok(matches!(&answer.value, TaskAnswer::Region(answer) if answer.has_carrier).then_some(answer))
+        let is_final =
+            matches!(&answer.value, TaskAnswer::Region(answer) if answer.has_carrier || answer.genotypes.has_genotypes);
+        Ok(is_final.then_some(answer))
     }
 
     fn describe_missing_contig(&self) -> TaskError {
