@@ -29,9 +29,9 @@ An unbounded margin would make each SNV query of a merged genome read its chromo
 
 **Tests.** The last four of `test_implied_lines.py`.
 
-## Open: files that 0.2 registered without a summary
+## Files that 0.2 registered without a summary
 
-A region deep inside a long junction can be "absent" until the dataset is registered again. For a file with only that breakend, the first query was "absent" and later ones were inconclusive.
+A region deep inside a long junction was "absent". For a file with only that breakend, the first query was "absent" and later ones were inconclusive.
 
 **Cause.** Their entries list no junctions, and do not tell breakends from other structural calls.
 
@@ -46,9 +46,13 @@ The tester of summaries found that worse than the bug, and it was undone with it
 | A file of 146 MB with one `<DEL>` and no breakend | An empty region is absent | Every unfiltered empty region of the contig was inconclusive. Most real cohorts are above the bound. |
 | Three shards with a `<DEL>` each, of which the third is deleted | The first shard's queries are complete | Its `records` query was partial, and so was each later count |
 
-**Not tried.** One scan in the background that stores the links in the catalog, as a new registration does.
+**Fix.** The catalog gives such a dataset unknown mates on every contig, and unknown junctions on each contig whose stored survey shows a structural caller. That needs no read.
 
-**Test.** `test_region_between_breakends_of_a_file_is_inconclusive` in `tests/known_bugs`.
+**Cost.** Until the dataset is registered again, these are inconclusive without a hit, even if it has no breakend: a breakend, a region filtered for `BND` or `SV`, and on the contigs with junctions one filtered for `DEL`, `DUP`, `CNV` or `INV`.
+
+**Not tried.** One scan in the background that stores the links in the catalog. It would read whole cohorts against their sites' daily limits without a steward's request.
+
+**Test.** `test_structural_region_of_a_file_is_inconclusive_until_it_is_registered_again`.
 
 ## Regions below many breakends of a summary of 0.2 were inconclusive and slow
 
@@ -61,7 +65,18 @@ still inconclusive above that limit, or if somebody has another structural varia
 
 **Test.** `test_region_below_many_filtered_breakends_is_absent`.
 
-## Open: a mate without a record, in data of 0.2
+## A mate without a record, in a summary of 0.2
 
-Such a mate can be named on any contig, so a worker would have to scan a whole dataset before its first empty region. That was not attempted:
-`test_mate_without_a_record_is_not_absent` in `tests/known_bugs`.
+**Fix.** A worker derives the links once from the Keys pages of all contigs with structural calls, up to 4 MiB, 128 contigs and 32 files. Beyond that, or with a symbolic breakend, whose CHR2 the summary lacks,
+the mates are unknown as above. A query with a hit reads no other file's summary for them.
+
+**Cost.** Those reads, once for each worker. A small dataset with several files' summaries has no hot block before them.
+
+**Tests.** `test_mate_without_a_record_is_not_absent`, and the last two of `test_previous_registrations.py`.
+
+## Open: unknown links do not apply to every query
+
+An unfiltered region, and a structural variant other than a breakend, can still be "absent" where the links are unknown. In such a summary, so can a region filtered for `DEL`, `DUP` or `INV` below a junction's only record.
+Such a link can be anywhere, so applying it would make every region without a hit inconclusive, for which the failed attempt was undone.
+
+**Test.** `test_unfiltered_region_between_breakends_of_a_file_is_inconclusive` in `tests/known_bugs`.

@@ -1,12 +1,20 @@
-# A dataset with over 500,000 unpaired breakends lacks their mates' positions
+# A dataset with over 500,000 unpaired breakends lacked their mates' positions
 
-**Found by** the developer of the limit of outage-34. A region without a filter, or a structural variant other than a breakend, can be "absent" at such a mate, as in version 0.2.
+**Found by** the developer of the limit of outage-34. A region without a filter, or a structural variant other than a breakend, was "absent" at such a mate, as in version 0.2.
 
-**Cause.** The dataset keeps only the contigs of the mates.
+**Cause.** The dataset kept only the contigs of the mates.
 
-**Open.** Applying those to every query would make each region without a hit inconclusive for the whole federation. A fix needs the links in pages of the summary, by the mate's position, which is a new part of the format and was not built.
+**Fix.** It keeps about 250,000 ranges that contain all mates and junctions, by closing the shortest gaps between them. They apply to every query that a mate applies to, and nothing applies outside them.
 
-**Test.** `test_unfiltered_region_at_one_of_too_many_mates` in `tests/known_bugs/test_wrong_absent.py`, which is expected to fail.
+**Options.** Applying the contigs to every query would make each region without a hit inconclusive for the whole federation. Refusing the dataset would exclude 450 ordinary genomes of a one-record caller.
+
+**Cost.** A range has no record, so it ignores withdrawals in the sheet, `people` and `pass_only`. For a million evenly random mates, the ranges cover about 40% of the genome by calculation.
+What a development build of 0.3 stored with only the contigs keeps them until the summary is written again, or the dataset of files is removed and registered.
+
+**Test.** `test_dataset_with_too_many_mates_keeps_their_ranges` in `test_structural_calls.py`.
+
+**Manta's joint files.** For two breakends of equal orientation, Manta writes each POS at the left end of their homology and each mate at its right end, so both counted as unpaired.
+Two records with MATEID and the same shift now pair, so only their POS counts, as in a single-sample file: `test_joint_pair_with_homology_has_no_unpaired_mate`.
 
 **Splitting the dataset.** The tester of outage-34 registered the same ID with fewer files, and the mate stayed "absent": the reused inspections had lost their links.
 Such a dataset now reads all its files again if one of them is removed or changed, which costs the time of a first registration.

@@ -4,8 +4,8 @@
 
 **Cause.** Every link was in the description, in the catalog and in each worker.
 
-**Fix.** A dataset with over 500,000 links keeps one for each contig that has a mate. On those contigs, a breakend's query and a region whose filter asks for `BND` are inconclusive without a hit. At that size, a genome has a mate in every 6 kb.
+**Fix.** A dataset with over 500,000 links keeps only [ranges of their mates](absent-42-position-of-one-of-too-many-mates.md).
 
-**Cost.** absent-42. A dataset of files still holds all links while it is registered, and keeps those from the lower breakend of a junction. The state of a summary keeps all links. Removing the links altogether would have brought absent-33 back for datasets of every size.
+**Cost.** A dataset of files still holds all links while it is registered, and keeps those from the lower breakend of a junction. The state of a summary keeps all links. Removing the links altogether would have brought absent-33 back for datasets of every size.
 
-**Test.** `test_dataset_with_too_many_mates_keeps_their_contigs` in `test_structural_calls.py`.
+**Test.** `test_dataset_with_too_many_mates_keeps_their_ranges` in `test_structural_calls.py`.

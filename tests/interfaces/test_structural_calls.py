@@ -169,18 +169,57 @@ def test_nearby_breakend_of_another_person_is_not_the_mate(federation):
         assert result["verdict"] == "inconclusive", source
 
 
-def test_dataset_with_too_many_mates_keeps_their_contigs(federation):
-    sources = write_sources(federation, [write_many_mates(federation)])
+def test_dataset_with_too_many_mates_keeps_their_ranges(federation):
+    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(990_000, contig="chr2")]), dataset_id="other")
+    records = ["chr1 8000 . A A[chrY:57000000[ . PASS . GT 0/1", "chr2 800000 . A ]chr2:700000]A . PASS . GT 0/1"]
+    name = federation.write_vcf("B", "B", [*records, "chrX 100 . A <DEL> . PASS END=900 GT 0/1"])
+    sources = write_sources(federation, [write_many_mates(federation), name])
+    types_by_region = {
+        "chr2:500-600": ["BND", "SV"],
+        "chr2:750000-750100": ["BND", "SV", "DEL"],
+        "chr2:900000-900100": [],
+        "chrY:56999000-57000000": ["BND", "SV"],
+    }
+    targets = ["chr2:500-600", "chr2:500:A:<BND>", "chr2:500050:A:<DEL> END=600000"]
+    expected = dict.fromkeys(targets, "inconclusive")
+    targets = ["chr2:900000-900100", "chr2:900000:A:<BND>", "chr2:900000:A:<DEL>", "chr1:950500:A:<BND>"]
+    expected |= dict.fromkeys(targets, "absent")
     # The second registration of the files reuses their inspections.
     for source in [sources[0], *sources]:
         assert register_source(federation, source).returncode == 0
-        for variant_type, verdict in {"BND": "inconclusive", "SV": "inconclusive", "DEL": "absent"}.items():
-            for region in ("chr2:500-600", "chr2:900000-900100"):
+        for region, inconclusive_types in types_by_region.items():
+            for variant_type in ("BND", "SV", "DEL"):
                 result = federation.get_result(region=region, filter={"variant_types": [variant_type]})
+                verdict = "inconclusive" if variant_type in inconclusive_types else "absent"
                 assert result["verdict"] == verdict, (source, variant_type, region)
-        expected = {"chr2:900000:A:<BND>": "inconclusive", "chr2:900000:A:<DEL>": "absent"}
-        for variant, verdict in (expected | {"chr1:950500:A:<BND>": "absent"}).items():
-            assert federation.get_result(variant=variant)["verdict"] == verdict, (source, variant)
+        assert {target: federation.get_result(target=target)["verdict"] for target in expected} == expected, source
+
+
+def test_many_mates_count_only_for_their_carrier(federation):
+    positions = range(1000, 3_000_000, 3000)
+    records = [f"chr1 {position} . A A[chr2:{position}[ . PASS . GT 0/0 0/1 0/0" for position in positions]
+    records.append("chr1 3000000 . A A[chr2:500[ . PASS . GT 0/0 0/0 0/1")
+    records.append("chr2 9000 . A <DEL> . PASS END=9900 GT 0/1 0/0 0/0")
+    names = [federation.write_vcf("cohort", "A B C", records)]
+    names.append(federation.write_vcf("D", "D", ["chr1 700 . A A[chr2:700[ . PASS . GT 0/1"]))
+    federation.write_table("samples.tsv", "sample withdrawn arm", "A no a", "B yes b", "C no c", "D no d")
+    for source in write_sources(federation, names):
+        process = register_source(federation, source, "--samples", "samples.tsv", "--queryable-columns", "arm")
+        assert process.returncode == 0, process.stderr
+        for arm, verdict in {"a": "absent", "c": "inconclusive", "d": "inconclusive"}.items():
+            request = {"filter": {"variant_types": ["BND"]}, "people": {"arm": sorted({"a", arm})}}
+            assert federation.get_result(region="chr2:1-3000000", **request)["verdict"] == verdict, (source, arm)
+
+
+def test_joint_pair_with_homology_has_no_unpaired_mate(federation):
+    """Manta writes each POS at the left end of the homology, and each mate at its right end."""
+    records = [
+        "chr1 1000 a A A]chr2:5003] . PASS MATEID=b;HOMLEN=3 GT 0/0 0/1",
+        "chr2 5000 b A A]chr1:1003] . PASS MATEID=a;HOMLEN=3 GT 0/0 0/1",
+    ]
+    expected = {"chr2:4900-5100": "present", "chr2:5003:A:<BND>": "inconclusive", "chr2:5001-5100": "absent"}
+    names = [federation.write_vcf("cohort", "A B", records)]
+    check_verdicts(federation, names, expected, filter={"variant_types": ["BND"]})
 
 
 def test_dataset_regains_its_mates_without_the_file_that_has_too_many(federation):

@@ -72,3 +72,10 @@ def test_withdrawn_person_hides_no_gap(federation):
         register_summary(federation, "sparse-files", *withdrawn_people)
         assert collect_verdicts(federation, "chr1:500001:A:G") == {expected}, withdrawn_people
         assert collect_verdicts(federation, "chr1:50001:A:G") == {"absent"}
+
+
+def test_mate_without_a_record_is_not_absent(federation):
+    """P1 has a breakend at chr1:1000 whose mate is chr2:5000, and a deletion at chr2:100."""
+    register_summary(federation, "unpaired-mate")
+    for region, expected in {"chr2:4900-5100": "inconclusive", "chr2:5001-5100": "absent"}.items():
+        assert federation.get_result(region=region, filter={"variant_types": ["SV"]})["verdict"] == expected

@@ -40,11 +40,3 @@ def test_call_without_reads_beside_a_carrier_is_missing(federation):
     federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     federation.check_not_absent(variant="chr1:100:A:G")
-
-
-@mark_known_bug("absent-18: a summary of 0.2 does not link a breakend to a mate without a record")
-def test_mate_without_a_record_is_not_absent(federation):
-    """P1 has a breakend at chr1:1000 whose mate is chr2:5000, and a deletion at chr2:100."""
-    copy_summary(federation, "unpaired-mate")
-    federation.add_dataset("--summary", "summary")
-    federation.check_not_absent(region="chr2:4900-5100", filter={"variant_types": ["SV"]})

@@ -7,7 +7,6 @@ import pytest
 from conftest import write_reference
 
 from .harness import check_promise, mark_known_bug
-from .many_mates import write_many_mates
 
 
 @mark_known_bug("absent-9: in data of version 0.2, a structural caller's empty file or short calls can cover SNVs")
@@ -32,10 +31,3 @@ def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
     federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
     federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 1009 . TT T . PASS . GT 0/1"]))
     federation.check_not_absent(region="chr1:1001-1200")
-
-
-@mark_known_bug("absent-42: a dataset with over 500,000 unpaired breakends lacks their mates' positions")
-def test_unfiltered_region_at_one_of_too_many_mates(federation):
-    federation.add_dataset(federation.write_vcf("P1", "P1", ["chr2 900000 . A G . PASS . GT 0/1"]), dataset_id="other")
-    federation.add_dataset(write_many_mates(federation))
-    federation.check_not_absent(region="chr2:500-600")

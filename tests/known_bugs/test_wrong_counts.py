@@ -18,13 +18,3 @@ def test_count_of_unverified_dataset(federation):
     federation.add_dataset(federation.write_vcf("cohort", "P1 P2", records), "--trust-index")
     carrier_count = federation.get_result(region="chr1:19950-20050")["carrier_count"]
     check_promise(carrier_count in (None, 2), carrier_count)
-
-
-@mark_known_bug("count-31: over 256 mates in a region make it inconclusive, even those of a withdrawn person")
-def test_many_mates_of_a_withdrawn_person(federation):
-    records = [f"chr1 {position} . A A[chr2:{position}[ . PASS . GT 0/0 0/1" for position in range(1000, 1300)]
-    name = federation.write_vcf("cohort", "A B", [*records, "chr2 9000 . A <DEL> . PASS END=9900 GT 0/1 0/0"])
-    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
-    federation.add_dataset(name, "--samples", "samples.tsv")
-    result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
-    check_promise(result["verdict"] == "absent", result)

@@ -65,6 +65,23 @@ def upgraded_cluster(tmp_path_factory):
     )
     name = write_vcf(site, "filtered", [(1001 + index, *junction[1:]) for index in range(100)], "LowQual")
     subprocess.run([PREVIOUS_BINARY, "summarize", name], cwd=site, check=True)
+    for name, records in {"merged": [junction, *SNVS], "structural": [junction], "small": SNVS}.items():
+        sources[name] = {"files": [{"path": write_vcf(site, name, records)}]}
+    deletions = [(position, "<DEL>", "0/1 0/0") for position in (100, 9_500_000)]
+    for name, allele in {"spelled": "]chr1:1001]A", "symbolic": "<TRA>"}.items():
+        for suffix in ("file", "dataset"):
+            path = write_vcf(site, f"{name}-{suffix}", [(9_000_000, allele, "0/0 0/1"), *deletions, *SNVS])
+        subprocess.run([PREVIOUS_BINARY, "summarize", f"{name}-file.vcf.gz"], cwd=site, check=True)
+        file = {"path": f"{name}-file.vcf.gz", "summary_path": f"{name}-file.vcf.gz.fvs"}
+        (site / "files.tsv").write_text(path)
+        subprocess.run(
+            [PREVIOUS_BINARY, "summarize", "--manifest", "files.tsv", "--output", name], cwd=site, check=True
+        )
+        sources |= {f"{name}-file": {"files": [file]}, f"{name}-dataset": {"summary_path": name}}
+    paths = [write_vcf(site, f"shard{index}", [(1000 + index, "<DEL>", "0/1 0/0")]) for index in range(33)]
+    for path in paths:
+        subprocess.run([PREVIOUS_BINARY, "summarize", path, "--threads", "1"], cwd=site, check=True)
+    sources["many"] = {"files": [{"path": path, "summary_path": f"{path}.fvs"} for path in paths]}
     with start_upgraded_cluster(directory, sources):
         yield
 
@@ -86,3 +103,38 @@ def test_region_below_many_filtered_breakends_is_absent():
     for pass_only, expected in [(True, "absent"), (False, "inconclusive")]:
         result = get_result("filtered", "chr1:8000100-8000200", pass_only=pass_only, filter={"variant_types": ["SV"]})
         assert result["verdict"] == expected, result
+
+
+def collect_verdicts(dataset, region, variant_type=None):
+    request = {"filter": {"variant_types": [variant_type]}} if variant_type else {}
+    return {get_result(dataset, region, kind, **request)["verdict"] for kind in ("exists", "count", "records")}
+
+
+@pytest.mark.parametrize("dataset", ["merged", "structural"])
+def test_structural_region_of_a_file_is_inconclusive_until_it_is_registered_again(dataset):
+    for variant_type in ("SV", "DEL", "BND"):
+        assert collect_verdicts(dataset, "chr1:8000100-8000200", variant_type) == {"inconclusive"}
+    assert collect_verdicts("merged", "chr1:8000100-8000200", "SNV") == {"absent"}
+    assert collect_verdicts("merged", "chr1:9000100-9000200") == {"absent"}
+    assert collect_verdicts("small", "chr1:8000100-8000200") == {"absent"}
+    body = {"site": "s1", "assembly": "test", "files": [{"path": f"{dataset}.vcf.gz"}], "whole_genome": True}
+    assert call_api("PUT", f"/v1/datasets/{dataset}?wait=60", body)["state"] == "active"
+    assert collect_verdicts(dataset, "chr1:8000100-8000200", "SV") == {"inconclusive"}
+    assert collect_verdicts(dataset, "chr1:8000100-8000200", "INV") == {"absent"}
+    assert collect_verdicts(dataset, "chr1:9000100-9000200", "SV") == {"absent"}
+
+
+@pytest.mark.parametrize("source", ["file", "dataset"])
+def test_summary_has_the_junction_of_its_higher_breakend(source):
+    dataset = f"spelled-{source}"
+    for variant_type in (None, "SV", "DEL"):
+        assert collect_verdicts(dataset, "chr1:8000100-8000200", variant_type) == {"inconclusive"}
+        assert collect_verdicts(dataset, "chr1:9000100-9000200", variant_type) == {"absent"}
+    assert collect_verdicts(dataset, "chr1:1001-1100", "BND") == {"inconclusive"}
+    assert collect_verdicts(dataset, "chr1:8000100-8000200", "INV") == {"absent"}
+
+
+@pytest.mark.parametrize("dataset", ["symbolic-file", "symbolic-dataset", "many"])
+def test_summary_with_unknown_mates_is_inconclusive_for_breakends(dataset):
+    assert collect_verdicts(dataset, "chr1:8000100-8000200", "BND") == {"inconclusive"}
+    assert collect_verdicts(dataset, "chr1:8000100-8000200", "INV") == {"absent"}

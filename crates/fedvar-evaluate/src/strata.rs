@@ -493,6 +493,10 @@ impl Group {
         Self { withdrawn, ..self }
     }
 
+    pub fn contains(&self, person: u32) -> bool {
+        self.people.contains(person)
+    }
+
     /// Returns whether the group has every person of `strata`, so that the stored counts are its own.
     pub fn is_everybody(&self, strata: &Strata) -> bool {
         self.person_counts == strata.person_counts

@@ -104,6 +104,19 @@ impl Assembly {
         self.can_have_contig(&link.mate_contig).then_some(link)
     }
 
+    /// Like [`Self::resolve_mate`], but `link` can stand for a range, whose pseudoautosomal parts are added on X.
+    pub fn resolve_summary_link(&self, link: &BreakendLink) -> Vec<BreakendLink> {
+        if link.has_record() || link.is_for_whole_contig() {
+            return Vec::from_iter(self.resolve_mate(link.clone()));
+        }
+        let (key, range) = (self.resolve_alias(link.mate_contig.clone()), link.get_mate_span());
+        let assembly = HumanAssembly::from_name(&self.id).filter(|_| key.as_str() == "Y");
+        let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
+        let moved_ranges = regions.filter_map(|region| Some((ContigKey::new("X"), region.move_to_x(range)?)));
+        let ranges = moved_ranges.chain([(key, range)]).filter(|(key, _)| self.can_have_contig(key));
+        ranges.map(|(key, range)| BreakendLink::for_range(key, range, link.junction_type)).collect()
+    }
+
     /// Returns the contig that a file calls `name`.
     pub fn resolve_contig(&self, name: &str) -> Result<ContigKey, AccessionError> {
         resolve_contig(&self.id, name).map(|key| self.resolve_alias(key))

@@ -201,17 +201,20 @@ pub struct DatasetFiles {
     #[serde(default, with = "AddedIn::<3>")]
     pub arrival: Option<RequestArrival>,
     /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig. A dataset
-    /// of files has only the links that stand for whole contigs.
+    /// of files has only the links that stand for ranges or whole contigs.
     #[serde(default, with = "crate::version::OmittedBefore::<3>")]
     pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }
 
 impl DatasetFiles {
-    /// Returns all [`crate::file::FileContig::breakend_links`] and `summary_links`, each with its own contig.
-    pub fn iter_breakend_links(&self) -> impl Iterator<Item = (&ContigKey, &BreakendLink)> {
-        let contigs = self.files.iter().flat_map(|file| &file.contigs);
-        let links = contigs.flat_map(|contig| contig.breakend_links.iter().map(|link| (&contig.key, link)));
-        links.chain(self.summary_links.iter().map(|(key, link)| (key, link)))
+    /// Returns all [`crate::file::FileContig::breakend_links`] and `summary_links`, each after the number of its
+    /// file and its own contig.
+    pub fn iter_breakend_links(&self) -> impl Iterator<Item = (Option<u32>, &ContigKey, &BreakendLink)> {
+        let contigs = (0..).zip(&self.files).flat_map(|(number, file)| std::iter::repeat(number).zip(&file.contigs));
+        let links = contigs.flat_map(|(number, contig)| {
+            contig.breakend_links.iter().map(move |link| (Some(number), &contig.key, link))
+        });
+        links.chain(self.summary_links.iter().map(|(key, link)| (None, key, link)))
     }
 
     /// Adds the next page of the same dataset.

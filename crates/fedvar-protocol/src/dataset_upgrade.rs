@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_GAP_LENGTH, RecordKinds};
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::variant_type::VariantType;
 use serde::Deserialize;
 
 use crate::catalog::Assembly;
@@ -41,8 +43,32 @@ pub(crate) fn upgrade_dataset(dataset: &mut Dataset, files: &mut Arc<DatasetFile
     if let [2, record @ ..] = &*files.registration_record
         && let Ok(RecordPrefix { measurements, .. }) = run_with_version(2, || codec::decode_prefix(record))
     {
+        add_unknown_links(dataset, Arc::make_mut(files), &measurements);
         restrict_coverage(dataset, Arc::make_mut(files), assembly, measurements);
     }
+}
+
+/// Version 0.2 did not record the breakends of a structural caller's file, so without a summary of that file, a mate
+/// can be on any contig, and a junction on each with such calls.
+fn add_unknown_links(dataset: &Dataset, files: &mut DatasetFiles, measurements: &[Option<FileMeasurements>]) {
+    let unsummarized_files = files.files.iter().zip(measurements).filter(|(file, _)| file.summary.is_none());
+    let contigs = unsummarized_files.flat_map(|(_, file)| file).flat_map(|file| &file.survey.contigs);
+    let contigs = contigs.filter(|contig| contig.survey.kinds.shows_structural_caller());
+    let structural_keys = BTreeSet::from_iter(contigs.map(|contig| &contig.key));
+    if structural_keys.is_empty() {
+        return;
+    }
+    let list_links = |key: &ContigKey| {
+        let junction_types: &[_] = match structural_keys.contains(key) {
+            true => &[Some(VariantType::Del), Some(VariantType::Dup), Some(VariantType::Inv)],
+            false => &[None],
+        };
+        let link = BreakendLink::for_whole_contig(key.clone());
+        junction_types
+            .iter()
+            .map(move |&junction_type| (link.mate_contig.clone(), BreakendLink { junction_type, ..link.clone() }))
+    };
+    files.summary_links = dataset.contigs.keys().flat_map(list_links).collect();
 }
 
 /// Moves the records that version 0.1 kept under a name such as `XY`, or in a pseudoautosomal region of Y, to the

@@ -84,11 +84,12 @@ pub enum FieldKey {
     MatePosition,
     /// ExpansionHunter's name of a tandem repeat.
     ExpansionId,
+    MateId,
 }
 
-const FIELD_NAMES: [&str; 19] = [
+const FIELD_NAMES: [&str; 20] = [
     "GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID",
-    "END2", "POS2", "REPID",
+    "END2", "POS2", "REPID", "MATEID",
 ];
 
 impl FieldKey {

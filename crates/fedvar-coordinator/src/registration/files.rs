@@ -225,7 +225,7 @@ fn iter_links(files: &[InspectedFile]) -> impl Iterator<Item = &BreakendLink> {
     files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.breakend_links)
 }
 
-/// Replaces more than [`MAX_UNPAIRED_LINK_COUNT`] links by their mates' contigs. Those that start a junction stay.
+/// Replaces more than [`MAX_UNPAIRED_LINK_COUNT`] links by ranges of their mates. Those that start a junction stay.
 fn limit_links(draft: &mut DatasetDraft, files: &mut [InspectedFile]) {
     let starts_junction = |link: &BreakendLink| link.junction_type.is_some() && link.position < link.mate_position;
     let iter_mates = || iter_links(files).filter(|link| !starts_junction(link));

@@ -2,7 +2,6 @@
 
 use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
@@ -131,9 +130,10 @@ fn apply_description(
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
     }
-    let resolve_mate =
-        |(key, link): &(ContigKey, BreakendLink)| Some((key.clone(), draft.assembly.resolve_mate(link.clone())?));
-    draft.files.summary_links = description.unpaired_links.iter().filter_map(resolve_mate).collect();
+    for (key, link) in &description.unpaired_links {
+        let links = draft.assembly.resolve_summary_link(link);
+        draft.files.summary_links.extend(links.into_iter().map(|link| (key.clone(), link)));
+    }
     target_contigs.extend(draft.files.summary_links.iter().map(|(_, link)| link.mate_contig.clone()));
     // The people of a file whose records on a contig are ignored must not count as reference there.
     for name in &description.survey.ignored_contigs {

@@ -347,7 +347,12 @@ impl<'a> RecordCollector<'a> {
             let link =
                 BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate, site.is_passing());
             let link = link.or_else(|| parse_symbolic_link(site, name));
-            self.breakend_links.extend(link.map(|link| BreakendLink { position: variant.position, ..link }));
+            let has_mate_id = site.get_info_text(FieldKey::MateId).is_some();
+            self.breakend_links.extend(link.map(|link| BreakendLink {
+                position: variant.position,
+                has_mate_id,
+                ..link
+            }));
         }
     }
 

@@ -143,6 +143,7 @@ pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> 
         position: site.position(),
         junction_type: None,
         is_passing: site.is_passing(),
+        has_mate_id: false,
     })
 }
 

@@ -41,6 +41,29 @@ pub(crate) struct FilePart {
     contig_index: u32,
 }
 
+/// A link, and where its record is.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkedRecord {
+    pub contig: ContigKey,
+    pub link: BreakendLink,
+    /// `None` for a link of the whole dataset.
+    pub file_number: Option<u32>,
+}
+
+/// Links by the contig of their mates.
+pub(crate) type LinkIndex = foldhash::HashMap<ContigKey, IntervalTree<LinkedRecord>>;
+
+pub(crate) fn index_links(records: impl IntoIterator<Item = LinkedRecord>) -> LinkIndex {
+    let mut records_by_contig: foldhash::HashMap<_, BTreeSet<_>> = Default::default();
+    for record in records {
+        records_by_contig.entry(record.link.mate_contig.clone()).or_default().insert(record);
+    }
+    let build_tree = |records: BTreeSet<LinkedRecord>| {
+        IntervalTree::new(records.into_iter().map(|record| (record.link.get_mate_span(), record)))
+    };
+    records_by_contig.into_iter().map(|(key, records)| (key, build_tree(records))).collect()
+}
+
 pub(crate) struct LoadedContig {
     pub key: ContigKey,
     pub shards: Grid,
@@ -55,8 +78,8 @@ pub(crate) struct LoadedContig {
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
-    /// The linked breakends whose mates are on this contig, each with its own contig.
-    pub breakend_links: IntervalTree<(ContigKey, BreakendLink)>,
+    /// The linked breakends whose mates are on this contig.
+    pub breakend_links: IntervalTree<LinkedRecord>,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -90,7 +113,12 @@ pub(crate) struct LoadedDataset {
     pub reference: Option<Arc<Reference>>,
     /// Sorted by key.
     pub contigs: Vec<LoadedContig>,
+    /// The catalog has links, or `version_3_links` can have some.
     pub has_breakend_links: bool,
+    /// The file numbers of the summaries that can have breakends.
+    pub structural_summaries: Vec<u32>,
+    /// Derived when a query of a summary of version 3 first needs them.
+    pub version_3_links: OnceLock<LinkIndex>,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
@@ -118,11 +146,14 @@ impl LoadedDataset {
                 entries_by_contig.entry(&contig.key).or_default().push((file, contig, part));
             }
         }
-        let mut links_by_contig: foldhash::HashMap<_, BTreeSet<_>> = Default::default();
-        for (key, link) in files.iter_breakend_links() {
-            links_by_contig.entry(&link.mate_contig).or_default().insert((key, link));
-        }
-        let has_breakend_links = !links_by_contig.is_empty();
+        let mut links_by_contig = index_links(files.iter_breakend_links().map(|(file_number, contig, link)| {
+            LinkedRecord { contig: contig.clone(), link: link.clone(), file_number }
+        }));
+        let summarized_files =
+            (0..).zip(&files.files).filter(|(_, file)| file.summary.is_some() && file.content.covers_structural);
+        let structural_summaries =
+            Vec::from_iter(summarized_files.map(|(number, _)| number).chain(files.summary.is_some().then_some(0)));
+        let has_breakend_links = !links_by_contig.is_empty() || !structural_summaries.is_empty();
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
@@ -153,10 +184,7 @@ impl LoadedDataset {
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
-                breakend_links: IntervalTree::new(
-                    (links_by_contig.remove(key).into_iter().flatten())
-                        .map(|(key, link)| (link.get_mate_span(), (key.clone(), link.clone()))),
-                ),
+                breakend_links: links_by_contig.remove(key).unwrap_or_else(|| IntervalTree::new(std::iter::empty())),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(
                     entries.iter().map(|&(file, contig, part)| (get_interval(file, contig), part)),
@@ -167,6 +195,8 @@ impl LoadedDataset {
             load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
             contigs: contigs.collect(),
             has_breakend_links,
+            structural_summaries,
+            version_3_links: OnceLock::new(),
             definition,
             reference,
             versions: FileVersions::new(

@@ -1,11 +1,11 @@
 //! Finds the mates and the junctions in a target that its own read lacks, by reading the record that names each.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use fedvar_evaluate::{EvaluationOptions, RelatedVariant, RowKey};
-use fedvar_genome::breakend_link::BreakendLink;
+use fedvar_evaluate::{RelatedVariant, RowKey};
+use fedvar_genome::breakend_link::LINKING_CLASSES;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
@@ -15,28 +15,70 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::context::TaskContext;
 use super::execute::Execution;
 use super::split::answer_operation;
+use crate::dataset::LinkedRecord;
+use crate::source::summary::mates::{load_version_3_links, needs_other_summaries};
 
-/// The classes of the records that can name a mate.
-const LINKING_CLASSES: [VariantClass; 2] = [VariantClass::Breakend, VariantClass::OtherSymbolic];
-const MAX_CONCURRENT_LINK_COUNT: usize = 8;
-/// Among more breakends than this, somebody is assumed to carry one.
-const MAX_CHECKED_LINK_COUNT: usize = 256;
+const JUNCTION_CLASSES: [VariantClass; 3] =
+    [VariantClass::SymbolicDeletion, VariantClass::Duplication, VariantClass::Inversion];
+const MAX_CONCURRENT_LINK_COUNT: usize = 32;
 
-/// Returns the links whose mate, or whose junction, the filter can keep in `selection`.
-pub(super) fn select_links(context: &TaskContext, selection: Selection) -> Vec<(ContigKey, BreakendLink)> {
+fn find_links(context: &TaskContext, interval: Interval) -> Vec<LinkedRecord> {
     let contig = context.get_contig();
-    let mut links = contig.breakend_links.find_overlapping(selection.interval);
-    links.retain(|(key, link)| {
-        if link.is_for_whole_contig() {
-            let types = context.options.get_types();
-            return types != TypeSet::ALL && types.contains(VariantClass::Breakend.into());
-        }
-        let junction = link.create_junction().filter(|_| *key == contig.key);
-        junction.into_iter().chain([link.create_mate()]).any(|variant| {
-            selection.selects(variant.span()) && context.options.may_keep_junction(&contig.key, &variant)
-        })
-    });
-    links
+    let derived_links = context.access.dataset.version_3_links.get().and_then(|index| index.get(&contig.key));
+    derived_links.into_iter().chain([&contig.breakend_links]).flat_map(|tree| tree.find_overlapping(interval)).collect()
+}
+
+/// The links whose mate, or whose junction, the filter of `context` can keep in `selection`.
+pub(super) struct LinkSelection<'a> {
+    context: &'a TaskContext,
+    selection: Selection,
+    keeps_mates: bool,
+    junction_types: TypeSet,
+}
+
+pub(super) fn select_links(context: &TaskContext, selection: Selection) -> LinkSelection<'_> {
+    let types = context.options.get_types();
+    let junction_types = types.intersect(TypeSet::from_iter(JUNCTION_CLASSES));
+    LinkSelection { context, selection, keeps_mates: types.contains(VariantClass::Breakend.into()), junction_types }
+}
+
+impl LinkSelection<'_> {
+    /// Considers only the loaded links, and returns false if loading the others would read further files.
+    pub(super) fn is_empty(&self) -> bool {
+        self.list_records(self.context.options.get_types()).is_empty()
+            && !needs_other_summaries(self.context, self.selection.interval)
+    }
+
+    /// Unknown links apply only if `queried_types` are not all types, or every region without a hit would be inconclusive.
+    fn list_records(&self, queried_types: TypeSet) -> Vec<LinkedRecord> {
+        let Self { context, selection, keeps_mates, junction_types } = *self;
+        let (key, mut records) = (&context.get_contig().key, find_links(context, selection.interval));
+        records.retain(|LinkedRecord { contig, link, .. }| {
+            if !link.has_record() {
+                return (queried_types != TypeSet::ALL || !link.is_for_whole_contig())
+                    && (keeps_mates || junction_types.overlaps(TypeSet::from_types(link.junction_type.as_slice())));
+            }
+            let junction = link.create_junction().filter(|_| contig == key);
+            let mut variants = junction.into_iter().chain([link.create_mate()]);
+            variants
+                .any(|variant| selection.selects(variant.span()) && context.options.may_keep_junction(key, &variant))
+        });
+        records
+    }
+}
+
+/// Returns false if the file with `file_number` has people, and each is withdrawn or not selected.
+fn may_select_file(context: &TaskContext, file_number: u32) -> bool {
+    let (dataset, remaining_people) = (&context.access.dataset, context.people.remaining_people.as_ref());
+    let file = dataset.get_file(file_number);
+    // `remaining_people` lacks the people without a record on the mate's contig.
+    let groups = context.groups.as_ref().filter(|groups| remaining_people.is_none_or(|all| !Arc::ptr_eq(groups, all)));
+    let is_selected = |column| {
+        let person = dataset.files.sample_numberings[&file.sample_list_digest].get_person(column).0;
+        dataset.files.withdrawn.binary_search(&person).is_err()
+            && groups.is_none_or(|groups| groups.iter().any(|group| group.contains(person)))
+    };
+    !file.has_people() || (0..file.sample_count).any(is_selected)
 }
 
 impl Execution<'_> {
@@ -46,38 +88,33 @@ impl Execution<'_> {
         lookups: &[Lookup],
         answer: &mut TaskAnswer,
     ) -> Result<(), TaskError> {
-        let (dataset, key) = (&self.access.dataset, &self.task.contig);
-        let (TaskAnswer::Lookup(runs), Some(contig_number)) = (answer, dataset.find_contig_number(key)) else {
+        let (TaskAnswer::Lookup(runs), key) = (answer, &self.task.contig) else { return Ok(()) };
+        let classify = |lookup: &Lookup| RowKey::new(&lookup.variant, Default::default()).classify();
+        if lookups.iter().all(|lookup| TypeSet::SMALL.contains(classify(lookup))) {
             return Ok(());
-        };
-        let find_links = |(index, lookup): (usize, &Lookup)| {
-            let mut links = dataset.contigs[contig_number as usize].breakend_links.find_overlapping(lookup.interval);
-            if links.is_empty() {
-                return None;
+        }
+        let Some(context) = self.open_contig(key).await? else { return Ok(()) };
+        let mut results = std::mem::take(runs).into_vec();
+        for (lookup, result) in lookups.iter().zip(&mut results) {
+            let types = classify(lookup);
+            if result.counts.exists() || TypeSet::SMALL.contains(types) {
+                continue;
             }
-            let types = RowKey::new(&lookup.variant, Default::default()).classify();
-            if TypeSet::SMALL.contains(types) {
-                return None;
-            }
+            load_version_3_links(&context, lookup.interval).await?;
+            let mut links = find_links(&context, lookup.interval);
             let matcher = VariantMatcher::new(key, &lookup.variant, lookup.other_reading.as_deref(), None);
-            links.retain(|(_, link)| {
+            links.retain(|LinkedRecord { link, .. }| {
                 if link.is_for_whole_contig() {
                     return types.overlaps(TypeSet::from_iter(LINKING_CLASSES));
                 }
-                let mate = link.create_mate();
-                matcher.matches(&mate) || matcher.relate(key, &mate, Default::default()).is_some()
+                let mates = [lookup.variant.position, lookup.variant.end].map(|end| link.create_nearest_mate(end));
+                mates
+                    .iter()
+                    .any(|mate| matcher.matches(mate) || matcher.relate(key, mate, Default::default()).is_some())
             });
-            Some((index, links))
-        };
-        let searches = Vec::from_iter(lookups.iter().enumerate().filter_map(find_links));
-        if searches.is_empty() {
-            return Ok(());
-        }
-        let mut results = std::mem::take(runs).into_vec();
-        for (index, links) in searches {
-            if !results[index].counts.exists() && self.has_carried_link(links).await? {
-                let related = RelatedVariant::from_withdrawn_evidence(&lookups[index].variant);
-                results[index].details.get_or_insert_default().related_variants.push(related);
+            if self.has_carried_record(&context, links).await? {
+                let related = RelatedVariant::from_withdrawn_evidence(&lookup.variant);
+                result.details.get_or_insert_default().related_variants.push(related);
             }
         }
         *runs = results.into_iter().collect();
@@ -85,15 +122,27 @@ impl Execution<'_> {
     }
 
     /// Returns whether one of the task's people may carry one of `links`.
-    pub(super) async fn has_carried_link(&self, links: Vec<(ContigKey, BreakendLink)>) -> Result<bool, TaskError> {
-        if links.iter().any(|(_, link)| link.is_for_whole_contig()) {
+    pub(super) async fn has_carried_link(&self, links: LinkSelection<'_>) -> Result<bool, TaskError> {
+        if links.keeps_mates || links.junction_types != TypeSet::NONE {
+            load_version_3_links(links.context, links.selection.interval).await?;
+        }
+        self.has_carried_record(links.context, links.list_records(self.task.options.get_types())).await
+    }
+
+    async fn has_carried_record(&self, context: &TaskContext, mut links: Vec<LinkedRecord>) -> Result<bool, TaskError> {
+        let mut is_selected_by_file = BTreeMap::new();
+        let mut is_selected =
+            |number| *is_selected_by_file.entry(number).or_insert_with(|| may_select_file(context, number));
+        links.retain(|record| {
+            (record.link.is_passing || !self.task.options.pass_only) && record.file_number.is_none_or(&mut is_selected)
+        });
+        if links.iter().any(|record| !record.link.has_record()) {
             return Ok(true);
         }
-        let links = links.into_iter().filter(|(_, link)| link.is_passing || !self.task.options.pass_only);
-        let mut loci = BTreeSet::from_iter(links.map(|(key, link)| (key, link.position)));
+        let mut loci = BTreeSet::from_iter(links.into_iter().map(|record| (record.contig, record.link.position)));
         // Somebody usually carries the first, so it is read alone.
         let Some((key, position)) = loci.pop_first() else { return Ok(false) };
-        if loci.len() >= MAX_CHECKED_LINK_COUNT || self.has_breakend(key, position).await? {
+        if self.has_breakend(key, position).await? {
             return Ok(true);
         }
         let searches = stream::iter(loci).map(|(key, position)| self.has_breakend(key, position));
@@ -103,18 +152,7 @@ impl Execution<'_> {
     /// Returns whether one of the task's people may carry a breakend at `position` of `contig`.
     async fn has_breakend(&self, contig: ContigKey, position: u64) -> Result<bool, TaskError> {
         let Some(context) = self.open_contig(&contig).await? else { return Ok(false) };
-        let filter = VariantFilter {
-            variant_types: TypeSet::from_iter(LINKING_CLASSES),
-            lengths: 0..=u64::MAX,
-            positions: position..=position,
-            ends: 0..=u64::MAX,
-            reference: None,
-            alternate: None,
-            overlap: None,
-        };
-        let pass_only = context.options.pass_only;
-        let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
-        let context = TaskContext { options: options.into(), right_margin: 0, ..context };
+        let context = context.replace_filter(TypeSet::from_iter(LINKING_CLASSES), 0..=u64::MAX, position..=position);
         let operation = Operation::Exists(Selection::starting_in(Interval::new(position, position)));
         let TaskAnswer::Region(answer) = Box::pin(answer_operation(&context, &operation)).await?.value else {
             unreachable!("a selection has a region's answer")

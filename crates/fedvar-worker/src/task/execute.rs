@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::{CombinedPeople, EvaluationOptions, Evaluator, Group, RowBatch, RowCursor, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::variant_type::TypeSet;
@@ -293,20 +292,9 @@ impl Execution<'_> {
             && let Some(y_context) = self.open_contig(&ContigKey::new("Y")).await?
         {
             let own_filter = context.options.filter.as_deref();
-            let filter = VariantFilter {
-                variant_types: own_filter
-                    .map_or(TypeSet::ALL, |filter| filter.variant_types)
-                    .intersect(TypeSet::STRUCTURAL),
-                lengths: own_filter.map_or(0..=u64::MAX, |filter| filter.lengths.clone()),
-                positions: 0..=region.on_y.start - 1,
-                ends: 0..=u64::MAX,
-                reference: None,
-                alternate: None,
-                overlap: None,
-            };
-            let pass_only = context.options.pass_only;
-            let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
-            let y_context = TaskContext { options: options.into(), right_margin: 0, ..y_context };
+            let types = own_filter.map_or(TypeSet::ALL, |filter| filter.variant_types).intersect(TypeSet::STRUCTURAL);
+            let lengths = own_filter.map_or(0..=u64::MAX, |filter| filter.lengths.clone());
+            let y_context = y_context.replace_filter(types, lengths, 0..=region.on_y.start - 1);
             let position = part.start - region.on_x.start + region.on_y.start;
             let selection = Selection::overlapping(Interval::new(position, position));
             let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;

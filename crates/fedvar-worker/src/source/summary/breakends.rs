@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use fedvar_evaluate::EvaluationOptions;
-use fedvar_formats::summary::{AnySummary, PageRead, Section, find_structural_variants};
+use fedvar_formats::summary::{AnySummary, PageRead, PagedContig, Section, find_structural_variants};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::breakend::infer_junction;
+use fedvar_genome::breakend_link::{BreakendLink, LINKING_CLASSES};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass, is_tandem_repeat};
 use fedvar_protocol::task::{DataFailure, Operation, Selection, TaskError};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -27,7 +27,10 @@ const MAX_CHECKED_BREAKEND_COUNT: usize = 1024;
 const MAX_CONCURRENT_CHECK_COUNT: usize = 32;
 
 /// What follows from the structural variants of one contig. It has no bases or people, and outlives the TTL.
-struct StructuralIndex {
+pub(super) struct StructuralIndex {
+    pub links: Vec<BreakendLink>,
+    /// Such a record can name its mate in INFO, which the summary lacks.
+    pub has_symbolic_breakend: bool,
     junctions: Vec<Variant>,
     /// The positions at which two rows are spellings of one variant.
     shared_positions: Vec<Interval>,
@@ -37,6 +40,12 @@ impl StructuralIndex {
     fn new(contig: &ContigKey, mut variants: Vec<Variant>) -> Self {
         let junctions = variants.iter().filter_map(|breakend| infer_junction(contig, breakend));
         let junctions = Vec::from_iter(junctions.map(|junction| Variant { reference: "N".into(), ..junction }));
+        let parse_link = |variant: &Variant| BreakendLink::parse(contig, variant.position, &variant.alternate, true);
+        let links = variants.iter().filter_map(parse_link).collect();
+        let has_symbolic_breakend = variants.iter().any(|variant| {
+            get_symbolic_id(&variant.alternate).is_some_and(|id| !is_tandem_repeat(id))
+                && LINKING_CLASSES.contains(&VariantClass::from_variant(variant, Default::default()))
+        });
         for variant in &mut variants {
             if let Some(alternate) = canonicalize_alternate(&variant.alternate) {
                 variant.alternate = alternate;
@@ -45,11 +54,11 @@ impl StructuralIndex {
         variants.sort_unstable();
         let pairs = variants.windows(2).filter(|pair| pair[0] == pair[1]);
         let shared_positions = pairs.map(|pair| Interval::new(pair[0].position, pair[0].position)).collect();
-        Self { junctions, shared_positions }
+        Self { links, has_symbolic_breakend, junctions, shared_positions }
     }
 
     fn memory_size(&self) -> usize {
-        size_of_val(&*self.junctions) + size_of_val(&*self.shared_positions)
+        size_of_val(&*self.links) + size_of_val(&*self.junctions) + size_of_val(&*self.shared_positions)
     }
 }
 
@@ -66,7 +75,8 @@ async fn get_structural_indexes(
     context: &TaskContext,
     file_numbers: Vec<u32>,
 ) -> Result<Vec<Arc<StructuralIndex>>, TaskError> {
-    let loads = stream::iter(file_numbers).map(|file_number| get_structural_index(context, file_number));
+    let loads =
+        stream::iter(file_numbers).map(|file_number| get_structural_index(context, file_number, context.contig_number));
     let indexes: Vec<_> = loads.buffered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?;
     Ok(indexes.into_iter().flatten().collect())
 }
@@ -103,32 +113,27 @@ pub(crate) async fn has_version_3_junction(context: &TaskContext, selection: Sel
 
 /// Returns whether one of the task's people may carry a structural variant that starts at `position`.
 async fn has_structural_variant(context: &TaskContext, position: u64) -> Result<bool, TaskError> {
-    let filter = VariantFilter {
-        variant_types: TypeSet::STRUCTURAL,
-        lengths: 0..=u64::MAX,
-        positions: position..=position,
-        ends: 0..=u64::MAX,
-        reference: None,
-        alternate: None,
-        overlap: None,
-    };
-    let EvaluationOptions { pass_only, .. } = *context.options;
-    let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
-    let context = TaskContext { options: options.into(), ..context.clone() };
+    let context = context.clone().replace_filter(TypeSet::STRUCTURAL, 0..=u64::MAX, position..=position);
     let operation = Operation::Exists(Selection::starting_in(Interval::new(position, position)));
     Ok(answer_from_summaries(&context, &operation).await?.is_none_or(|answer| may_have_junction(&answer.value)))
 }
 
 /// Returns `None` for a summary of another version, or without structural variants on the contig.
-async fn get_structural_index(
+pub(super) fn find_structural_contig<'a>(summary: &'a AnySummary, key: &ContigKey) -> Option<&'a PagedContig> {
+    let AnySummary::Paged(head) = summary else { return None };
+    head.contigs.get(key).filter(|contig| head.is_version_3 && contig.strata.covers_structural())
+}
+
+/// Returns `None` if [`find_structural_contig`] does.
+pub(super) async fn get_structural_index(
     context: &TaskContext,
     file_number: u32,
+    contig_number: u32,
 ) -> Result<Option<Arc<StructuralIndex>>, TaskError> {
-    let (summary, contig_key) = (context.access.get_summary_head(file_number).await?, context.get_contig().key.clone());
-    let AnySummary::Paged(head) = &*summary else { return Ok(None) };
-    let contig = head.contigs.get(&contig_key).filter(|contig| head.is_version_3 && contig.strata.covers_structural());
-    let Some(contig) = contig else { return Ok(None) };
-    let key = CacheKey::Breakends { file_number, contig_number: context.contig_number };
+    let summary = context.access.get_summary_head(file_number).await?;
+    let contig_key = context.access.dataset.contigs[contig_number as usize].key.clone();
+    let Some(contig) = find_structural_contig(&summary, &contig_key) else { return Ok(None) };
+    let key = CacheKey::Breakends { file_number, contig_number };
     if let Some(index) = context.access.find_index(key) {
         return Ok(Some(index));
     }

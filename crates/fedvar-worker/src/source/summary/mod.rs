@@ -3,6 +3,7 @@
 pub(crate) mod breakends;
 pub(crate) mod clusters;
 pub(crate) mod keys;
+pub(crate) mod mates;
 mod pages;
 
 use std::sync::Arc;
