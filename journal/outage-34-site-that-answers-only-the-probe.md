@@ -32,13 +32,17 @@ on them could pass both the expected failure and `hung_file_leaves_other_files_r
 When one file has been silent for 3 s and no other is requested, the reader now requests one byte of the last other file that it has read, which can
 be an index. If that hangs too, two files hang. Cost: one such request every 3 s from each reader, or one withheld permit.
 
+That alone had no effect on real processes: two of the three readers had read no other file, and all must confirm a silence. Such a reader now
+retries the file once after the probe's response, and reports a silence if that hangs too. The cost above then applies to one file. Without the
+retry, a hang of 1 s was reported for 30 s. Queries of such a site now take 0.4 s in place of 9.8 s.
+
 The test's control also failed: with 90 permits and a read every second, the reads of one hung file took every turn from the probe, and a healthy
 site counted as silent. They now wait for the probe from three unanswered requests on, not from a quarter of the permits.
 
-Test: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too`.
+Tests: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too` and `site_whose_only_file_hangs_is_silent`.
 
 ## What remains
 
-A reader that has read no other file, or has at most half of its permits free, sends no such request. Queries of the hung file then wait for their
+A reader that has at most half of its permits free sends no such request. Queries of the hung file then wait for their
 timeout or their failed reads, as at a site whose other files answer. At a cap of 300, such a file was read again 16 s after its
 recovery if its hung requests were never answered. With two files at a cap of 40, the silence can lapse for about 11 s between paced retries.

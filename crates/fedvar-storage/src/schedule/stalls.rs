@@ -58,7 +58,8 @@ pub(crate) struct ObjectStalls {
     objects: BTreeMap<String, UnansweredObject>,
     /// The latest arrival of bytes for any path but the absent one.
     pub data_arrival_time: Option<Instant>,
-    /// The start of the first request after `data_arrival_time`, while at least two objects leave such requests unanswered.
+    /// The start of the first request after `data_arrival_time`, while two objects or the only known one leave such
+    /// requests unanswered.
     pub data_silence_start: Option<Instant>,
     /// Only one object was requested after `data_arrival_time`, and it is silent.
     has_single_silent_object: bool,
@@ -136,7 +137,8 @@ impl ObjectStalls {
         self.update_data_silence(overdue_time.max(MIN_DATA_SILENCE), now);
     }
 
-    /// A site can answer for an absent path while all of its objects hang. One hung object is no evidence of that.
+    /// A site can answer for an absent path while all of its objects hang. One hung object is no evidence of that,
+    /// unless no other is known.
     fn update_data_silence(&mut self, min_age: Duration, now: Instant) {
         let objects = self.objects.iter().filter(|(path, _)| *path != ABSENT_PATH_KEY).map(|(_, object)| object);
         let requests = objects.clone().flat_map(|object| &object.requests);
@@ -152,7 +154,10 @@ impl ObjectStalls {
         let has_open_request = requests.clone().filter(is_silent).any(|request| request.release_time.is_none());
         let first_start = requests.filter(is_silent).map(|request| request.start_time).min();
         self.has_single_silent_object = requested_count == 1 && has_open_request;
-        let first_start = first_start.filter(|_| silent_count > 1 && has_open_request);
+        let is_only_known_object = self.has_single_silent_object
+            && self.find_other_readable_path().is_none()
+            && self.find_silent_path(min_age, now).is_some();
+        let first_start = first_start.filter(|_| silent_count > 1 && has_open_request || is_only_known_object);
         let previous_start = self.data_silence_start.filter(is_after_arrival);
         self.data_silence_start = first_start.map(|time| previous_start.unwrap_or(time));
     }
@@ -169,9 +174,18 @@ impl ObjectStalls {
     }
 
     /// Returns the path of an object whose probe shows whether the only silent object hangs alone.
+    /// If no other object is known, that is one retry of the silent one.
     pub fn find_control_path(&self) -> Option<&String> {
-        let mut paths = self.readable_paths.iter().filter(|_| self.has_single_silent_object);
-        paths.find(|path| !path.is_empty() && !self.is_overdue(path)).filter(|path| !self.objects.contains_key(*path))
+        let needs_retry = |object: &UnansweredObject| object.is_isolated && object.isolated_start_time.is_none();
+        match self.find_other_readable_path() {
+            _ if !self.has_single_silent_object => None,
+            Some(path) => Some(path).filter(|path| !self.objects.contains_key(*path)),
+            None => self.objects.iter().find(|(_, object)| needs_retry(object)).map(|(path, _)| path),
+        }
+    }
+
+    fn find_other_readable_path(&self) -> Option<&String> {
+        self.readable_paths.iter().find(|path| !path.is_empty() && !self.is_overdue(path))
     }
 
     pub fn has_overdue_object(&self) -> bool {

@@ -96,6 +96,20 @@ async fn site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs
 }
 
 #[tokio::test(start_paused = true)]
+async fn site_whose_only_file_hangs_is_silent() {
+    let site = ModelSite::with_latency(10);
+    let storage = create_storage(&StorageTuning::default(), site.clone());
+    let reader = grant_permits(&storage, &build_model_site(300), 90, 3600 * SECOND);
+    time_path_read(reader.clone(), "faulty0".into(), 1, INTERACTIVE).await.unwrap();
+    sleep(SECOND).await;
+    site.0.lock().faulty_path_action = Some(HANG);
+    let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
+    assert!(silence_ms >= 11_000, "{silence_ms}");
+    assert!(time_read(reader.clone(), 1, INTERACTIVE).await.unwrap() < SECOND);
+    assert_eq!(measure_silence_ms(&storage, &reader, 1, 14).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn burst_for_a_hung_file_leaves_permits_to_a_busy_one() {
     let (_site, _storage, reader) = open_warm_reader(12, HANG).await;
     let healthy_reader = reader.clone();
