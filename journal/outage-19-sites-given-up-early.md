@@ -85,17 +85,22 @@ to wait for, and the second run's last upload was checked against a quota that s
 
 **Test.** `last_rows_of_the_fallback_run_get_the_quota_of_a_first_run_that_reached_the_deadline`.
 
-## Open: two failures near the quota
+## Two failures near the quota
 
 **Found by** the same tester. Version 0.2 has neither.
 
-**Another query fails.** In a share of 15 MiB, a blocked query of 6.2 MiB held 9.9 MiB until its deadline, and a query of only the healthy
-site failed with `quota_exceeded`. Only a quota error of the query's own runs ends its first run. An untried fix is to let a writer that
-reaches the quota signal blocked first runs, and retry.
+**Symptom.** In a share of 15 MiB, a blocked query of 6.2 MiB held 9.9 MiB until its deadline, and a query of only the healthy site failed
+with `quota_exceeded`. A result of 6.2 MiB in a share of 8 MiB had no rows, with a timeout of 4.3 times the healthy site's duration.
 
-**The healthy site is incomplete.** A result of 6.2 MiB in a share of 8 MiB had no rows, with a timeout of 4.3 times the healthy site's
-duration. The second run is discarded at the quota, and the third has only the remaining time. An untried fix is to release the first
-run's rows and retry the second run's append.
+**Cause.** Only a quota error of the query's own runs ended its first run. The second run was then discarded, and the third had only the
+remaining time.
 
-**Tests.** `blocked_first_run_leaves_its_quota_to_another_query` and `fallback_run_that_reaches_the_quota_keeps_the_healthy_site` are
-expected to fail.
+**Fix.** Once the second run has started, a first run with rows holds them under a lease (`revocation.rs`). An upload or a submission that reaches the
+quota revokes the leases at every coordinator that writes rows, waits up to 5 s for the releases, and checks again. There is no third run.
+
+**Cost.** Any user's refusal for the quota ends every such first run, so its slow site is incomplete, as in version 0.2. Until every
+coordinator is upgraded, only local leases are revoked.
+
+**Tests.** `blocked_first_run_leaves_its_quota_to_another_query`, `blocked_first_run_leaves_its_quota_to_a_new_submission`,
+`fallback_run_that_reaches_the_quota_keeps_the_healthy_site` and `leased_rows_are_released_for_a_submission_at_any_coordinator`.
+The first case of `result_that_fits_the_quota_once_is_stored_beside_a_blocking_site` had stored no row in its first run, and now asserts that it does.

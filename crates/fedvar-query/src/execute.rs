@@ -8,6 +8,7 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
+use fedvar_results::RowLease;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
@@ -36,7 +37,7 @@ const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks, and the audit record that precedes them.
-pub(crate) trait ChunkSink: Send {
+pub(crate) trait ChunkSink: Send + Sync {
     fn append_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), QueryError>> + Send;
 
     /// Returns once the audit log has the query with the sites of its current plan.
@@ -45,8 +46,10 @@ pub(crate) trait ChunkSink: Send {
     /// Discards the chunks so far.
     fn restart(&mut self);
 
-    /// As [`Self::restart`], but waits until the chunks no longer count in the quota.
+    /// As [`Self::restart`], but waits until the chunks no longer count in the quota. Cancel safe.
     fn release_chunks(&mut self) -> impl Future<Output = ()> + Send;
+
+    fn create_row_lease(&self) -> RowLease;
 
     /// Returns a sink for another run of the same query.
     fn create_empty_sink(&self) -> Self;
@@ -639,6 +642,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             Err(error) => return Ok(self.discard_rows(error)),
         };
         for chunk in encoder.take_chunks() {
+            self.fallback_trigger.inspect(|trigger| _ = trigger.first_chunk.set(()));
             self.sink.append_chunk(chunk).await?;
         }
         if self.is_streaming {

@@ -1,7 +1,7 @@
 //! Runs a plan a second time without a site that blocks its streaming merge, while the first run waits for that site.
 //!
 //! Merged rows hold the counts of every site, so a run that loses a site at the deadline loses all of them.
-//! The first run is given up if the fallback run needs its storage, or another query needs its row buffer.
+//! The first run is given up if any run needs its storage, or another query needs its row buffer.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ pub(crate) struct FallbackTrigger {
     pub failures: SetOnce<SiteFailures>,
     /// Notified repeatedly while the merge is blocked and another query waits for its row buffer.
     pub buffer_contention: Notify,
+    /// Set when the first run passes a chunk to its sink.
+    pub first_chunk: SetOnce<()>,
 }
 
 type RunResult = Result<Answer, ExecutionError>;
@@ -60,29 +62,47 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
     earlier_results: &mut Option<EarlierResults>,
 ) -> RunResult {
     let (trigger, mut fallback_sink) = (FallbackTrigger::default(), sink.create_empty_sink());
+    let (lease_source, mut row_lease, fallback_end) = (sink.create_empty_sink(), None, SetOnce::new());
     // `Left` is the result of the first run, and `Right` that of the fallback run.
     let selected_result = {
         let state = RunState { fallback_trigger: Some(&trigger), earlier_results };
-        // Gives `None` if the run has left its storage to the fallback run.
-        let first_run = pin!(async {
-            let result = execute_plan(progress, directory, context, permit, sink, state, Vec::new()).await;
-            if trigger.failures.initialized() && is_out_of_storage(&result) {
-                sink.release_chunks().await;
-                return None;
-            }
-            Some(result)
-        });
-        let fallback_run = pin!(run_fallback(progress, directory, context, permit, &mut fallback_sink, &trigger));
         let is_final = |result: &RunResult| match (result, trigger.failures.get()) {
             (Ok(answer), Some(failures)) => count_failures(answer) <= failures.len(),
             _ => true,
         };
+        // Gives `None` if the run has left its storage to other runs.
+        let first_run = pin!(async {
+            let compute_result = async {
+                let result = execute_plan(progress, directory, context, permit, sink, state, Vec::new()).await;
+                if !is_final(&result) {
+                    fallback_end.wait().await;
+                }
+                Some(result).filter(|result| !trigger.failures.initialized() || !is_out_of_storage(result))
+            };
+            let wait_for_revocation = async {
+                trigger.failures.wait().await;
+                trigger.first_chunk.wait().await;
+                row_lease.insert(lease_source.create_row_lease()).wait_for_revocation().await;
+            };
+            let result = tokio::select! {
+                biased;
+                () = wait_for_revocation => None,
+                result = compute_result => result,
+            };
+            if result.is_none() {
+                sink.release_chunks().await;
+                row_lease = None;
+            }
+            result
+        });
+        let fallback_run = pin!(run_fallback(progress, directory, context, permit, &mut fallback_sink, &trigger));
         match select(first_run, fallback_run).await {
-            Either::Left((Some(result), _)) if is_final(&result) => Either::Left(result),
-            Either::Left((first_result, fallback_run)) => select_result(first_result, fallback_run.await),
+            Either::Left((Some(result), _)) => Either::Left(result),
+            Either::Left((None, fallback_run)) => Either::Right(fallback_run.await),
             Either::Right((result @ Err(ExecutionError::DatasetRetired), _)) => return result,
             Either::Right((result, _)) if is_out_of_storage(&result) => Either::Right(result),
             Either::Right((result, first_run)) => {
+                _ = fallback_end.set(());
                 match select(first_run, pin!(trigger.buffer_contention.notified())).await {
                     Either::Left((Some(first_result), _)) if is_final(&first_result) => Either::Left(first_result),
                     Either::Left((first_result, _)) => select_result(first_result, result),
@@ -91,27 +111,18 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
             }
         }
     };
-    let result = match selected_result {
-        Either::Left(result) => {
-            fallback_sink.release_chunks().await;
-            return result;
-        }
-        Either::Right(result) => result,
+    let mut unused_sink = match selected_result {
+        Either::Left(_) => fallback_sink,
+        Either::Right(_) => std::mem::replace(sink, fallback_sink),
     };
-    sink.release_chunks().await;
-    *sink = fallback_sink;
-    if !is_out_of_storage(&result) {
-        return result;
-    }
-    sink.release_chunks().await;
-    run_fallback(progress, directory, context, permit, sink, &trigger).await
+    unused_sink.release_chunks().await;
+    drop(row_lease);
+    selected_result.into_inner()
 }
 
 fn select_result(first_result: Option<RunResult>, fallback_result: RunResult) -> Either<RunResult, RunResult> {
-    let is_as_complete = |first: &Answer| match &fallback_result {
-        Ok(answer) => count_failures(first) <= count_failures(answer),
-        Err(_) => is_out_of_storage(&fallback_result),
-    };
+    let is_as_complete =
+        |first: &Answer| fallback_result.as_ref().is_ok_and(|answer| count_failures(first) <= count_failures(answer));
     match first_result {
         Some(Ok(answer)) if is_as_complete(&answer) => Either::Left(Ok(answer)),
         _ => Either::Right(fallback_result),

@@ -9,7 +9,7 @@ use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
-use fedvar_results::{ChunkSet, ChunkWriter, Outcome, QueryState, Submission};
+use fedvar_results::{ChunkSet, ChunkWriter, EarlyRecords, Outcome, QueryState, RowLease, Submission};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -47,6 +47,7 @@ pub(super) struct RunningQuery {
     pub submission: OnceLock<Submission>,
     /// The sites of the audit record that precedes its commit.
     recorded_sites: Mutex<BitSet>,
+    pub early_records: Arc<EarlyRecords>,
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
@@ -117,13 +118,16 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     async fn release_chunks(&mut self) {
-        if let Some(writer) = self.writer.take() {
-            Box::pin(writer.release_chunks()).await;
-        }
-        while let Some(release) = self.pending_releases.pop() {
+        self.restart();
+        while let Some(release) = self.pending_releases.last_mut() {
             // A task that has panicked has dropped its writer, which also releases the chunks.
             drop(release.await);
+            self.pending_releases.pop();
         }
+    }
+
+    fn create_row_lease(&self) -> RowLease {
+        self.engine.0.results.create_row_lease()
     }
 
     fn create_empty_sink(&self) -> Self {
@@ -136,16 +140,21 @@ impl QueryEngine {
     async fn write_early_record(&self, query: &RunningQuery) -> Result<(), QueryError> {
         let Some(submission) = self.build_submission(query) else { return Ok(()) };
         let (results, sites) = (&self.0.results, submission.sites.clone());
+        if results.find_running_query(query.id).is_some() {
+            // `record_sites` adds the sites of a later plan.
+            return Ok(());
+        }
         let wait_until_running = async {
             while results.find_running_query(query.id).is_none() {
                 sleep(RETRY_DELAY).await;
             }
         };
+        let mut write = Box::pin(query.early_records.clone().write_record(submission));
         tokio::select! {
             biased;
-            // `record_sites` adds those of a later plan.
-            () = wait_until_running => {}
-            result = self.0.ledger.require_contact(results.record_started_query(submission)) => {
+            // The frame can still commit, and only its location frees its quota.
+            () = wait_until_running => drop(tokio::spawn(write)),
+            result = self.0.ledger.require_contact(&mut write) => {
                 result?;
                 *query.recorded_sites.lock() = sites;
             }
@@ -195,6 +204,7 @@ impl QueryEngine {
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
         Ok(Arc::new(RunningQuery {
             id,
+            early_records: self.0.results.create_early_records(id, &stored_request.principal.user),
             stored_request,
             progress,
             sites,

@@ -51,6 +51,7 @@ impl UncommittedQuery {
 
     fn confirm_commit(mut self) {
         self.is_committed = true;
+        self.query.early_records.confirm_commit();
     }
 }
 
@@ -110,7 +111,7 @@ impl QueryEngine {
             }
         }
         self.0.admission.check_queue_delay(&principal.user, &self.0.directory)?;
-        results.check_admission(&principal.user)?;
+        results.request_admission(&principal.user).await?;
         let stored_request = StoredRequest { principal, request };
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let plan = self.plan_query(&stored_request, &catalog).await?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fedvar_ledger::{LedgerConfig, LedgerError};
 use fedvar_protocol::tuning::QueryTuning;
+use fedvar_results::ChunkWriter;
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -54,6 +55,8 @@ fn create_large_datasets() -> Vec<ModelDataset> {
         record
     };
     datasets[1].records = (0..INSERTION_COUNT).map(create_record).collect();
+    // The merge needs the next row of each dataset, so it stores the rows of `s1` up to this one.
+    datasets[0].records.insert(1, Record::parse("chr1:2900000:A:G", "01"));
     datasets
 }
 
@@ -72,6 +75,9 @@ async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
             _ => ANSWER,
         });
         let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+        sleep(Duration::from_secs(15)).await;
+        let byte_count = cluster.results.get_status().byte_count;
+        assert_eq!(byte_count > 2 << 20, blocked_position > 1, "the first run has stored {byte_count} bytes");
         let document = cluster.get_document(&id, LONG_WAIT).await;
         assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
         sleep(Duration::from_secs(1)).await;
@@ -84,10 +90,7 @@ async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
 async fn start_cluster_with_hung_site(query_quota_mib: u64, task_duration: Duration) -> Cluster {
     let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
     let config = LedgerConfig { query_quota_mib, ..LedgerConfig::default() };
-    let mut datasets = create_large_datasets();
-    // The merge needs the next row of each dataset, so it stores the rows of `s1` up to this one.
-    datasets[0].records.insert(1, Record::parse("chr1:2900000:A:G", "01"));
-    let cluster = Cluster::start_with_config(datasets, tuning, config).await;
+    let cluster = Cluster::start_with_config(create_large_datasets(), tuning, config).await;
     cluster.set_reaction(move |_, site, task| match (site, task.operation.get_selection()) {
         ("s0", Some(selection)) if selection.interval.end >= 3_000_000 => HANG,
         ("s1", _) => Reaction::AnswerAfter(task_duration),
@@ -97,7 +100,6 @@ async fn start_cluster_with_hung_site(query_quota_mib: u64, task_duration: Durat
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-19")]
 async fn blocked_first_run_leaves_its_quota_to_another_query() {
     // The owner's share of 8 MiB holds two results, but not the rows of the first run as well.
     let cluster = start_cluster_with_hung_site(16, Duration::ZERO).await;
@@ -105,12 +107,11 @@ async fn blocked_first_run_leaves_its_quota_to_another_query() {
     sleep(Duration::from_secs(30)).await;
     let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "sites": ["s1"]})).await;
     let document = cluster.get_document(&id, LONG_WAIT).await;
-    assert_ne!(document["error"]["code"], "quota_exceeded", "outage-19: the first run keeps its rows");
+    assert_ne!(document["error"]["code"], "quota_exceeded", "the first run keeps its rows");
     assert_eq!(document["state"], "complete", "{document}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-19: query_quota_mib is 10")]
 async fn fallback_run_that_reaches_the_quota_keeps_the_healthy_site() {
     let task_duration = Duration::from_millis(500);
     let cluster = start_cluster_with_hung_site(1024, task_duration).await;
@@ -122,8 +123,20 @@ async fn fallback_run_that_reaches_the_quota_keeps_the_healthy_site() {
         let cluster = start_cluster_with_hung_site(query_quota_mib, task_duration).await;
         let request = json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": timeout_s});
         let document = cluster.get_document(&cluster.start_query(request).await, LONG_WAIT).await;
-        assert_eq!(document["incomplete_sites"], json!(["s0"]), "outage-19: query_quota_mib is {query_quota_mib}");
+        assert_eq!(document["incomplete_sites"], json!(["s0"]), "query_quota_mib is {query_quota_mib}");
     }
+}
+
+/// Fills the share of `alice` without a refused upload, which would revoke the rows of a blocked first run.
+async fn fill_quota(cluster: &Cluster) -> ChunkWriter {
+    let mut writer = cluster.results.create_chunk_writer("alice", Default::default(), Bytes::clone);
+    while cluster.results.check_admission("alice").is_ok() {
+        writer.append_chunk(vec![7; (1 << 20) + 1].into()).await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+    }
+    let result = cluster.results.check_admission("alice");
+    assert!(matches!(result, Err(LedgerError::QuotaExceeded { .. })), "{result:?}");
+    writer
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,14 +145,19 @@ async fn last_rows_of_the_fallback_run_get_the_quota_of_a_first_run_that_reached
     let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
     sleep(Duration::from_secs(30)).await;
     // The fallback run has ended, and other rows fill the owner's share.
-    let mut writer = cluster.results.create_chunk_writer("alice", Default::default(), Bytes::clone);
-    let error = loop {
-        match writer.append_chunk(vec![7; (1 << 20) + 1].into()).await {
-            Ok(()) => sleep(Duration::from_millis(500)).await,
-            Err(error) => break error,
-        }
-    };
-    assert!(matches!(error, LedgerError::QuotaExceeded { .. }), "{error:?}");
+    let _writer = fill_quota(&cluster).await;
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocked_first_run_leaves_its_quota_to_a_new_submission() {
+    let cluster = start_cluster_with_hung_site(16, Duration::ZERO).await;
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+    sleep(Duration::from_secs(30)).await;
+    let _writer = fill_quota(&cluster).await;
+    let document = cluster.run_query(json!({"kind": "count", "variant": "1:100:A:G", "sites": ["s1"]})).await;
+    assert_eq!(document["state"], "complete", "{document}");
     let document = cluster.get_document(&id, LONG_WAIT).await;
     assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
 }
