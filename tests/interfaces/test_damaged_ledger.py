@@ -11,7 +11,8 @@ import pytest
 from conftest import wait_until
 from known_bugs.harness import kill_node, restart_node, start_federation
 
-# While FAULT_PATH exists, fails the reads of the second sector of FAULT_INODE, and all reads below FAULT_DIRECTORY.
+# While FAULT_PATH exists, fails the reads of the second sector of FAULT_INODE, and all reads below FAULT_DIRECTORY
+# of the files whose path contains FAULT_EXTENSION, if that is set.
 READ_FAULTS = r"""
 #include <errno.h>
 #include <stdio.h>
@@ -28,7 +29,8 @@ static ssize_t limit_size(int descriptor, off_t offset, size_t size) {
     /* The page cache has what was written during the fault. */
     if (status.st_mtime > fault.st_mtime) return size;
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    if (!*directory || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, directory, strlen(directory))) {
+    if (!*directory || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, directory, strlen(directory))
+        || (getenv("FAULT_EXTENSION") && !strstr(path, getenv("FAULT_EXTENSION")))) {
         if (status.st_ino != atol(getenv("FAULT_INODE")) || offset >= 8192 || offset + size <= 4096) return size;
         if (offset < 4096) return 4096 - offset;
     }
@@ -108,9 +110,14 @@ def test_repair_does_not_stop_at_the_end_of_a_lagging_log(tmp_path):
             time.sleep(0.2)
 
 
-def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(tmp_path, monkeypatch):
-    library, fault_path = tmp_path / "read_faults.so", tmp_path / "fault"
+def compile_read_faults(directory):
+    library = directory / "read_faults.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=READ_FAULTS, text=True, check=True)
+    return library
+
+
+def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(tmp_path, monkeypatch):
+    library, fault_path = compile_read_faults(tmp_path), tmp_path / "fault"
     with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
         service, nodes = federation.service, federation.get_nodes("coordinator")
         for index in range(20):
@@ -133,3 +140,28 @@ def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(t
         assert not any(directories[2].glob("damaged-*"))
         fault_path.unlink()
         wait_until(lambda: service.send_request("GET", "/v1/assemblies/other-19").status == 200)
+
+
+def test_stores_are_reinstated_when_their_read_errors_end(tmp_path, monkeypatch):
+    library, fault_path = compile_read_faults(tmp_path), tmp_path / "fault"
+    with start_federation(tmp_path) as federation:
+        service, (node,) = federation.service, federation.get_nodes("coordinator")
+        for other in [node, *federation.get_nodes("worker")]:
+            kill_node(other)
+        directory = Path(node["data_directory"], "ledger").resolve()
+        fault_path.touch()
+        monkeypatch.setenv("LD_PRELOAD", str(library))
+        monkeypatch.setenv("FAULT_PATH", str(fault_path))
+        monkeypatch.setenv("FAULT_INODE", "0")
+        monkeypatch.setenv("FAULT_DIRECTORY", str(directory))
+        monkeypatch.setenv("FAULT_EXTENSION", ".jnl")
+        # The replacements must be newer than the fault, whose time has a resolution of 1 s.
+        time.sleep(1.1)
+        with restart_node(node):
+            wait_until(lambda: b"is damaged" in service.send_request("GET", "/v1/sites/a").data, 400)
+            assert (directory / "damaged-log").exists() and any(directory.glob("damaged-state-*"))
+            fault_path.unlink()
+            wait_until(lambda: service.send_request("GET", "/v1/sites/a").status != 503, 60)
+            assert service.send_request("GET", "/v1/sites/a").status == 200
+            wait_until(lambda: not any(directory.glob("damaged-*")))
+            assert not any(directory.glob("*/lost-sector"))

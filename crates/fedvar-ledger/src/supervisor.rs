@@ -15,8 +15,9 @@ use tokio::time::{Instant, sleep};
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::network::NetworkFactory;
 use crate::raft::{Raft, create_raft_config};
-use crate::recovery::{Survey, find_restart_point};
+use crate::recovery::{RestartPoint, Survey, find_restart_point};
 use crate::repair::local::{DAMAGED_PREFIX, remove_stores};
+use crate::repair::reinstatement::{disable_reinstatement, wait_for_readable_stores};
 use crate::repair::remote::fetch_state;
 use crate::state::StateMachine;
 use crate::stores::Stores;
@@ -89,25 +90,42 @@ fn replace_if_changed<T: PartialEq>(sender: &watch::Sender<T>, value: T) -> bool
     sender.send_if_modified(|current| std::mem::replace(current, value) != *current)
 }
 
-async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, mut state_machine: StateMachine) -> LedgerResult<()> {
+async fn wait_for_restart_point(
+    node: &Arc<Node>,
+    stores: &Arc<Stores>,
+    state_machine: &mut StateMachine,
+) -> LedgerResult<(Identity, RestartPoint)> {
     while stores.is_state_missing()? {
-        match fetch_state(node, &stores).await {
-            Ok(()) => state_machine = StateMachine::load(node.clone(), stores.clone()).await?,
+        match fetch_state(node, stores).await {
+            Ok(()) => *state_machine = StateMachine::load(node.clone(), stores.clone()).await?,
             Err(error) => {
                 report_wait(node, error.to_string());
                 sleep(REOPEN_INTERVAL).await;
             }
         }
     }
-    let (identity, point) = loop {
-        match find_restart_point(node, &stores).await {
-            Ok(found) => break found,
+    loop {
+        match find_restart_point(node, stores).await {
+            Ok(found) => return Ok(found),
             Err(LedgerError::NoQuorum(reason)) => report_wait(node, reason),
             Err(error @ LedgerError::Storage(_)) => return Err(error),
             Err(error) => report_wait(node, error.to_string()),
         }
         sleep(RECOVERY_INTERVAL).await;
+    }
+}
+
+async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, mut state_machine: StateMachine) -> LedgerResult<()> {
+    let (identity, point) = tokio::select! {
+        biased;
+        result = wait_for_restart_point(node, &stores, &mut state_machine) => result?,
+        () = wait_for_readable_stores(&node.disk), if stores.has_damaged_store => {
+            return Err(LedgerError::Storage("the stores that were set aside are readable again".into()));
+        }
     };
+    if stores.has_damaged_store {
+        disable_reinstatement(&node.disk).await?;
+    }
     let network = NetworkFactory { node: node.clone(), cluster_id: identity.cluster_id };
     let raft = Raft::new(identity.node_id, Arc::new(create_raft_config()), network, stores.log.clone(), state_machine);
     let raft = raft.await.map_err(|error| LedgerError::Storage(error.to_string()))?;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::batch_markers::{BatchMarkers, exclude_markers};
 use super::journal_reader::{parse_journal, read_journal};
-use super::lost_sectors::SuspectStores;
+use super::lost_sectors::{self, SuspectStores};
 use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
 use super::{
@@ -58,7 +58,7 @@ impl FjallDisk {
     }
 }
 
-fn sync_directory(directory: &Path) -> io::Result<()> {
+pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
     fs::File::open(directory)?.sync_all()
 }
 
@@ -174,6 +174,9 @@ fn read_flushed_rows(disk: &FjallDisk, path: &Path, table: Table) -> io::Result<
 impl Disk for FjallDisk {
     fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>> {
         self.suspect_stores.check_store(&self.directory, name)?;
+        if self.has_lost_sector_marker(name) {
+            self.remove_lost_sector_marker(name)?;
+        }
         let path = self.directory.join(name);
         if !path.exists() {
             // A crash or a full disk during the creation must not leave a store that looks damaged.
@@ -213,6 +216,18 @@ impl Disk for FjallDisk {
 
     fn report_failed_start(&self) {
         self.list_stores().iter().flatten().for_each(|name| self.suspect_stores.add_store(name));
+    }
+
+    fn is_store_readable(&self, name: &str) -> bool {
+        lost_sectors::find_unreadable_blocks(&self.directory.join(name)).is_ok_and(|blocks| blocks.is_empty())
+    }
+
+    fn has_lost_sector_marker(&self, name: &str) -> bool {
+        self.directory.join(name).join(lost_sectors::LOST_SECTOR_MARKER).exists()
+    }
+
+    fn remove_lost_sector_marker(&self, name: &str) -> io::Result<()> {
+        lost_sectors::remove_lost_sector_marker(&self.directory.join(name))
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {

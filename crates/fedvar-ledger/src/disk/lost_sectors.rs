@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::create_corruption_error;
+use super::fjall_disk::sync_directory;
 
 /// A sector is lost once all of its reads have failed for this long, and at least [`MIN_FAILURE_COUNT`] times.
 pub const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,6 +21,8 @@ pub const MAX_UNREADABLE_FILE_COUNT: usize = 3;
 const BLOCK_SIZE: usize = 64 << 10;
 /// A start removes every name with this prefix.
 const PROBE_DIRECTORY: &str = "partial-probe";
+/// An empty file in a store that counts as damaged only because of a lost sector.
+pub const LOST_SECTOR_MARKER: &str = "lost-sector";
 
 /// By the path and the offset of a block: the time of its first failure, and the number of consecutive failures.
 type BlockFailures = BTreeMap<(PathBuf, u64), (Instant, u32)>;
@@ -29,7 +32,7 @@ type BlockFailures = BTreeMap<(PathBuf, u64), (Instant, u32)>;
 pub struct SuspectStores(Mutex<BTreeMap<String, BlockFailures>>);
 
 /// Returns the first unreadable block of each file below `path`.
-fn find_unreadable_blocks(path: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+pub fn find_unreadable_blocks(path: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     let (mut blocks, mut buffer) = (Vec::new(), vec![0; BLOCK_SIZE]);
     for entry in WalkDir::new(path).into_iter().filter_map(Result::ok).filter(|entry| entry.file_type().is_file()) {
         let (file, mut offset) = (fs::File::open(entry.path())?, 0);
@@ -61,6 +64,16 @@ fn probe_disk(directory: &Path) -> io::Result<()> {
     fs::remove_dir_all(probe_directory)
 }
 
+pub fn remove_lost_sector_marker(path: &Path) -> io::Result<()> {
+    // The sync after an earlier removal can have failed, so a missing marker is synced too.
+    let ignore_absence = |result: io::Result<()>| match result {
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Ok(()),
+        result => result,
+    };
+    ignore_absence(fs::remove_file(path.join(LOST_SECTOR_MARKER)))?;
+    ignore_absence(sync_directory(path))
+}
+
 impl SuspectStores {
     pub fn add_store(&self, name: &str) {
         self.0.lock().entry(name.to_owned()).or_default();
@@ -84,6 +97,10 @@ impl SuspectStores {
             first_time.elapsed() >= UNREADABLE_SECTOR_TIMEOUT && *count >= MIN_FAILURE_COUNT
         });
         self.0.lock().insert(name.to_owned(), failures);
+        if is_lost {
+            fs::write(directory.join(name).join(LOST_SECTOR_MARKER), [])?;
+            sync_directory(&directory.join(name))?;
+        }
         let message = format!(
             "a sector of {} is unreadable, and counts as lost after {UNREADABLE_SECTOR_TIMEOUT:?}",
             path.display()

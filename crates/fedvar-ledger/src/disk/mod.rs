@@ -91,6 +91,16 @@ pub trait Disk: Send + Sync + 'static {
     fn prepare_salvage(&self, name: &str, table: Table) -> SalvageJob<'_>;
     /// Makes the next opening of each store check whether one of its sectors is lost.
     fn report_failed_start(&self) {}
+    fn is_store_readable(&self, _name: &str) -> bool {
+        true
+    }
+    /// Returns whether store `name` has counted as damaged because of a lost sector.
+    fn has_lost_sector_marker(&self, _name: &str) -> bool {
+        false
+    }
+    fn remove_lost_sector_marker(&self, _name: &str) -> io::Result<()> {
+        Ok(())
+    }
     fn list_stores(&self) -> io::Result<Vec<String>>;
     /// Fails while the store is open.
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoint::{CHECKPOINT_STORE, renew_checkpoint_after_repair};
 use super::position::recover_metadata;
+use super::reinstatement::reinstate_stores;
 use super::salvage::save_salvaged_entries;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
 use crate::migration::log_rewrite::restore_replaced_log;
@@ -20,6 +21,7 @@ pub const LOG_STORE: &str = "log";
 pub const LOG_TABLES: &[Table] = &[Table::Metadata, Table::Log];
 pub const PARTIAL_PREFIX: &str = "partial-";
 pub const DAMAGED_PREFIX: &str = "damaged-";
+pub const LATEST_SUFFIX: &str = "-latest";
 
 const FORMAT_KEY: &[u8] = b"format_version";
 pub const LOSS_KEY: &[u8] = b"loss";
@@ -57,7 +59,7 @@ fn set_store_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
     }
     let mut new_name = format!("{DAMAGED_PREFIX}{name}");
     if has_store(disk, &new_name)? {
-        new_name += "-latest";
+        new_name += LATEST_SUFFIX;
         disk.remove_store(&new_name)?;
     }
     disk.rename_store(name, &new_name)
@@ -163,6 +165,7 @@ pub fn open_stores(
     is_state_damaged: bool,
 ) -> io::Result<(IndexedLog, Arc<dyn Store>)> {
     restore_replaced_log(disk)?;
+    reinstate_stores(disk)?;
     let is_store = |name: &String| name == LOG_STORE || name.starts_with(STATE_PREFIX);
     let has_stores = disk.list_stores()?.iter().any(is_store);
     let has_log = has_store(disk, LOG_STORE)?;

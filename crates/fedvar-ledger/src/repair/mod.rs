@@ -3,5 +3,6 @@
 pub mod checkpoint;
 pub mod local;
 pub mod position;
+pub mod reinstatement;
 pub mod remote;
 pub mod salvage;
