@@ -3,8 +3,8 @@
 from contextlib import contextmanager
 
 import pytest
-from conftest import start_cluster
-from known_bugs.harness import Federation, format_snv, start_federation
+from known_bugs.harness import format_snv, start_federation
+from known_bugs.recoveries import begin_recovery, list_recovered_audit_positions
 
 
 @pytest.fixture
@@ -15,10 +15,7 @@ def source(tmp_path):
 
 @contextmanager
 def restore_backup(source):
-    source.run_command("admin", "backup", "--catalog-only", "backup")
-    with start_cluster(source.directory / "restored", "--coordinators", 1, "--workers", 1) as service:
-        restored = Federation(source.directory, service)
-        restored.run_command("admin", "restore", "backup")
+    with begin_recovery(source) as restored:
         restored.run_command("admin", "confirm-recovery", "--keep-tokens")
         yield restored
 
@@ -114,3 +111,30 @@ def test_restored_sheet_without_queryable_columns_allows_group_by(source):
     source.add_dataset(paths[1], "--samples", "B.tsv", dataset_id="B")
     with restore_backup(source) as restored:
         assert restored.get_result(variant="chr1:100:A:G", group_by=["sex"])["carrier_count"] == 3
+
+
+def test_documented_recovery_never_counts_a_person_who_withdrew_after_the_backup(source):
+    path = source.write_vcf("cohort", "P1 P2", [format_snv(100, "0/1 0/1")])
+    source.add_dataset(path)
+    with begin_recovery(source) as restored:
+        source.write_table("sheet.tsv", "sample withdrawn", "P1 yes")
+        restored.run_command("dataset", "remove", "lab")
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        assert not (restored.run_query(variant="chr1:100:A:G").get("result") or {}).get("carrier_count")
+        restored.add_dataset(path, "--samples", "sheet.tsv")
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 1
+
+
+def test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has(source):
+    with restore_backup(source) as restored, source.start_site("b"):
+        source.run_command("admin", "backup", "later")
+        expected_gaps = restored.service.administer("GET", "/v1/audit", None)["gaps"]
+        assert len(expected_gaps) == 1
+        for _ in range(2):
+            restored.run_command("admin", "restore", "--audit-only", "later")
+        for path in ["/v1/audit", "/v1/sites/a/audit", "/v1/sites/b/audit"]:
+            assert restored.service.administer("GET", path, None).get("gaps") == expected_gaps, path
+
+
+def test_new_queries_precede_a_later_audit_log_that_is_restored_before_the_confirmation(source):
+    assert list_recovered_audit_positions(source, is_confirmed_first=False) == [200, 100]

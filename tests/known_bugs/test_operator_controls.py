@@ -7,6 +7,7 @@ from threading import Thread
 from mock_site import Site, SiteHandler
 
 from .harness import check_promise, format_snv, mark_known_bug, poll_condition
+from .recoveries import list_recovered_audit_positions
 
 
 @mark_known_bug("guard-17: one server that is registered under two hosts gets its cap twice")
@@ -30,3 +31,9 @@ def test_cap_of_server_with_two_hosts(federation):
             return len(site.authorizations) - len(site.paths) > 1
 
         check_promise(not poll_condition(is_cap_exceeded, 50), "2 concurrent reads at a cap of 1")
+
+
+@mark_known_bug("guard-29: a later audit log that is restored after `confirm-recovery` precedes newer records")
+def test_order_of_audit_log_that_is_restored_after_the_confirmation(federation):
+    positions = list_recovered_audit_positions(federation, is_confirmed_first=True)
+    check_promise(positions == [200, 100], positions)

@@ -1,6 +1,6 @@
 //! `/v1/audit` and `/v1/sites/{id}/audit`, as pages and as one file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::body::Body;
@@ -143,7 +143,9 @@ impl AuditReader {
     fn describe_page(&self, stored: fedvar_results::AuditPage) -> ApiResult<AuditPage> {
         let site_ids =
             self.state.ledger.list_site_numbers().into_iter().map(|((id, _), number)| (number, id)).collect();
-        let times = stored.gaps.iter().filter_map(|gap| gap.times_unix_ms);
+        // One period can be stored for several sets of sites.
+        let mut periods = BTreeSet::new();
+        let times = stored.gaps.iter().filter_map(|gap| gap.times_unix_ms).filter(|&period| periods.insert(period));
         let gaps = times.map(|(start, end)| AuditGap { start: format_time(start), end: format_time(end) });
         let mut page = AuditPage {
             gaps: gaps.collect(),
