@@ -1,13 +1,16 @@
-"""Repeated changes of the membership, and large listings."""
+"""Repeated changes, drains, site checks and large listings."""
 
 import os
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 import urllib3
 from conftest import find_free_port, is_listening, start_process, wait_until
-from known_bugs.harness import format_snv, start_federation
+from known_bugs.harness import format_snv, kill_node, restart_node, start_federation
 from mock_site import Site, SiteHandler
 
 PAGE_COUNT = 80
@@ -85,3 +88,76 @@ def test_coordinator_without_a_membership_does_not_deny_a_lost_member(tmp_path):
             {"Authorization": f"Bearer {token}"},
         )
         assert urllib3.request("POST", url, headers=headers, retries=False).status == 503
+
+
+@contextmanager
+def pause_worker(federation):
+    (worker,) = federation.get_nodes("worker")
+    os.kill(worker["pid"], signal.SIGSTOP)
+    try:
+        yield worker
+    finally:
+        os.kill(worker["pid"], signal.SIGCONT)
+
+
+def wait_for_suspension(federation):
+    wait_until(lambda: federation.get_status()["sites"][0]["reader_count"] == 0)
+
+
+def test_paused_sole_worker_is_not_drained(tmp_path):
+    with start_federation(tmp_path) as federation:
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        with ThreadPoolExecutor() as pool, pause_worker(federation) as worker:
+            wait_for_suspension(federation)
+            drain = pool.submit(federation.run_command, "admin", "worker", "drain", worker["rpc_address"], check=False)
+            wait_until(lambda: drain.done() or federation.get_status()["workers"][0]["is_draining"])
+        assert "last_worker" in drain.result().stderr
+        wait_until(lambda: federation.run_query(variant="chr1:100:A:G").get("state") == "complete")
+
+
+def test_site_check_waits_for_a_reader(tmp_path):
+    with start_federation(tmp_path) as federation:
+        service = federation.service
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        with ThreadPoolExecutor() as pool, pause_worker(federation):
+            wait_for_suspension(federation)
+            check = pool.submit(service.administer, "POST", "/v1/sites/a/check", {})
+            time.sleep(0.5)
+        assert [reader.get("problem") for reader in check.result()["readers"]] == [None]
+
+
+def test_site_check_and_move_need_each_kind_of_object_that_queries_read(tmp_path):
+    with start_federation(tmp_path) as federation, federation.start_site("b"):
+        url = federation.service.administer("GET", "/v1/sites/b", None)["url"]
+        federation.run_command("admin", "site", "remove", "b")
+        path = federation.write_vcf("P1", "P1", [format_snv(100)])
+        federation.write_table("sheet.tsv", "sample sex", "P1 f")
+        federation.run_command("summarize", path)
+        federation.add_dataset(path, "--summaries", "--samples", "sheet.tsv", "--queryable-columns", "sex")
+        move = ["add", "a", url, "--max-concurrent-reads", 4]
+        for name in [f"{path}.tbi", f"{path}.fvs", "sheet.tsv"]:
+            (tmp_path / name).rename(tmp_path / "hidden")
+            for arguments in [["check", "a"], move]:
+                process = federation.run_command("admin", "site", *arguments, check=False)
+                assert process.returncode != 0 and name in process.stdout + process.stderr, process
+            (tmp_path / "hidden").rename(tmp_path / name)
+        for arguments in [move, ["check", "a"]]:
+            federation.run_command("admin", "site", *arguments)
+
+
+@pytest.mark.parametrize(
+    ("command", "path"), [("dataset remove lab", "/v1/datasets/lab"), ("admin site remove b", "/v1/sites/b")]
+)
+def test_removal_succeeds_if_its_coordinator_restarts_after_the_commit(tmp_path, command, path):
+    with start_federation(tmp_path) as federation, federation.start_site("b"):
+        service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        with ThreadPoolExecutor() as pool, pause_worker(federation):
+            start_time = time.monotonic()
+            removal = pool.submit(federation.run_command, *command.split())
+            wait_until(lambda: service.send_request("GET", path).status == 404)
+            kill_node(coordinator)
+            with restart_node(coordinator):
+                removal.result()
+                assert time.monotonic() - start_time > 5, "the lease of the paused worker has not ended"
+                assert "not_found" in federation.run_command(*command.split(), check=False).stderr

@@ -33,9 +33,17 @@ impl Client {
         self.fetch_json(&Request::new(Method::GET, &["v1", collection, id])).await
     }
 
+    /// Fails with 404 only if the resource did not exist before, and not if a retry follows its own deletion.
     pub async fn delete_resource(&self, collection: &str, id: &str) -> Result<(), ClientError> {
-        let request = Request::build_change(Method::DELETE, &["v1", collection, id]);
-        self.fetch_bytes(&request).await.map(drop)
+        let path_segments = ["v1", collection, id];
+        let was_present = match self.fetch_bytes(&Request::new(Method::GET, &path_segments)).await {
+            Err(error) if error.is_retryable() => return Err(error),
+            result => result.is_ok(),
+        };
+        match self.fetch_bytes(&Request::build_change(Method::DELETE, &path_segments)).await {
+            Err(ClientError::Api { error, .. }) if was_present && error.code == "not_found" => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     pub async fn put_resource<T: DeserializeOwned>(

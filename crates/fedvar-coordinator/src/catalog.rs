@@ -4,6 +4,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_ledger::{LedgerError, LedgerResult, StagedChanges};
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
@@ -79,6 +80,19 @@ impl Coordinator {
         mut build_changes: impl FnMut(&Catalog) -> ApiResult<Vec<CatalogChange>>,
     ) -> ApiResult<Commit> {
         self.compare_and_set(|catalog| Ok(self.ledger.stage_changes(build_changes(catalog)?).map_ok(Arc::new))).await
+    }
+
+    /// Like [`Self::update_catalog`], but a 404 waits until the catalog is in force, because the request can be the
+    /// repetition of an interrupted deletion.
+    pub async fn commit_deletion(
+        &self,
+        build_changes: impl FnMut(&Catalog) -> ApiResult<Vec<CatalogChange>>,
+    ) -> ApiResult<Commit> {
+        let result = self.update_catalog(build_changes).await;
+        if result.as_ref().is_err_and(|error| error.status == StatusCode::NOT_FOUND) {
+            self.wait_until_in_force(self.ledger.get_local_catalog().version, None).await?;
+        }
+        result
     }
 
     /// Commits `changes`, which can be large, if `check` accepts the catalog that they replace.

@@ -1,6 +1,6 @@
 //! The replicated division of each site's cap among workers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -113,10 +113,11 @@ impl GrantTable {
         pools.take_while(move |(key, _)| key.site == site)
     }
 
-    /// Returns whether the worker at `rpc_address` is the only one that can be given permits.
+    /// Returns whether an undrained worker is at `rpc_address`, even a silent one, and no other can be given permits.
     pub fn is_last_worker(&self, rpc_address: &str) -> bool {
-        let addresses = self.workers.values().filter(|entry| entry.is_eligible()).map(|entry| &*entry.rpc_address);
-        BTreeSet::from_iter(addresses) == BTreeSet::from([rpc_address])
+        let mut entries = self.workers.values().chain(self.expired_workers.values());
+        entries.any(|entry| entry.rpc_address == rpc_address && !entry.is_draining)
+            && !self.workers.values().any(|entry| entry.rpc_address != rpc_address && entry.is_eligible())
     }
 
     /// Returns the permits of `site` that silent workers hold.

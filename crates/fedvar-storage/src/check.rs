@@ -20,6 +20,8 @@ use crate::{ReadContext, ReadError, Storage, validate_path};
 
 /// Several reads of one object reveal replicas whose validators differ.
 const READ_COUNT: u64 = 4;
+/// Many objects get fewer reads each, so that the check of a distant site ends within its timeout.
+const TOTAL_READ_COUNT: u64 = 16;
 const READ_SIZE: u64 = 1024;
 const SUMMARY_REMEDY: &str = "or register a dataset summary, which verifies itself";
 
@@ -73,13 +75,14 @@ impl Storage {
 
 impl SiteCheck {
     async fn read_objects(&mut self, objects: Vec<(String, Option<ObjectVersion>)>) -> Result<(), Failure> {
+        let read_count = (TOTAL_READ_COUNT / objects.len().max(1) as u64).clamp(1, READ_COUNT);
         for (path, version) in objects {
             validate_path(&path)?;
             let version = match version {
                 Some(version) => version,
                 None => self.fetch_version(&path).await?,
             };
-            self.read_object(&PinnedObject { path, version }).await?;
+            self.read_object(&PinnedObject { path, version }, read_count).await?;
         }
         Ok(())
     }
@@ -90,10 +93,10 @@ impl SiteCheck {
         Ok(version)
     }
 
-    async fn read_object(&mut self, object: &PinnedObject) -> Result<(), Failure> {
+    async fn read_object(&mut self, object: &PinnedObject, read_count: u64) -> Result<(), Failure> {
         let size = object.version.size;
-        for read_index in 0..READ_COUNT.min(size) {
-            let start = size / READ_COUNT * read_index;
+        for read_index in 0..read_count.min(size) {
+            let start = size / read_count * read_index;
             let range = start..size.min(start + READ_SIZE);
             let response = self.send_request(Target::Range { path: object.path.clone(), range: range.clone() }).await?;
             validate_range(response, object, &range)?;

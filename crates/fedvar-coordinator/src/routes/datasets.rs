@@ -252,7 +252,7 @@ async fn delete_dataset(
         }
         Ok(vec![CatalogChange::DeleteDataset(id.clone()), CatalogChange::DeleteRegistration(id.clone())])
     };
-    let commit = state.update_catalog(build_changes).await?;
+    let commit = state.commit_deletion(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "deleted a dataset");
     state.wait_until_in_force(commit.version, None).await?;
     Ok(StatusCode::NO_CONTENT)

@@ -20,27 +20,38 @@ use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::{Coordinator, SharedState};
 
-const MAX_OBJECT_COUNT: usize = 4;
+const MAX_DATASET_COUNT: usize = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+const READER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(check_site))
 }
 
-/// Selects one registered object from each of the site's first datasets.
+/// Selects one object of each kind that queries read from each of the site's first datasets.
 fn build_check(catalog: &Catalog, site: Arc<Site>) -> CheckSite {
     let mut objects = Vec::new();
-    for dataset in catalog.datasets.values().filter(|dataset| dataset.site == site.id).take(MAX_OBJECT_COUNT) {
+    for dataset in catalog.datasets.values().filter(|dataset| dataset.site == site.id).take(MAX_DATASET_COUNT) {
         let files = &catalog.dataset_files[&dataset.id];
-        let object =
-            files.summary.as_ref().map(|summary| &summary.object).or(files.files.last().map(|file| &file.data));
-        objects.extend(object.map(|object| (object.path.clone(), Some(object.version.clone()))));
+        let file = files.files.last();
+        let summary = files.summary.as_ref().or(file.and_then(|file| file.summary.as_ref()));
+        let sheet = files.sheet.as_ref().filter(|_| !dataset.queryable_columns.is_empty());
+        let selected = (file.into_iter().flat_map(|file| [&file.data, &file.index]))
+            .chain(summary.map(|summary| &summary.object))
+            .chain(sheet.map(|sheet| &sheet.object));
+        objects.extend(selected.map(|object| (object.path.clone(), Some(object.version.clone()))));
     }
     CheckSite { site, objects, is_reserved: false }
 }
 
-fn list_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Reader>> {
-    let readers = state.ledger.get_local_grants().list_readers(site);
+/// A site has no reader for a moment after it is added, moved or resumed.
+async fn wait_for_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Reader>> {
+    let (mut tables, mut readers) = (state.ledger.watch_grants(), Vec::new());
+    let wait = tables.wait_for(|table| {
+        readers = table.list_readers(site);
+        !readers.is_empty()
+    });
+    drop(timeout(READER_TIMEOUT, wait).await);
     if readers.is_empty() {
         return Err(ApiError::unavailable("no_readers", format!("no worker holds a permit for site {site:?}")));
     }
@@ -76,7 +87,7 @@ async fn run_move_check(state: &Coordinator, mut check: CheckSite) -> ApiResult<
     }
     // The second timeout is a margin for the delays of the call and of its cancellation.
     let duration = 2 * CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
-    for reader in list_readers(state, &check.site.id)?.iter().take(2) {
+    for reader in wait_for_readers(state, &check.site.id).await?.iter().take(2) {
         let (reservation_id, needs_permit) = state.reserve_url(&check.site, duration).await?;
         check.is_reserved = !needs_permit;
         let report = run_check(state, reader, &check).await;
@@ -120,7 +131,7 @@ async fn check_site(
             "site {id:?} has no dataset, so path (--path) must name one of its files"
         )));
     }
-    let readers = list_readers(&state, &id)?.into_iter().map(|reader| async {
+    let readers = wait_for_readers(&state, &id).await?.into_iter().map(|reader| async {
         let SiteCheckReport { median_latency_ms, problem, .. } = run_check(&state, &reader, &check).await;
         ReaderCheck { worker: reader.rpc_address, median_latency_ms, problem }
     });

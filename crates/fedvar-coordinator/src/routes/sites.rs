@@ -182,7 +182,7 @@ async fn delete_site(
         changes.extend(registrations.map(|(dataset, _)| CatalogChange::DeleteRegistration(dataset.clone())));
         Ok(changes)
     };
-    let commit = state.update_catalog(build_changes).await?;
+    let commit = state.commit_deletion(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, site = id, "deleted a site");
     state.wait_until_in_force(commit.version, None).await?;
     Ok(StatusCode::NO_CONTENT)
