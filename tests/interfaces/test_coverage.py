@@ -333,4 +333,6 @@ def test_region_that_includes_snvs_needs_coverage_of_small_variants(federation, 
     expected = dict.fromkeys(regions, "absent" if has_snvs else "inconclusive")
     check_verdicts(federation, names, expected | {"chr1:2000-3000": "present"})
     check_verdicts(federation, names, expected, filter={"variant_types": ["SNV", "DEL"]})
-    check_verdicts(federation, names, dict.fromkeys(regions, "absent"), filter={"variant_types": ["DEL"]})
+    check_verdicts(federation, names, expected, filter={"variant_types": ["DEL"]})
+    large_deletions = {"variant_types": ["DEL"], "min_length": 50}
+    check_verdicts(federation, names, dict.fromkeys(regions, "absent"), filter=large_deletions)

@@ -72,3 +72,28 @@ def test_mitochondrial_gvcf_covers_no_other_contig(federation):
     expected = dict.fromkeys(["chr1:60000:A:G", "chr2:100:A:G"], ("present", 1, 0, 2))
     expected |= {"chrM:100:A:G": ("absent", 4, 0, 0), "chrM:16100:A:G": ("inconclusive", 0, 4, 0)}
     check_counts(federation, names, expected)
+
+
+@pytest.mark.parametrize("depth", [None, 0, 30])
+def test_filter_that_can_keep_a_small_variant_needs_small_coverage(federation, depth):
+    names = [federation.write_vcf("cnv", "P0", [DELETION, "chr1 30000 . N <DEL> . . END=30080 GT 0/0"])]
+    if depth is not None:
+        names.append(federation.write_vcf("gvcf", "P0", [f"chr1 1 . A <NON_REF> . . END=90000 GT:DP 0/0:{depth}"]))
+    small_filters = [{"variant_types": ["INDEL"]}, {"variant_types": ["DEL"], "max_length": 100}, {"min_length": 2}]
+    cases = [(conditions, "absent" if depth else "inconclusive") for conditions in small_filters]
+    cases += [({"variant_types": ["DEL"], "min_length": 50}, "absent"), ({"variant_types": ["CNV"]}, "absent")]
+    cases += [({"variant_types": ["DEL"], "min_end": 50000}, "absent")]
+    for source in write_sources(federation, names):
+        assert register_source(federation, source).returncode == 0
+        for region in ("chr1:450-550", "chr1:29900-30100"):
+            for conditions, expected in cases:
+                for kind in ("exists", "count", "records"):
+                    result = federation.get_result(kind=kind, target=region, filter=conditions)
+                    assert result["verdict"] == expected, (source, region, conditions, kind)
+        for parameters, is_absent in [
+            ("start=449&end=550&variantType=INDEL", bool(depth)),
+            ("start=20000,21000&end=25000,26000&variantType=DEL", True),
+        ]:
+            response = federation.service.send_request("GET", f"/beacon/v2/g_variants?referenceName=1&{parameters}")
+            assert response.status == (200 if is_absent else 422), (source, parameters)
+            assert not is_absent or response.json()["responseSummary"]["exists"] is False

@@ -97,7 +97,7 @@ def test_mate_without_a_record_is_inconclusive(federation, site):
 def test_region_before_the_higher_breakend_is_inconclusive(federation):
     names = [federation.write_vcf("A", "A", ["chr1 90000 . A ]chr1:10000]A . PASS SVTYPE=BND GT 0/1"])]
     expected = {"chr1:60000-61000": "inconclusive", "chr1:9000-9999": "absent"}
-    check_verdicts(federation, names, expected, filter={"variant_types": ["DEL"]})
+    check_verdicts(federation, names, expected, filter={"variant_types": ["DEL"], "min_length": 50})
     assert federation.get_result(region="chr1:60000-61000", filter={"variant_types": ["INV"]})["verdict"] == "absent"
 
 
@@ -110,7 +110,7 @@ def test_mate_in_a_pseudoautosomal_region_of_y_is_on_x(federation):
 
 def test_junction_of_which_only_the_higher_breakend_passes(federation):
     records = ["chr1 10000 . A A[chr1:90000[ . LowQual . GT 0/1", "chr1 90000 . A ]chr1:10000]A . PASS . GT 0/1"]
-    names, request = [federation.write_vcf("A", "A", records)], {"filter": {"variant_types": ["DEL"]}}
+    names, request = [federation.write_vcf("A", "A", records)], {"filter": {"variant_types": ["DEL"], "min_length": 50}}
     check_verdicts(federation, names, {"chr1:50000-51000": "inconclusive"}, pass_only=True, **request)
 
 
@@ -128,7 +128,7 @@ def test_region_under_distant_junctions_reads_at_most_one_of_their_records(feder
 
     measure_query("present")
     max_byte_count = (federation.directory / name).stat().st_size // 6
-    assert measure_query("absent", filter={"variant_types": ["INDEL"]}) < max_byte_count
+    assert measure_query("absent", filter={"variant_types": ["INDEL"], "min_length": 50}) < max_byte_count
     assert measure_query("present", kind="records") < max_byte_count
     assert measure_query("inconclusive", filter={"variant_types": ["DEL"]}) < max_byte_count
 
@@ -189,7 +189,9 @@ def test_dataset_with_too_many_mates_keeps_their_ranges(federation):
         assert register_source(federation, source).returncode == 0
         for region, inconclusive_types in types_by_region.items():
             for variant_type in ("BND", "SV", "DEL"):
-                result = federation.get_result(region=region, filter={"variant_types": [variant_type]})
+                result = federation.get_result(
+                    region=region, filter={"variant_types": [variant_type], "min_length": 50}
+                )
                 verdict = "inconclusive" if variant_type in inconclusive_types else "absent"
                 assert result["verdict"] == verdict, (source, variant_type, region)
         assert {target: federation.get_result(target=target)["verdict"] for target in expected} == expected, source

@@ -6,7 +6,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::ContigCoverage;
@@ -201,9 +201,9 @@ impl EvaluationOptions {
         self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.compute_queried_types())
     }
 
-    /// Returns the types whose genotypes support "absent" in a region. Structural calls show nothing about SNVs.
+    /// Returns the types whose genotypes support "absent" in a region. Structural calls show nothing about small variants.
     pub(crate) fn get_supporting_types(&self) -> TypeSet {
         let types = self.get_types();
-        if types.contains(VariantClass::Snv.into()) { types.intersect(TypeSet::SMALL) } else { types }
+        if types.overlaps(TypeSet::SMALL) { types.intersect(TypeSet::SMALL) } else { types }
     }
 }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::{Interval, complement, merge_intervals};
-use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use fedvar_genome::variant_type::TypeSet;
 
 use super::table::CallTable;
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
@@ -365,7 +365,7 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_supporting_types());
-        let needs_small_call = types.contains(VariantClass::Snv.into());
+        let needs_small_call = types.overlaps(TypeSet::SMALL);
         // Before the region or the filter's first position, only the calls of kept variants are evidence.
         let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
         let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;

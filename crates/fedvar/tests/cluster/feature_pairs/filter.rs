@@ -50,10 +50,6 @@ impl Filter {
         }
     }
 
-    pub fn can_keep_snv(self) -> bool {
-        matches!(self, Self::Type("SNV") | Self::MaxLength)
-    }
-
     pub fn keeps_variant(self, variant: &Variant) -> bool {
         let spelled_type = if variant.reference.len() > 1 { "DEL" } else { "SNV" };
         match self {

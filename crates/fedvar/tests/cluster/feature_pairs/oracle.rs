@@ -440,9 +440,9 @@ impl<'a> Oracle<'a> {
     fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
         let (kind, types) = (self.question.kind, self.list_types());
         let has_genotypes = |Cohort { dataset, people, .. }: &Cohort| {
-            let asks_for_snvs = self.question.filter.is_none_or(|filter| filter.can_keep_snv());
-            let types = if asks_for_snvs { &[false] } else { types };
-            let is_kept = &|variant: &Variant| self.is_kept(variant) && !(asks_for_snvs && is_structural(variant));
+            let can_keep_small = types.contains(&false);
+            let types = if can_keep_small { &[false] } else { types };
+            let is_kept = &|variant: &Variant| self.is_kept(variant) && !(can_keep_small && is_structural(variant));
             regions.iter().any(|&region| dataset.model.has_filtered_genotypes(people, region, types, is_kept))
         };
         let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };

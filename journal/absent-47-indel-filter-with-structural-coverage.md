@@ -1,0 +1,15 @@
+# A search for `INDEL` was "absent" from structural coverage alone
+
+**Found by** the tester of answers. With only a CNV file, or one beside a gVCF without reads, a region was inconclusive. With `variant_types: ["INDEL"]`,
+`DEL` of up to 100 bases or `min_length: 2`, it was "absent", and Beacon answered `exists: false`.
+
+**Cause.** The fix of absent-21 required genotypes for small variants only if the filter could keep an SNV.
+
+**Fix.** They are required if it can keep any small variant.
+
+**Options.** Exempting a bare `DEL` or `INS` would leave a short deletion "absent" that no file could have shown.
+
+**Cost.** In data with only structural calls, "absent" for `DEL` or `INS` needs a `min_length` of at least 50, an overlap or a bracket that implies it,
+as Beacon's search for a large deletion has, or a dataset that declares that type.
+
+**Tests.** `test_filter_that_can_keep_a_small_variant_needs_small_coverage` in `test_file_kinds.py`. The test of absent-21 and the model of `feature_pairs` had the old rule for `DEL`.
