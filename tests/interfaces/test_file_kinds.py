@@ -97,3 +97,29 @@ def test_filter_that_can_keep_a_small_variant_needs_small_coverage(federation, d
             response = federation.service.send_request("GET", f"/beacon/v2/g_variants?referenceName=1&{parameters}")
             assert response.status == (200 if is_absent else 422), (source, parameters)
             assert not is_absent or response.json()["responseSummary"]["exists"] is False
+
+
+LINES_OF_OTHER_CALLERS = {
+    "trimmed deletion": "chr1 1000 . A . . PASS SVTYPE=DEL;END=50000 GT:GQ 0/0:60",
+    "trimmed breakend": "chr1 1000 . A . . PASS SVTYPE=BND GT 0/0",
+    "neutral segment": "chr1 1000 . N . . PASS END=50000 GT 0/0",
+    "fold change": "chr1 1000 . A . . PASS END=4999;ANT=NRAS FC 1.02",
+    "ploidy": "chr1 1 . N . 31 PASS END=248956422 DC:NDC 30.6:0.99",
+    "repeat": "chr1 1000 . cagcag . . . END=1005;RU=cag GT:DP 0/0:30",
+}
+
+
+@pytest.mark.parametrize("case", LINES_OF_OTHER_CALLERS)
+def test_line_without_alt_of_another_caller_covers_no_small_variant(federation, case):
+    records = [LINES_OF_OTHER_CALLERS[case], "chr1 70000 . N <DUP> . PASS SVTYPE=DUP;END=80000 GT 0/1"]
+    names = write_panels(federation)
+    for person, record_count in [("P1", 1), ("P2", 2), ("P3", 1), ("P4", 2)]:
+        names.append(federation.write_vcf(f"{person}.other", person, records[:record_count]))
+    check_counts(federation, names, {"chr1:2000:A:G": ("absent", 0, 0, 3), "chr1:60000:A:G": ("present", 1, 0, 2)})
+
+
+def test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf(federation):
+    trimmed = LINES_OF_OTHER_CALLERS["trimmed deletion"]
+    files = {"P0": [DELETION], "P1": [trimmed], "P2": [format_snv(100), trimmed]}
+    names = [federation.write_vcf(person, person, records) for person, records in files.items()]
+    check_counts(federation, names, {"chr1:5000:N:<DEL>": ("present", 1, 0, 2), "chr1:60000:A:G": ("absent", 0, 0, 1)})

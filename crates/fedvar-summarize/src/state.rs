@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 6;
+pub const STATE_VERSION: u8 = 7;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;

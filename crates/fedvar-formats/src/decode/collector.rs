@@ -34,6 +34,9 @@ const MAX_COPY_NUMBER_CALL_COUNT: usize = 1 << 25;
 /// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 
+/// The kind of a line without a variant that covers nothing, and keeps its file from counting as empty.
+const NO_CALLER_KIND: RecordKinds = RecordKinds::REFERENCE_REPEAT;
+
 /// What the decoder must do with a record after its site fields.
 #[derive(PartialEq, Eq)]
 pub(super) enum NextStep {
@@ -170,6 +173,7 @@ impl<'a> RecordCollector<'a> {
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
         if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
+            let has_type = site.get_info_text(FieldKey::Type).is_some();
             match parse_block_end(site).filter(|_| reference.len() == 1) {
                 _ if is_repeat_record(site) => record.outline.kinds.insert(RecordKinds::REFERENCE_REPEAT),
                 Some(end) => {
@@ -181,7 +185,13 @@ impl<'a> RecordCollector<'a> {
                     record.is_reference_block = true;
                     record.is_isolated_base = previous != Some((statistics.record_count, position));
                 }
+                None if has_type || site.parse_end().is_some() || reference.len() as u64 > MIN_STRUCTURAL_LENGTH => {
+                    record.outline.kinds.insert(NO_CALLER_KIND)
+                }
                 None => record.outline.kinds.insert(RecordKinds::SMALL),
+            }
+            if has_type && record.outline.span.base_count() > MIN_STRUCTURAL_CALLER_LENGTH && !is_repeat_record(site) {
+                record.outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
             }
         }
         statistics.record_count += 1;
@@ -387,6 +397,12 @@ impl<'a> RecordCollector<'a> {
             self.record.is_isolated_base |=
                 !samples.has_key(FieldKey::Genotype) && !samples.has_key(FieldKey::LocalGenotype);
         }
+        if self.record.is_reference_block && is_segment_without_copy_number(site, samples) {
+            (self.record.is_reference_block, self.record.keeps_span) = (false, false);
+            if let Some(outline) = self.outlines.last_mut() {
+                outline.kinds.insert(NO_CALLER_KIND);
+            }
+        }
         let record = self.record;
         if record.is_reference_block && !record.keeps_span && !self.seeks_call {
             self.complete_outline(record.get_span_kind(samples), false);
@@ -579,6 +595,16 @@ fn parse_block_end(site: &impl SiteFields) -> Option<u64> {
 fn has_only_unspecified_alleles(site: &impl SiteFields) -> bool {
     site.alternates().next().is_some()
         && site.alternates().all(|allele| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>"))
+}
+
+/// Returns whether a line in the form of a block has no FORMAT/CN, and comes from a structural or a ploidy caller.
+fn is_segment_without_copy_number(site: &impl SiteFields, samples: &impl SampleFields) -> bool {
+    use FieldKey::*;
+    let has_any_key = |keys: &[FieldKey]| keys.iter().any(|&key| samples.has_key(key));
+    let calls_bases = has_only_unspecified_alleles(site)
+        || site.reference() != b"N" && has_any_key(&[Genotype, LocalGenotype])
+        || has_any_key(&[Depth, MinDepth, GenotypeQuality, BlockLength]);
+    (!calls_bases || site.get_info_text(Type).is_some()) && !samples.has_key(CopyNumber)
 }
 
 /// A repeat genotyper examines only the loci of its catalog, so its records show no kind of caller and are no blocks.
