@@ -28,15 +28,18 @@ with decimals is not covered. Tests: `depth_of_zero_needs_no_neighbor_or_fixed_p
 Testers found that depths of whole numbers were still targets if all were 0, if no lines adjoined, or after a name. Unlike 0.2, the fix also
 refused a BED5 whose scores were all `0.0`, and dropped target 0 of adjoining, numbered targets.
 
-Cause: the rule had two outcomes, so it guessed for files that can be either.
+Fix: the untitled score `0.0` and a numbering of the whole file are targets, and a known title marks a column of depths. A title only adds
+exclusions. [The rules](../docs/datasets.md#a-0-in-a-targets-file) are in the manual.
 
-Fix: a third outcome refuses the line with 0, and names both remedies. A numbering from 0 and the score `0.0` are recognized, and a
-column's title is read. [The rules](../docs/datasets.md#a-0-in-a-targets-file) are in the manual.
+Failed attempts, whose regressions a tester found:
 
-Cost: without titles, a BED4 whose names are all `0`, and a BED5 with 0 among other whole scores, are refused. Three cases of the unit tests
-had expected them to be targets; they now have titles, and are refused without.
+- Refusing a 0 that can be a depth or a score refused valid BED files that 0.2 had registered, and so blocked withdrawals after an upgrade.
+- Reading the titled column in place of the last one covered a depth of 0 if a title or a name had two words, even below `track type=bedGraph`.
+- A numbering within each gene also matched a mask of 1 and 0.
 
-Impossible: depths after a name that are all `0` or `0.0` are the bytes of the usual BED5, and depths that happen to be 0, 1, 2 those of numbered targets.
-Both need the `track` line or a title, and so do depths after more than four columns.
+Cost: of adjoining targets that are numbered within each gene, or are only 0 and 1, number 0 is not covered.
 
-Tests: `tests/interfaces/test_dataset_tables.py`, and `ambiguous_zero_is_refused_until_a_track_line_declares_depths` with the two tests above it.
+Open: whole depths after a name, or of lines that do not adjoin, have the bytes of a valid BED file. They need the `track` line or a known title,
+and so do depths that are all 0 or count 0, 1, 2, and depths after more than four columns. `test_undeclared_depth_of_zero` is expected to fail.
+
+Tests: `tests/interfaces/test_dataset_tables.py`, `misaligned_title_hides_no_depth` and `placeholder_scores_and_numbered_targets_are_included`.

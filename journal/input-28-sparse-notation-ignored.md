@@ -26,11 +26,15 @@ It was also answered alone beside a change under an unknown title, on a transcri
 
 Cause: cells under unknown titles were not sent, because they can be private, and the other two changes did not resolve.
 
-Fix: beside a queried rsID, every cell that is wholly a variant is compared, except under a title of other names. Of a change under an unknown
-title, only the transcript and the change are sent. The coordinator uses the annotation's version of the transcript. It tries a change
-without one on every transcript at the rsID's position, so the word before it, which can be a name, stays on the user's machine.
+Fix: the coordinator uses the annotation's version of the transcript. It tries a change without one on every transcript at the rsID's position, so
+the word before it, which can be a name, stays on the user's machine. It does the same with a change that has another REF or an unknown gene,
+which a tester found to be ignored still.
 
-Cost: such a row is refused if a column such as `Mother` holds just another variant, or if its change is numbered on a transcript that
-the row omits and the annotation lacks.
+Cost: such a row is refused if its change is numbered on a transcript that the row omits and the annotation lacks.
 
-Tests: `test_change_that_contradicts_the_identifier_is_refused`, and `change_under_an_unknown_title` with the next two cases.
+Failed attempt: comparing the cells under every title. A tester found that it sent a specimen number such as `22-104563-T-N`, which the audit
+log kept, and refused correct rows for a cell under `Common name`, `Proxy` or `Mother`. It was undone.
+
+Open: a change under an unknown title is not compared. `test_change_under_an_unknown_title` is expected to fail.
+
+Tests: `test_change_that_contradicts_the_identifier_is_refused`, `private_cells_that_resemble_variants` and `unversioned_transcript_beside_coordinates`.

@@ -23,7 +23,10 @@ Fix: in the stored request, an entry or another notation whose gene is not in th
 transcript. The checksum has 16 bits: enough to notice another list under one idempotency key, and too few to identify a name. Hiding the text
 only in audit pages was rejected, because disks and backups would keep it.
 
-Cost: after a takeover, `input` shows the placeholder. A reused key goes unnoticed for 1 in 65,536 changes of such an entry.
+A tester found that a takeover changed another entry's verdict: the placeholder lost a known gene, and kept the transcript of an entry that did
+not parse. `parse_stated_names` now gives the names for both planning and the placeholder.
+
+Cost: after a takeover, `input` shows the placeholder, and the error of such an entry is always `unknown_gene`. A reused key goes unnoticed for 1 in 65,536 changes of such an entry.
 
 Open: the word is still sent, and is in its owner's result until that expires or is released. It is also stored while any coordinator is of
 version 0.2. `test_name_in_the_gene_column` is expected to fail.

@@ -17,24 +17,33 @@ def register_targets(federation, lines, check=True):
 
 
 @pytest.mark.parametrize(("first", "second"), [("0", "0"), ("31", "0"), ("A 31", "B 0")])
-def test_ambiguous_zero_is_refused_with_remedies(federation, first, second):
+def test_whole_numbers_are_names_or_scores_without_a_track_line(federation, first, second):
     lines = [f"chr1 0 200 {first}", f"chr1 2000 3000 {second}"]
-    process = register_targets(federation, lines, check=False)
-    assert process.returncode != 0 and "track type=bedGraph" in process.stderr
+    register_targets(federation, lines)
+    assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "absent"
     register_targets(federation, ["track type=bedGraph", *lines, "chr1 5000 6000 9"])
     assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "inconclusive"
     register_targets(federation, [line.rpartition(" ")[0] for line in lines])
     assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "absent"
 
 
-def test_declared_depths_that_are_all_zero_are_refused(federation):
-    process = register_targets(federation, ["track type=bedGraph", "chr1 0 200 0"], check=False)
+@pytest.mark.parametrize(
+    "lines", [["track type=bedGraph", "chr1 0 200 0"], ["chrom start end name avg_depth", "chr1 0 200 A 0.0"]]
+)
+def test_declared_depths_that_are_all_zero_are_refused(federation, lines):
+    process = register_targets(federation, lines, check=False)
     assert process.returncode != 0 and "every depth is 0" in process.stderr
 
 
-@pytest.mark.parametrize(("first", "second"), [("A 0.0", "B 0.0"), ("0", "1")])
-def test_target_with_a_score_or_number_of_zero_is_covered(federation, first, second):
-    register_targets(federation, [f"chr1 0 50 {first}", f"chr1 50 200 {second}"])
+@pytest.mark.parametrize("other_lines", [[], ["chr1 5000 5100 1", "chr1 5100 5200 0"]])
+def test_zero_of_a_mask_is_not_covered(federation, other_lines):
+    register_targets(federation, ["chr1 0 200 1", "chr1 200 3000 0", *other_lines])
+    assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "inconclusive"
+
+
+@pytest.mark.parametrize(("first", "second", "third"), [("A 0.0", "B 0.0", "C 0.0"), ("0", "1", "2")])
+def test_target_with_a_score_or_number_of_zero_is_covered(federation, first, second, third):
+    register_targets(federation, [f"chr1 0 50 {first}", f"chr1 50 200 {second}", f"chr1 200 300 {third}"])
     assert federation.get_result(variant="chr1-20-A-G")["verdict"] == "absent"
 
 

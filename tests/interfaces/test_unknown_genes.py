@@ -37,6 +37,29 @@ def test_audit_log_has_no_unknown_gene(service):
     assert replanned[3]["error"]["code"] == "unknown_gene"
 
 
+@pytest.mark.parametrize(
+    ("entry", "expected"),
+    [
+        ("NM_000009.1(ABC1):c.7A>G ALSO=SURNAME c.7A>G", None),
+        ("NM_000009(ABC1):c.7A>G ALSO=SURNAME c.7A>G", None),
+        ("NM_000009.1(Surname):c.(7_9)del", "absent"),
+        ("Surname NM_000009.1(ABC1):c.7A>G", "absent"),
+        ("Enstsurname ABC1 c.7A>G", "absent"),
+    ],
+)
+def test_stored_request_has_the_same_verdicts(service, entry, expected):
+    variants = ["ABC1:c.7A>C", entry]
+    document = submit_list(service, variants, entry.replace(" ", "_"))
+    assert submit_list(service, variants, entry.replace(" ", "_"))["id"] == document["id"]
+    page = service.administer("GET", "/v1/audit?user=researcher&limit=3", None)
+    [stored] = [record["query"]["variants"] for record in page["entries"] if record["query_id"] == document["id"]]
+    assert "surname" not in str(stored).lower()
+    # An entry that does not parse states no transcript.
+    assert ("NM_" in stored[1]) == ("NM_" in entry and "c.7A>G" in entry)
+    for result in (document["result"], service.run_query(kind="count", variants=stored)["result"]):
+        assert [answer.get("verdict") for answer in result["variants"]] == [expected, None]
+
+
 @pytest.mark.parametrize("index", [0, 3, 6])
 def test_idempotency_key_applies_to_a_list_with_an_unknown_gene(service, index):
     key = f"unknown-gene-{index}"

@@ -19,18 +19,6 @@ const UNCALLABLE_NAMES: [&str; 5] =
 const EXCLUDING_TRACK_WORDS: [&str; 4] = ["missed", "not covered", "notcovered", "uncovered"];
 const DEPTH_TITLES: [&str; 8] =
     ["depth", "coverage", "meandepth", "meancoverage", "readdepth", "readcount", "reads", "dp"];
-const NAME_TITLES: [&str; 5] = ["name", "id", "exon", "target", "index"];
-const AMBIGUOUS_ZERO_CAUSE: &str = "the 0 in the last column can be a depth, or a target's number or score; if the \
-     column holds depths, add the line `track type=bedGraph` above the intervals, and otherwise remove the column";
-
-/// The meaning of a 0 in a file's last column.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LastColumn {
-    Depth,
-    /// A name, a score or a placeholder.
-    Label,
-    Ambiguous,
-}
 
 /// A line of four or five fields that ends with a number.
 struct NumericLine<'a> {
@@ -53,8 +41,7 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
     let titles = list_titles(lines.clone());
     let depth_index = (3..titles.len()).find(|&index| DEPTH_TITLES.contains(&titles[index].as_str()));
-    let last_column = classify_last_column(lines.clone(), titles.last().map_or("", String::as_str));
-    let has_depths = depth_index.is_some() || last_column == LastColumn::Depth;
+    let has_depths = is_depth_track(lines.clone(), titles.last().map(String::as_str));
     let (mut intervals, mut is_excluding_track, mut is_bedgraph_track) = (BedIntervals::default(), false, false);
     for (line, line_number) in lines.zip(1..) {
         let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
@@ -67,27 +54,21 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
         };
         // Without tabs, each word of a name is a field.
         let fields: Vec<_> = split_bed_fields(line).take(if line.contains('\t') { 12 } else { 16 }).collect();
-        let depth = match depth_index {
-            // `fields` lacks the empty ones.
-            Some(index) if line.contains("\t\t") => {
-                line.split('\t').nth(index).and_then(|field| split_bed_fields(field).next())
-            }
-            Some(index) => split_bed_fields(line).nth(index),
-            None => fields[3..].last().copied(),
-        };
-        let has_zero = depth.and_then(parse_depth) == Some(0.0);
+        let is_zero = |depth: &str| parse_depth(depth) == Some(0.0);
+        // A title only adds exclusions, because titles and data can be split differently.
         let is_excluded = is_excluding_track
             || fields.get(3).is_some_and(|name| is_uncallable_name(name))
-            || (has_depths || is_bedgraph_track) && has_zero;
-        if has_zero && !is_excluded && last_column == LastColumn::Ambiguous {
-            return Err(BedError { line_number, cause: AMBIGUOUS_ZERO_CAUSE });
-        }
+            || (has_depths || is_bedgraph_track) && split_bed_fields(line).skip(3).last().is_some_and(is_zero)
+            || depth_index.and_then(|index| find_titled_field(line, index, titles.len())).is_some_and(is_zero);
         let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
         let blocks =
             parse_blocks(&fields, line.contains("\t\t"), interval).map_err(|cause| BedError { line_number, cause })?;
         list.extend(blocks.into_iter().map(|block| (contig, block)));
     }
-    if (has_depths || is_bedgraph_track) && intervals.included.is_empty() && !intervals.excluded.is_empty() {
+    if (has_depths || is_bedgraph_track || depth_index.is_some())
+        && intervals.included.is_empty()
+        && !intervals.excluded.is_empty()
+    {
         let cause = "every depth is 0; if the last column holds no depths, remove it";
         return Err(BedError { line_number: 1, cause });
     }
@@ -104,22 +85,33 @@ fn list_titles<'a>(lines: impl Iterator<Item = &'a str>) -> Vec<String> {
     titles.map(|title| title.to_ascii_lowercase().replace([' ', '_', '.'], "")).collect()
 }
 
+/// Returns the field at `index` if `line` has `title_count` fields, with or without its empty ones.
+fn find_titled_field(line: &str, index: usize, title_count: usize) -> Option<&str> {
+    if split_bed_fields(line).count() == title_count {
+        return split_bed_fields(line).nth(index);
+    }
+    let field = line.split('\t').nth(index).filter(|_| line.split('\t').count() == title_count)?;
+    split_bed_fields(field).next()
+}
+
 /// Also accepts grouped digits and a decimal comma.
 fn parse_depth(text: &str) -> Option<f64> {
     parse_formatted_number(text).map(|number| number as f64).or_else(|| text.replace(',', ".").parse().ok())
 }
 
-/// A title such as `score` decides only if the numbers do not, because programs also give it to depths.
-fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>, title: &str) -> LastColumn {
+/// Returns whether the last field of each line is a depth, and not a number that names or scores a target.
+///
+/// A region's mean has decimals. In per-base output and in bedGraph, adjoining lines have different fourth fields.
+fn is_depth_track<'a>(lines: impl Iterator<Item = &'a str>, last_title: Option<&str>) -> bool {
     let (mut numeric_lines, mut next_locus) = (Vec::new(), None);
     for line in lines {
         let Ok(Some((contig, interval))) = parse_bed_line(line) else { continue };
         let fields: Vec<_> = split_bed_fields(line).skip(3).take(3).collect();
-        let ([text] | [_, text]) = fields[..] else { return LastColumn::Label };
+        let ([text] | [_, text]) = fields[..] else { return false };
         if matches!(text, "." | "NA") {
             continue;
         }
-        let Some(value) = parse_depth(text) else { return LastColumn::Label };
+        let Some(value) = parse_depth(text) else { return false };
         let has_empty_name = line.split('\t').nth(3).is_some_and(|name| split_bed_fields(name).next().is_none());
         let adjoins_previous = next_locus.replace((contig, interval.end + 1)) == Some((contig, interval.start));
         numeric_lines.push(NumericLine {
@@ -129,52 +121,20 @@ fn classify_last_column<'a>(lines: impl Iterator<Item = &'a str>, title: &str) -
             adjoins_previous,
         });
     }
-    match classify_numbers(&numeric_lines) {
-        LastColumn::Ambiguous if NAME_TITLES.contains(&title) || title == "score" && numeric_lines[0].has_name => {
-            LastColumn::Label
-        }
-        last_column => last_column,
+    if numeric_lines.iter().any(|line| line.text.contains('.')) {
+        // `0.0` is a usual score of BED5, and mosdepth writes `0.00`.
+        let is_placeholder = |line: &NumericLine<'_>| line.has_name && matches!(line.text, "0" | "0.0");
+        return last_title.is_some_and(|title| title != "score") || !numeric_lines.iter().all(is_placeholder);
     }
+    let is_step =
+        |pair: &[NumericLine<'_>]| pair[1].adjoins_previous && !pair[1].has_name && pair[0].value != pair[1].value;
+    numeric_lines.windows(2).any(is_step) && !is_numbering(&numeric_lines)
 }
 
-/// A region's mean has decimals. In per-base output and in bedGraph, adjoining lines have different depths.
-fn classify_numbers(lines: &[NumericLine<'_>]) -> LastColumn {
-    let has_names = lines.iter().all(|line| line.has_name);
-    let has_decimals = lines.iter().any(|line| line.text.contains('.'));
-    if lines.iter().all(|line| line.value == 0.0) {
-        // `0` and `0.0` are the usual scores of BED5, and mosdepth writes `0.00`.
-        return match has_decimals {
-            _ if has_names && lines.iter().all(|line| !line.text.contains(".00")) => LastColumn::Label,
-            true => LastColumn::Depth,
-            false => LastColumn::Ambiguous,
-        };
-    }
-    let is_step = |pair: &[NumericLine<'_>]| pair[1].adjoins_previous && pair[0].value != pair[1].value;
-    let can_be_numbered_subset = lines.get(1).is_some_and(|line| line.value == 1.0)
-        && lines.is_sorted_by(|left, right| left.value < right.value);
-    if has_decimals {
-        LastColumn::Depth
-    } else if is_numbering(lines) {
-        LastColumn::Label
-    } else if !has_names && !can_be_numbered_subset && lines.windows(2).any(is_step) {
-        LastColumn::Depth
-    } else {
-        LastColumn::Ambiguous
-    }
-}
-
-/// Returns whether the values count from 0: the whole file in any order, or the targets of each gene in either direction.
+/// Returns whether the values number the lines from 0, in any order. Only 0 and 1 can also be a mask.
 fn is_numbering(lines: &[NumericLine<'_>]) -> bool {
-    let has_distinct_values = |lines: &[NumericLine<'_>]| {
-        lines.iter().map(|line| line.value.to_bits()).collect::<HashSet<_>>().len() == lines.len()
-    };
-    let has_predecessor = |(index, line): (usize, &NumericLine<'_>)| {
-        let mut neighbors = lines[index.saturating_sub(1)..lines.len().min(index + 2)].iter();
-        line.value == 0.0 || neighbors.any(|other| other.value == line.value - 1.0)
-    };
-    lines.iter().all(|line| line.value < lines.len() as f64) && has_distinct_values(lines)
-        || lines.iter().enumerate().all(has_predecessor)
-            && lines.chunk_by(|_, line| line.adjoins_previous).all(has_distinct_values)
+    let values: HashSet<_> = lines.iter().map(|line| line.value.to_bits()).collect();
+    lines.len() > 2 && (0..lines.len()).all(|number| values.contains(&(number as f64).to_bits()))
 }
 
 fn is_start_title(field: &str) -> bool {
@@ -295,12 +255,7 @@ mod tests {
             assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
         }
         // Placeholders, exon numbers, scores and names.
-        for text in [
-            "chrom start end name\n1 0 10 0\n1 10 20 0",
-            "1 0 10 0\n1 50 60 1",
-            "chrom start end name score\n1 0 10 A 0\n1 10 20 B 5",
-            "1 0 10 0\n1 10 20 B",
-        ] {
+        for text in ["1 0 10 0\n1 10 20 0", "1 0 10 0\n1 50 60 1", "1 0 10 A 0\n1 10 20 B 5", "1 0 10 0\n1 10 20 B"] {
             assert_eq!(parse_included(text).unwrap().len(), 2, "{text}");
         }
     }
@@ -334,10 +289,15 @@ mod tests {
             "1 0 10 A 7\n1 50 60 B 500",
             "1 0 10 0\n1 10 20 1\n1 20 30 2",
             "1 0 10 2\n1 10 20 0\n1 20 30 1",
-            "1 0 10 0\n1 10 20 1\n2 0 10 2\n2 10 20 1\n2 20 30 0",
+            "chrom start end name score\n1 0 10 A 0.0\n1 50 60 B 0.0",
+            "track useScore=1\n1 0 10 A 960\n1 50 60 B 0",
+            "chrom start end gene exon_number\n1 0 10 A 2\n1 50 60 B 0",
+            "1 0 10 0\n1 50 60 31",
+            "# chrom start end read depth\n1 0 10 31 0 +",
             "1 0 10 A 0\n1 20 30 A 1\n1 50 60 B 0",
         ] {
-            assert_eq!(parse_included(text).map(|lines| lines.len()), Ok(text.lines().count()), "{text}");
+            let line_count = text.lines().filter(|line| line.starts_with('1')).count();
+            assert_eq!(parse_included(text).map(|lines| lines.len()), Ok(line_count), "{text}");
         }
     }
 
@@ -352,7 +312,19 @@ mod tests {
     }
 
     #[test]
-    fn ambiguous_zero_is_refused_until_a_track_line_declares_depths() {
+    fn misaligned_title_hides_no_depth() {
+        for text in [
+            "# chrom start end name mean depth\n1\t0\t10\tA\t0.00\n1\t50\t60\tB\t31.20",
+            "chrom\tstart\tend\t\tdepth\n1\t0\t10\tA\t0.00\n1\t50\t60\tB\t31.20",
+            "track type=bedGraph\n# chrom start end read depth\n1 0 10 0\n1 50 60 31",
+            "track type=bedGraph\n#chrom start end name depth\n1 0 10 A ex1 0\n1 50 60 B ex2 31",
+        ] {
+            assert_eq!(parse_bed(text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
+        }
+    }
+
+    #[test]
+    fn track_line_declares_depths() {
         for text in [
             "1 0 10 0\n1 50 60 0",
             "1 0 10 0\n1 10 20 0",
@@ -361,7 +333,6 @@ mod tests {
             "1\t0\t10\t\t0\n1\t10\t20\t\t5",
             "1 0 10 0\n1 10 20 1\n1 50 60 5",
         ] {
-            assert_eq!(parse_bed(text), Err(BedError { line_number: 1, cause: AMBIGUOUS_ZERO_CAUSE }), "{text}");
             let text = format!("track type=bedGraph\n{text}\n2 0 10 9");
             assert_eq!(parse_bed(&text).unwrap().excluded[0], ("1", Interval::new(1, 10)), "{text}");
         }
@@ -381,10 +352,7 @@ mod tests {
 
     #[test]
     fn scores_are_neither_depths_nor_blocks() {
-        for text in [
-            "#chrom\tstart\tend\tname\tscore\n1\t0\t10\t\t0\n1\t10\t20\t\t5",
-            "1\t0\t10\t2\t8,9\t0,0\n1\t10\t20\t1\t7\t0",
-        ] {
+        for text in ["1\t0\t10\t\t0\n1\t10\t20\t\t5", "1\t0\t10\t2\t8,9\t0,0\n1\t10\t20\t1\t7\t0"] {
             assert_eq!(parse_included(text), Ok(vec![("1", Interval::new(1, 10)), ("1", Interval::new(11, 20))]));
         }
     }

@@ -214,7 +214,7 @@ function findTitles(sample: Row[], columns: Columns): Row {
 
 function findCoordinateColumns(titles: string[]): Columns | undefined {
   // In an exported list, an entry without a record has no coordinates.
-  if (isMatch("answer_titles", joinCells(titles))) return undefined;
+  if (isMatch("answer_titles", titles.join("\t"))) return undefined;
   const roles = titles.map(classifyTitle);
   const missingRoles = COORDINATE_ROLES.filter((role) => !roles.includes(role));
   if (missingRoles.join() === "position" && roles.includes("start"))

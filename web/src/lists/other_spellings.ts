@@ -26,13 +26,9 @@ export function formatOtherSpellings(
 ): string {
   const [variant, secondVariant] = variants;
   if (!variant || secondVariant || isMatch("structural_allele", variant.text)) return "";
-  // An rsID states no allele, so it is compared with every other notation of its row.
-  const isIdentifier = variant.spelling === "identifier";
-  const texts = cells.map((cell, index) => {
-    const role = layout.roles[index];
-    const isCompared = role === "variant" || (isIdentifier && role !== "alias");
-    if (layout.columns.includes(index) || !(isCompared || layout.identifierIndexes.includes(index))) return "";
-    const other = parseVariantCell(cell);
+  const texts = layout.roles.map((role, index) => {
+    if (layout.columns.includes(index) || (role !== "variant" && !layout.identifierIndexes.includes(index))) return "";
+    const other = parseVariantCell(getCell(cells, index));
     if (
       !other ||
       getNotation(other) === getNotation(variant) ||
@@ -41,13 +37,15 @@ export function formatOtherSpellings(
       return "";
     // In upper case, it can be a person's number in a study.
     if (other.spelling === "identifier") return other.text.startsWith("RS") ? "" : other.text;
-    if (!isCompared) return "";
-    if (getNotation(other) === "change") {
-      const statedChange = formatStatedChange(layout, cells, other, index);
-      if (statedChange || !isIdentifier) return statedChange;
-      // Under an unknown title, any word before the change can be a person's name.
-      return (role === "variant" && formatGeneChange(layout, cells, other)) || captureGroup("change", other.text);
-    }
+    if (role !== "variant") return "";
+    // An rsID states no allele, so it is also compared with a change without a transcript.
+    if (getNotation(other) === "change")
+      return (
+        formatStatedChange(layout, cells, other, index) ||
+        (variant.spelling === "identifier"
+          ? formatGeneChange(layout, cells, other) || captureGroup("change", other.text)
+          : "")
+      );
     return needsComparison(variant, other) && !isLifted(layout, variant, other, index, expected) ? other.text : "";
   });
   return [...new Set(texts.filter(Boolean))]

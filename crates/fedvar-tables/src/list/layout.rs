@@ -251,7 +251,7 @@ fn find_titles(sample: &[Row], columns: Columns) -> Option<&Row> {
 
 fn find_coordinate_columns(titles: &[String]) -> Result<Option<Columns>, ListError> {
     // In an exported list, an entry without a record has no coordinates.
-    if PATTERNS.answer_titles.is_match(&join_cells(titles)) {
+    if PATTERNS.answer_titles.is_match(&titles.join("\t")) {
         return Ok(None);
     }
     let roles = classify_titles(titles);

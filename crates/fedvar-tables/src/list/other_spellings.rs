@@ -20,12 +20,9 @@ pub(super) fn format_other_spellings(
     if PATTERNS.structural_allele.is_match(&variant.text) {
         return String::new();
     }
-    // An rsID states no allele, so it is compared with every other notation of its row.
-    let is_identifier = variant.spelling == Spelling::Identifier;
     let format_cell = |index: usize| {
         let is_variant_column = layout.has_role(index, ColumnRole::Variant);
-        let is_compared = is_variant_column || is_identifier && !layout.has_role(index, ColumnRole::Alias);
-        if !is_compared && !layout.identifier_indexes.contains(&index) {
+        if !is_variant_column && !layout.identifier_indexes.contains(&index) {
             return None;
         }
         let other = parse_variant_cell(get_cell(cells, index))?;
@@ -37,17 +34,19 @@ pub(super) fn format_other_spellings(
         match other.get_notation() {
             // In upper case, it can be a person's number in a study.
             Spelling::Identifier => (!other.text.starts_with("RS")).then_some(other.text),
-            _ if !is_compared => None,
-            Spelling::Change if !is_identifier => format_stated_change(layout, cells, &other, index),
-            // Under an unknown title, any word before the change can be a person's name.
+            _ if !is_variant_column => None,
+            Spelling::Change if variant.spelling != Spelling::Identifier => {
+                format_stated_change(layout, cells, &other, index)
+            }
+            // An rsID states no allele, so it is also compared with a change without a transcript.
             Spelling::Change => format_stated_change(layout, cells, &other, index)
-                .or_else(|| format_gene_change(layout, cells, &other).filter(|_| is_variant_column))
+                .or_else(|| format_gene_change(layout, cells, &other))
                 .or_else(|| PATTERNS.change.capture_group(&other.text).map(Into::into)),
             _ => (needs_comparison(variant, &other) && !is_lifted(layout, variant, &other, index, expected))
                 .then_some(other.text),
         }
     };
-    let indexes = (0..cells.len()).filter(|index| !layout.columns.list_indexes().contains(index));
+    let indexes = (0..layout.title_count).filter(|index| !layout.columns.list_indexes().contains(index));
     let texts = indexes.filter_map(format_cell).unique().take(MAX_OTHER_SPELLING_COUNT);
     texts.flat_map(|text| [OTHER_SPELLING_PREFIX.into(), text]).collect()
 }

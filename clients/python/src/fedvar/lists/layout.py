@@ -208,7 +208,7 @@ def find_titles(sample: list[Row], columns: Columns) -> Row:
 
 def find_coordinate_columns(titles: list[str]) -> Columns | None:
     # In an exported list, an entry without a record has no coordinates.
-    if is_match("answer_titles", join_cells(titles)):
+    if is_match("answer_titles", "\t".join(titles)):
         return None
     roles = [classify_title(title) for title in titles]
     missing_roles = [role for role in COORDINATE_ROLES if role not in roles]

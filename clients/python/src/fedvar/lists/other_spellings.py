@@ -19,32 +19,25 @@ def format_other_spellings(layout: Layout, cells: list[str], variants: list[Vari
     if len(variants) > 1 or is_match("structural_allele", variant.text):
         return ""
     texts = []
-    # An rsID states no allele, so it is compared with every other notation of its row.
-    is_identifier = variant.spelling == "identifier"
-    for index, cell in enumerate(cells):
-        role = get_cell(layout.roles, index)
-        is_compared = role == "variant" or (is_identifier and role != "alias")
-        if index in layout.columns or not (is_compared or index in layout.identifier_indexes):
+    for index, role in enumerate(layout.roles):
+        if index in layout.columns or (role != "variant" and index not in layout.identifier_indexes):
             continue
-        if not (other := parse_variant_cell(cell)):
+        if not (other := parse_variant_cell(get_cell(cells, index))):
             continue
-        title = get_cell(layout.titles.cells, index)
-        if other.get_notation() == variant.get_notation() or is_match("alias_title", title):
+        if other.get_notation() == variant.get_notation() or is_match("alias_title", layout.titles.cells[index]):
             continue
         if other.spelling == "identifier":
             # In upper case, it can be a person's number in a study.
             texts.append("" if other.text.startswith("RS") else other.text)
-        elif not is_compared:
+        elif role != "variant":
             continue
         elif other.get_notation() == "change":
-            text = format_stated_change(layout, cells, other, index)
-            # Under an unknown title, any word before the change can be a person's name.
-            if not text and is_identifier and role == "variant":
+            texts.append(format_stated_change(layout, cells, other, index))
+            # An rsID states no allele, so it is also compared with a change without a transcript.
+            if not texts[-1] and variant.spelling == "identifier":
                 with suppress(RowError):
-                    text = format_gene_change(layout, cells, other)
-            if not text and is_identifier:
-                text = capture_group("change", other.text) or ""
-            texts.append(text)
+                    texts[-1] = format_gene_change(layout, cells, other)
+                texts[-1] = texts[-1] or capture_group("change", other.text) or ""
         elif needs_comparison(variant, other) and not is_lifted(layout, variant, other, index, expected):
             texts.append(other.text)
     return "".join(f" ALSO={text}" for text in list(dict.fromkeys(filter(None, texts)))[:MAX_OTHER_SPELLING_COUNT])

@@ -35,6 +35,8 @@ fn compute_site(locus: &Locus) -> Interval {
 
 impl TargetResolver<'_> {
     /// A notation that the assembly cannot resolve contradicts nothing, because `locus` does not depend on it.
+    ///
+    /// The exception is a change with another REF or an unknown gene beside a queried rsID, which states no allele.
     pub(super) async fn check_other_spellings(
         &self,
         contig: &TargetContig,
@@ -48,7 +50,10 @@ impl TargetResolver<'_> {
         // An rsID and a transcript resolve to their copy on a primary contig.
         for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
             if is_transcript_change(text) {
-                self.check_bare_change(contig, locus, text).await?;
+                // The parser requires a name, which each transcript replaces.
+                if let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&format!("transcript:{text}")) {
+                    self.check_on_any_transcript(contig, locus, text, &variant, false).await?;
+                }
             }
             let spelling = match parse_spelling(text) {
                 Ok(spelling) => spelling,
@@ -61,7 +66,13 @@ impl TargetResolver<'_> {
             let result = match spelling {
                 VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant).map(|other| vec![other]),
                 VariantSpelling::Transcript(variant) => {
-                    self.resolve_on_any_version(variant, is_identifier_queried).await
+                    let result = self.resolve_on_any_version(&variant, is_identifier_queried).await;
+                    let has_error = |code: &str| result.as_ref().is_err_and(|error| error.code == code);
+                    let is_mismatch = has_error("reference_mismatch");
+                    if is_identifier_queried && (is_mismatch || has_error("unknown_gene")) {
+                        self.check_on_any_transcript(contig, locus, text, &variant, is_mismatch).await?;
+                    }
+                    result
                 }
                 VariantSpelling::Identifier(identifier) => self.list_identified_variants(identifier).await,
             };
@@ -88,33 +99,42 @@ impl TargetResolver<'_> {
     /// The annotation's versions stand in for an omitted version, and beside a queried rsID also for another one.
     async fn resolve_on_any_version(
         &self,
-        variant: TranscriptText<'_>,
+        variant: &TranscriptText<'_>,
         is_identifier_queried: bool,
     ) -> Result<Vec<(TargetContig, Locus)>, QueryError> {
         let is_replaceable =
             |name: &&&str| is_transcript_accession(name) && (is_identifier_queried || !name.contains('.'));
-        let id = match (self.resolve_transcript_variant(&variant).await, variant.names.iter().find(is_replaceable)) {
+        let id = match (self.resolve_transcript_variant(variant).await, variant.names.iter().find(is_replaceable)) {
             (Err(error), Some(id)) if error.code == "unknown_transcript" => *id,
             (result, _) => return Ok(vec![result?]),
         };
-        let (annotation, mut candidates) = (self.open_annotation().await?, Vec::new());
+        let (annotation, mut candidates, mut last_error) = (self.open_annotation().await?, Vec::new(), None);
         for transcript in annotation.find_transcripts(id) {
             let mut other_variant = variant.clone();
             other_variant.names = vec![&transcript.id];
-            candidates.extend(self.resolve_transcript_variant(&other_variant).await);
+            match self.resolve_transcript_variant(&other_variant).await {
+                Ok(candidate) => candidates.push(candidate),
+                Err(error) => last_error = Some(error),
+            }
         }
-        Ok(candidates)
+        last_error.filter(|_| candidates.is_empty()).map_or(Ok(candidates), Err)
     }
 
-    /// Refuses a change without a transcript or a gene if it maps on transcripts at `locus`, and is its variant on none.
-    async fn check_bare_change(&self, contig: &TargetContig, locus: &Locus, text: &str) -> Result<(), QueryError> {
-        // The parser requires a name, which each transcript replaces.
-        let named_text = format!("transcript:{text}");
-        let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&named_text) else { return Ok(()) };
+    /// Accepts `variant` if it is that of `locus` on any transcript there.
+    ///
+    /// Otherwise it is refused if it maps on one of them, or already `is_contradicted` on its own transcript.
+    async fn check_on_any_transcript(
+        &self,
+        contig: &TargetContig,
+        locus: &Locus,
+        text: &str,
+        variant: &TranscriptText<'_>,
+        mut is_contradicted: bool,
+    ) -> Result<(), QueryError> {
         if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
             return Ok(());
         }
-        let (annotation, mut is_contradicted) = (self.open_annotation().await?, false);
+        let annotation = self.open_annotation().await?;
         let transcripts = annotation.list_transcripts_at(&contig.key, locus.interval.start);
         for transcript in transcripts.into_iter().sorted_by_key(|transcript| transcript.rank).rev() {
             tokio::task::coop::consume_budget().await;
@@ -130,7 +150,7 @@ impl TargetResolver<'_> {
             return Ok(());
         }
         let message = format!(
-            "{} is {} on no transcript at that position; state its transcript, or remove one notation",
+            "{} is {} on no transcript at that position; check its bases and its transcript, or remove one notation",
             abbreviate_text(text),
             abbreviate_text(&format_locus(contig, locus))
         );

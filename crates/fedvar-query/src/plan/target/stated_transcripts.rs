@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use fedvar_genome::target::{PastedTarget, TranscriptText, VariantSpelling, is_accession, parse_spelling};
+use fedvar_genome::target::{PastedTarget, VariantSpelling, is_accession, parse_spelling};
 use fedvar_genome::text::abbreviate_text;
 use fedvar_reference::is_transcript_accession;
 use itertools::Itertools;
 
 use super::other_spellings::split_spellings;
-use super::unknown_genes::find_placeholder_transcript;
+use super::unknown_genes::{is_transcript_id, list_placeholder_names};
 use super::{Locus, TargetResolver, yield_periodically};
 use crate::QueryError;
 
@@ -27,15 +27,12 @@ pub(super) struct StatedTranscripts {
 impl StatedTranscripts {
     pub async fn collect(texts: &[String]) -> Self {
         let mut transcripts = Self::default();
-        for (index, text) in texts.iter().enumerate().filter(|(_, text)| text.contains('.')) {
+        for (index, text) in texts.iter().enumerate() {
             yield_periodically(index).await;
-            transcripts.accessions.extend(find_placeholder_transcript(text).map(remove_version));
-            let text = PastedTarget::new(text).text;
-            let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else { continue };
-            let (ids, genes) = partition_names(&variant);
+            let Some((ids, gene)) = parse_stated_names(text) else { continue };
             transcripts.accessions.extend(ids.iter().map(|id| remove_version(id)));
-            if let ([id], [gene]) = (&ids[..], &genes[..]) {
-                transcripts.ids_by_gene.entry(gene.to_ascii_uppercase()).or_default().insert(id.to_ascii_uppercase());
+            if let Some(gene) = gene {
+                transcripts.ids_by_gene.entry(gene).or_default().extend(ids);
             }
         }
         transcripts
@@ -46,9 +43,29 @@ impl StatedTranscripts {
     }
 }
 
-/// Returns the transcripts and the genes of `variant`.
-fn partition_names<'a>(variant: &TranscriptText<'a>) -> (Vec<&'a str>, Vec<&'a str>) {
-    let names = variant.names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_"));
+/// Returns the transcripts that `entry` states, and the gene beside a single one, in upper case.
+pub(super) fn parse_stated_names(entry: &str) -> Option<(Vec<String>, Option<String>)> {
+    let text;
+    let names = match list_placeholder_names(entry) {
+        Some(names) => names,
+        None if !entry.contains('.') => return None,
+        None => {
+            text = PastedTarget::new(entry).text;
+            let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else {
+                return None;
+            };
+            variant.names
+        }
+    };
+    let (mut ids, genes) = partition_names(&names);
+    ids.retain(|id| is_transcript_id(id));
+    let gene = (ids.len() == 1 && genes.len() == 1).then(|| genes[0].to_ascii_uppercase());
+    Some((ids.into_iter().map(str::to_ascii_uppercase).collect(), gene))
+}
+
+/// Returns the transcripts and the genes among `names`.
+fn partition_names<'a>(names: &[&'a str]) -> (Vec<&'a str>, Vec<&'a str>) {
+    let names = names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_"));
     names.partition(|name| is_transcript_accession(name))
 }
 
@@ -66,7 +83,7 @@ impl TargetResolver<'_> {
     ) -> Result<(), QueryError> {
         let text = PastedTarget::new(text).text;
         let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else { return Ok(()) };
-        let (ids, genes) = partition_names(&variant);
+        let (ids, genes) = partition_names(&variant.names);
         let ([], [gene]) = (&ids[..], &genes[..]) else { return Ok(()) };
         let annotation = self.open_annotation().await?;
         let Ok(gene_loci) = self.find_gene(&annotation, gene) else { return Ok(()) };

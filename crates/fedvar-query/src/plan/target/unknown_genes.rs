@@ -6,7 +6,8 @@ use fedvar_reference::{Annotation, is_transcript_accession};
 use itertools::{EitherOrBoth, Itertools};
 
 use super::TargetResolver;
-use super::other_spellings::{is_transcript_change, split_spellings};
+use super::other_spellings::is_transcript_change;
+use super::stated_transcripts::parse_stated_names;
 use crate::QueryError;
 
 const PLACEHOLDER_PREFIX: &str = "unknown gene #";
@@ -15,17 +16,16 @@ const MAX_NAME_COUNT: usize = 4;
 
 /// The checksum detects another request under the same idempotency key. With 16 bits, it identifies no name.
 fn format_placeholder(text: &str) -> String {
-    // The transcript can make another entry ambiguous.
-    let transcript = split_spellings(text).0.split(is_name_separator).find(|word| is_transcript_id(word));
-    [&*format!("{PLACEHOLDER_PREFIX}{}", hash_text(text) as u16)].into_iter().chain(transcript).join(" ")
+    format!("{PLACEHOLDER_PREFIX}{}", hash_text(text) as u16)
 }
 
-pub(super) fn find_placeholder_transcript(entry: &str) -> Option<&str> {
-    Some(entry.strip_prefix(PLACEHOLDER_PREFIX)?.split_once(' ')?.1)
+/// Returns the words after the checksum, or `None` if `entry` is no placeholder.
+pub(super) fn list_placeholder_names(entry: &str) -> Option<Vec<&str>> {
+    Some(entry.strip_prefix(PLACEHOLDER_PREFIX)?.split(' ').skip(1).collect())
 }
 
 /// A name such as `Enstrom` also has the prefix of an accession.
-fn is_transcript_id(word: &str) -> bool {
+pub(super) fn is_transcript_id(word: &str) -> bool {
     is_transcript_accession(word) && word.contains(|character: char| character.is_ascii_digit())
 }
 
@@ -33,14 +33,17 @@ fn is_transcript_id(word: &str) -> bool {
 pub(crate) fn matches_stored_entry(stored_entry: &str, entry: &str) -> bool {
     let is_match = |stored: &str, text: &str| stored == text || stored == format_placeholder(text);
     let mut spellings = stored_entry.split(OTHER_SPELLING_PREFIX).zip_longest(entry.split(OTHER_SPELLING_PREFIX));
-    is_match(stored_entry, entry)
+    stored_entry
+        .strip_prefix(&format_placeholder(entry))
+        .is_some_and(|names| names.is_empty() || names.starts_with(' '))
         || spellings.all(|pair| matches!(pair, EitherOrBoth::Both(stored, text) if is_match(stored, text)))
 }
 
 /// Refuses a placeholder, which a coordinator plans after a takeover.
 pub(super) fn check_placeholder(entry: &str) -> Result<(), QueryError> {
     if entry.starts_with(PLACEHOLDER_PREFIX) {
-        let message = "the entry's gene is not in the assembly's annotation, so its text was not stored";
+        let message =
+            "a gene or transcript of the entry is not in the assembly's annotation, so its text was not stored";
         return Err(QueryError::unanswerable("unknown_gene", message));
     }
     Ok(())
@@ -68,7 +71,7 @@ impl TargetResolver<'_> {
         for (index, spelling) in entry.split(OTHER_SPELLING_PREFIX).enumerate().skip(usize::from(is_resolved)) {
             if spelling.contains('.') && self.has_unknown_gene(&PastedTarget::new(spelling).text).await {
                 if !is_resolved {
-                    return Some(format_placeholder(entry));
+                    return Some(self.redact_invalid_entry(entry).await);
                 }
                 unknown_indexes.push(index);
             }
@@ -77,6 +80,17 @@ impl TargetResolver<'_> {
             if unknown_indexes.contains(&index) { format_placeholder(spelling) } else { spelling.to_owned() }
         });
         (!unknown_indexes.is_empty()).then(|| spellings.join(OTHER_SPELLING_PREFIX))
+    }
+
+    /// Keeps the transcripts and a known gene, because they can make another entry ambiguous.
+    async fn redact_invalid_entry(&self, entry: &str) -> String {
+        let (mut names, gene) = parse_stated_names(entry).unwrap_or_default();
+        if let Some(gene) = gene
+            && self.open_annotation().await.is_ok_and(|annotation| is_annotated(&annotation, &gene))
+        {
+            names.push(gene);
+        }
+        [format_placeholder(entry)].into_iter().chain(names).join(" ")
     }
 
     async fn has_unknown_gene(&self, spelling: &str) -> bool {
