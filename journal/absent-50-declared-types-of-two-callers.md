@@ -14,3 +14,6 @@ So they still cover the declared structural types where nobody has both files.
 **Cost.** With one caller of both kinds, a person whose only records are structural is not in the denominators of small variants, as without a declaration.
 
 **Test.** `test_declared_types_are_divided_between_the_files_of_two_callers` in `test_file_kinds.py`.
+
+**Open.** If the two callers have no person in common, the people of the small files are reference for the declared structural types, which can be "absent" for them:
+`test_declared_types_of_two_callers_with_separate_people` in `tests/known_bugs`. Registering each caller's files as a dataset avoids it.

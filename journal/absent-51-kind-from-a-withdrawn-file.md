@@ -13,3 +13,6 @@ registration's sheet withdrew. An SNV was "absent" from the dataset's summary, a
 While other small files remain, an empty file keeps the kind of a withdrawn person's file with an equal header, which the same caller wrote.
 
 **Test.** `test_empty_file_takes_no_kind_from_a_withdrawn_person` in `test_file_kinds.py`.
+
+**Open.** In that last case, the summary gives "absent" for the empty file's person, and the files give "inconclusive":
+`test_empty_file_with_the_header_of_a_withdrawn_file` in `tests/known_bugs`.

@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+import pytest
+
 from .harness import check_promise, format_snv, mark_known_bug
 
 
@@ -40,3 +42,23 @@ def test_call_without_reads_beside_a_carrier_is_missing(federation):
     federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     federation.check_not_absent(variant="chr1:100:A:G")
+
+
+@mark_known_bug("absent-53: a summary of 0.2 hides a missing indel file or shard of files that were split by type")
+@pytest.mark.parametrize(
+    ("summary_name", "indel_shards"),
+    [("missing-indel-file", []), ("missing-indel-shard", [range(150, 80_000, 500), range(120_150, 200_000, 500)])],
+)
+def test_indel_region_without_an_indel_file(federation, summary_name, indel_shards):
+    """Version 0.2 summarized the files that this test writes."""
+    names = [federation.write_vcf("A0", "A", map(format_snv, range(100, 200_001, 100)))]
+    for index, positions in enumerate(indel_shards, 1):
+        records = [f"chr1 {position} . AC A . PASS . GT 0/1" for position in positions]
+        names.append(federation.write_vcf(f"A{index}", "A", records))
+    request = {"region": "chr1:100001-100011", "filter": {"variant_types": ["INDEL"]}}
+    federation.add_dataset(*names)
+    assert federation.get_result(**request)["verdict"] == "inconclusive"
+    federation.run_command("dataset", "remove", "lab")
+    copy_summary(federation, summary_name)
+    federation.add_dataset("--summary", "summary")
+    federation.check_not_absent(**request)

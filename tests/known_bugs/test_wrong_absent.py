@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 from conftest import write_reference
 
-from .harness import check_promise, mark_known_bug
+from .harness import check_promise, format_snv, mark_known_bug
+
+DELETION = "chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"
 
 
 @mark_known_bug("absent-9: in data of version 0.2, a structural caller's empty file or short calls can cover SNVs")
@@ -31,3 +33,37 @@ def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
     federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
     federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 1009 . TT T . PASS . GT 0/1"]))
     federation.check_not_absent(region="chr1:1001-1200")
+
+
+@mark_known_bug("absent-50: small-variant files cover the declared structural types if nobody has both kinds of file")
+def test_declared_types_of_two_callers_with_separate_people(federation):
+    names = [federation.write_vcf("small", "A", [format_snv(100)]), federation.write_vcf("cnv", "B", [DELETION])]
+    federation.write_table("samples.tsv", "sample role", "A case", "B control")
+    options = ["--variant-types", "SNV,INDEL,DEL,DUP", "--samples", "samples.tsv", "--queryable-columns", "role"]
+    federation.add_dataset(*names, *options)
+    assert federation.get_result(target="chr1:5000:N:<DEL>")["verdict"] == "present"
+    federation.check_not_absent(target="chr1:5000:N:<DEL>", people={"role": ["case"]})
+
+
+@mark_known_bug("absent-51: beside other small files, an empty file of a summary keeps the kind of a withdrawn file")
+def test_empty_file_with_the_header_of_a_withdrawn_file(federation):
+    """Only the small file of W, who is withdrawn, has the header of the empty file of B."""
+    header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
+    names = [
+        federation.write_vcf("A", "A", [format_snv(100)]),
+        federation.write_vcf("B", "B", [], header),
+        federation.write_vcf("C", "C", [DELETION], header[:1]),
+        federation.write_vcf("W", "W", [format_snv(100)], header),
+    ]
+    federation.write_table("files.tsv", *names)
+    federation.write_table("panel.bed", "chr1 0 100000")
+    federation.write_table(
+        "samples.tsv", "sample role withdrawn", "A other no", "B case no", "C other no", "W other yes"
+    )
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    options = ["--replace", "--targets", "panel.bed", "--samples", "samples.tsv", "--queryable-columns", "role"]
+    request = {"variant": "chr1:600:A:G", "people": {"role": ["case"]}}
+    federation.add_dataset(*names, *options, whole_genome=False)
+    assert federation.get_result(**request)["verdict"] == "inconclusive"
+    federation.add_dataset("--summary", "summary", *options, whole_genome=False)
+    federation.check_not_absent(**request)
