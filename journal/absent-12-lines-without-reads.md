@@ -18,8 +18,8 @@ plain VCF stays one, until they are summarized or registered again.
 
 ## A line with the ALT `.` and the GT `./.`
 
-It was no variant and no block, so its people were unlisted. If somebody on it has no call, it is now a line whose ALT is its REF. A small variant that does not exist counts the people of such
-lines at its first base. For a variant that exists they stay unlisted, as on the line of another ALT, so that a region's row has the same counts.
+It was no variant and no block, so its people were unlisted. If somebody on it has no call, it is now a line whose ALT is its REF. A small variant counts the people of such
+lines at its first base. At first they [stayed unlisted for a variant that exists](count-36-uncalled-line-beside-a-carrier.md).
 
 **Test.** `test_missing_call_without_alternate_allele_is_not_reference` in `test_coverage.py`.
 

@@ -7,6 +7,7 @@ use fedvar_genome::variant_type::TypeSet;
 
 use super::{Evaluator, visit_rows};
 use crate::EvaluateError;
+use crate::answer::LookupResult;
 use crate::baseline::InvariantChange;
 use crate::block::{Block, Row};
 use crate::counts::VariantCounts;
@@ -18,6 +19,14 @@ use crate::sample_set::SetDecoder;
 const SMALL_ALLELES: [(&str, &str); 5] = [("A", "C"), ("AA", "CC"), ("A", "AC"), ("AC", "A"), ("AC", "G")];
 
 impl Evaluator<'_> {
+    /// Returns whether the lines without an ALT at the first base of `key` count as its lines: it is small, and
+    /// somebody is covered.
+    pub(super) fn uses_invariant_lines(&self, key: &RowKey<'_>) -> bool {
+        let mut result = LookupResult::default();
+        self.add_variant_coverage(key, &mut result);
+        result.covered_sample_count > 0 && TypeSet::SMALL.contains(key.classify())
+    }
+
     /// Returns the changes at the positions of `interval`, which `invariant_rows` overlap. Equal neighbors are joined.
     pub(super) fn list_invariant_changes<'a>(
         &self,
@@ -44,10 +53,10 @@ impl Evaluator<'_> {
             let later_bases = bases[bases.partition_point(|base| base.0 < position)..].iter();
             rows.extend(later_bases.take_while(|base| base.0 == position).map(|base| invariant_rows[base.1]));
             if rows.len() > 1 {
-                let (own_counts, mut counts) = (self.count_row(&row, decoder)?.counts, VariantCounts::default());
-                if !own_counts.exists() {
+                let mut counts = VariantCounts::default();
+                if self.uses_invariant_lines(&row.key) {
                     counts = self.sum_lines(&row.key, &rows, decoder)?;
-                    counts -= own_counts;
+                    counts -= self.count_row(&row, decoder)?.counts;
                 }
                 let (positions, variant_hash) = (Interval::new(position, position), Some(row.key.compute_hash()));
                 variant_changes.push(InvariantChange { positions, types: row.key.classify(), variant_hash, counts });

@@ -8,7 +8,6 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
@@ -116,13 +115,8 @@ impl Evaluator<'_> {
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
         }
-        // A row of a variant that exists has the same counts as in a region, where no other row changes them.
-        if !invariant_rows.is_empty() && result.covered_sample_count > 0 && TypeSet::SMALL.contains(key.classify()) {
-            let mut exists = false;
-            for row in &matching_rows {
-                exists |= self.count_row(row, &mut decoder)?.counts.exists();
-            }
-            matching_rows.extend(invariant_rows.into_iter().filter(|_| !exists));
+        if !invariant_rows.is_empty() && self.uses_invariant_lines(&key) {
+            matching_rows.extend(invariant_rows);
         }
         if !is_mate_search {
             self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;
@@ -281,6 +275,7 @@ impl Evaluator<'_> {
     }
 
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
+    /// A line without an ALT counts only for the people who are on no other of `rows`.
     pub(super) fn merge_people(
         &self,
         query: &RowKey<'_>,
@@ -291,18 +286,21 @@ impl Evaluator<'_> {
         let withdrawn = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref());
         for row in rows {
             let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
-            let position = row.key.span.start;
+            let (position, is_invariant) = (row.key.span.start, row.key.is_invariant());
             let withdrawn_files = row.list_withdrawn_files(withdrawn, self.strata, decoder)?;
             row.visit_people(self.strata, decoder, |person, class| {
                 let mut class = self.remove_uncovered_call(&row.key, class, query.span, query.classify());
                 class.call.withdraw_evidence(&withdrawn_files);
                 if class.call != Call::default() {
-                    entries.push(PersonRow { person, class, position, is_subtype });
+                    entries.push(PersonRow { person, class, position, is_subtype, is_invariant });
                 }
             })?;
         }
-        entries.sort_by_key(|entry| entry.person);
+        entries.sort_by_key(|entry| (entry.person, entry.is_invariant));
         for entries in entries.chunk_by(|left, right| left.person == right.person) {
+            let variant_entries = &entries[..entries.partition_point(|entry| !entry.is_invariant)];
+            let is_listed = variant_entries.iter().any(|entry| entry.class.call.get_genotype(pass_only).is_some());
+            let entries = if is_listed { variant_entries } else { entries };
             let mut merged = entries[0].class.clone();
             for entry in &entries[1..] {
                 merged.call = merged.call.merge(&entry.class.call);
@@ -333,6 +331,7 @@ struct PersonRow {
     class: CallClass,
     position: u64,
     is_subtype: bool,
+    is_invariant: bool,
 }
 
 impl PersonRow {
