@@ -2,6 +2,7 @@
 
 import pytest
 from known_bugs.harness import format_snv, start_federation
+from test_beacon import query_variants
 from test_coverage import register_source, write_sources
 from test_region_start import COUNT_FIELDS, repeat_until_hot
 
@@ -66,3 +67,43 @@ def test_line_of_the_variant_overrides_a_line_without_alternate_allele(federatio
     for source in write_sources(federation, [federation.write_vcf("cohort", "A B C", records)]):
         assert register_source(federation, source, *SAMPLE_OPTIONS).returncode == 0
         repeat_until_hot(federation, check_answers, ["chr1:5-32800"])
+
+
+def check_beacon_wildcards(federation, names, expected_by_position):
+    """The values are `exists` of the SNV A>T, or `None` if it is inconclusive."""
+
+    def check_answers():
+        for position, expected in expected_by_position.items():
+            for alleles in ({"referenceBases": "A"}, {"referenceBases": "N"}, {}):
+                for granularity in ("boolean", "count"):
+                    parameters = {"referenceName": "1", "start": position - 1, "alternateBases": "T", **alleles}
+                    response = query_variants(federation.service, requestedGranularity=granularity, **parameters)
+                    actual = (
+                        response["error"]["errorCode"] if "error" in response else response["responseSummary"]["exists"]
+                    )
+                    assert actual == (422 if expected is None else expected), (source, granularity, parameters)
+
+    for source in write_sources(federation, names):
+        assert register_source(federation, source).returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:5-32800"])
+
+
+def test_beacon_wildcard_at_an_uncalled_line_of_another_allele(federation):
+    records = [format_snv(100), *(format_snv(position, "./.") for position in (500, 600, 700, 800, 900))]
+    other_records = [
+        format_snv(100),
+        format_snv(500, "./."),
+        "chr1 600 . A AC . PASS . GT ./.",
+        "chr1 700 . A . . . . GT ./.",
+        format_snv(800, "0/0"),
+    ]
+    names = [federation.write_vcf("A", "A", records), federation.write_vcf("B", "B", other_records)]
+    check_beacon_wildcards(federation, names, {500: None, 501: False, 600: None, 700: None, 800: False, 900: False})
+
+
+def test_beacon_wildcard_at_an_uncalled_base_of_one_dataset(federation):
+    records = [format_snv(100), "chr1 600 . A T . PASS . GT 0/0", "chr1 700 . A T . PASS . GT 0/1"]
+    federation.add_dataset(federation.write_vcf("X", "X", records), dataset_id="other")
+    records = [format_snv(100), *(f"chr1 {position} . AA . . . . GT ./." for position in (500, 600, 700))]
+    names = [federation.write_vcf("A", "A", [*records, format_snv(800, "./.")])]
+    check_beacon_wildcards(federation, names, {500: None, 501: None, 502: False, 600: False, 700: True, 800: False})

@@ -16,7 +16,7 @@ use crate::operation::Selection;
 use crate::sample_set::SetDecoder;
 
 /// A REF and an ALT of each small class.
-const SMALL_ALLELES: [(&str, &str); 5] = [("A", "C"), ("AA", "CC"), ("A", "AC"), ("AC", "A"), ("AC", "G")];
+pub(super) const SMALL_ALLELES: [(&str, &str); 5] = [("A", "C"), ("AA", "CC"), ("A", "AC"), ("AC", "A"), ("AC", "G")];
 
 impl Evaluator<'_> {
     /// Returns whether the lines without an ALT at the first base of `key` count as its lines: it is small, and
@@ -100,7 +100,7 @@ impl Evaluator<'_> {
     }
 
     /// Returns the counts of `rows` as the lines of the variant `key`, over all groups and minus their baseline.
-    fn sum_lines(
+    pub(super) fn sum_lines(
         &self,
         key: &RowKey<'_>,
         rows: &[Row<'_>],

@@ -251,7 +251,11 @@ impl Evaluator<'_> {
     }
 
     /// Returns the baseline of `key` for each group.
-    fn count_baselines(&self, key: &RowKey<'_>, blocks: &[Block]) -> Result<Vec<VariantCounts>, EvaluateError> {
+    pub(super) fn count_baselines(
+        &self,
+        key: &RowKey<'_>,
+        blocks: &[Block],
+    ) -> Result<Vec<VariantCounts>, EvaluateError> {
         let (position, mut tracks_by_group) = (key.span.start, Vec::new());
         if self.coverage.has_blocks() {
             let first_base = Interval::new(position, position);

@@ -6,6 +6,7 @@ mod keys;
 mod left_margin;
 mod lookup;
 mod region;
+mod single_position;
 mod table;
 
 use std::ops::ControlFlow;

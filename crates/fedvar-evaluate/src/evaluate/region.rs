@@ -371,9 +371,10 @@ impl Evaluator<'_> {
         let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
         let interval = Interval::new(min_position.clamp(interval.start, interval.end), interval.end);
         let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position && is_in_region);
+        let is_uncalled_base = is_single_position && self.add_position_evidence(blocks, interval, types, evidence)?;
         if is_in_region && !evidence.has_genotypes {
             evidence.has_genotypes = coverage.is_covered_by_sites_only_file(interval, types)
-                || self.has_unlisted_person(blocks, interval, types)?;
+                || !is_uncalled_base && self.has_unlisted_person(blocks, interval, types)?;
         }
         if evidence.has_genotypes && !is_single_position {
             return Ok(());
@@ -393,7 +394,7 @@ impl Evaluator<'_> {
             let scan_tracks = |types| self.scan_tracks(&tracks, interval, types).ok_or(block.describe_malformed());
             let (has_block_call, has_line_call) = scan_tracks(types)?;
             evidence.has_block_call |= is_single_position && scan_tracks(types.intersect(TypeSet::SMALL))?.0;
-            evidence.has_genotypes |= has_block_call || has_line_call;
+            evidence.has_genotypes |= has_block_call || has_line_call && !is_uncalled_base;
             if is_single_position {
                 all_tracks.push(tracks.into_owned());
             } else if evidence.has_genotypes {

@@ -1,0 +1,77 @@
+//! Applies to a single position the rules by which a lookup treats the uncalled lines at its first base.
+
+use std::ops::ControlFlow;
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant_type::TypeSet;
+
+use super::invariant_lines::SMALL_ALLELES;
+use super::{Evaluator, visit_rows};
+use crate::EvaluateError;
+use crate::answer::GenotypeEvidence;
+use crate::block::{Block, Row};
+use crate::counts::VariantCounts;
+use crate::key::RowKey;
+use crate::operation::Selection;
+use crate::sample_set::SetDecoder;
+
+/// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for every kept small variant at the position.
+const POSITION_HASH: u64 = u64::MAX;
+
+impl Evaluator<'_> {
+    /// Adds the lines without an ALT at `base` to `evidence`. Returns whether those and the lines of its small
+    /// variants, kept or not, leave nobody with a genotype for `types`.
+    pub(super) fn add_position_evidence(
+        &self,
+        blocks: &[Block],
+        base: Interval,
+        types: TypeSet,
+        evidence: &mut GenotypeEvidence,
+    ) -> Result<bool, EvaluateError> {
+        let (mut rows, mut has_call, mut has_kept_call) = (Vec::new(), false, false);
+        let decoder = &mut SetDecoder::default();
+        visit_rows(blocks, Selection::overlapping(base), |row| {
+            if row.key.is_invariant() {
+                rows.extend(self.find_call(&row, decoder)?.map(|_| row));
+            } else if row.key.span.start == base.start
+                && TypeSet::SMALL.contains(row.key.classify())
+                && !row.has_uncounted_evidence(self.options.pass_only)?
+                && let Some(is_called) = self.find_call(&row, decoder)?
+            {
+                has_call |= is_called;
+                has_kept_call |= is_called && self.options.keeps_variant(&row.key) && !self.may_lack_reads(&row)?;
+                rows.extend((!is_called).then_some(row));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let is_uncalled = |counts: VariantCounts| counts.missing_sample_count > 0 && !counts.has_genotypes();
+        if !has_kept_call && rows.iter().any(|row| row.key.is_invariant()) {
+            let mut kept_rows = rows.clone();
+            kept_rows.retain(|row| row.key.is_invariant() || self.options.keeps_variant(&row.key));
+            let counts = self.sum_small_classes(blocks, base, types, &kept_rows)?;
+            has_kept_call = counts.called_sample_count > 0;
+            evidence.uncalled_variants.extend(is_uncalled(counts).then_some(POSITION_HASH));
+        }
+        evidence.called_variants.extend(has_kept_call.then_some(POSITION_HASH));
+        Ok(!has_call && !rows.is_empty() && is_uncalled(self.sum_small_classes(blocks, base, types, &rows)?))
+    }
+
+    /// Returns the summed counts of one variant at `base` for each small class in `types`, with `rows` as its lines.
+    fn sum_small_classes(
+        &self,
+        blocks: &[Block],
+        base: Interval,
+        types: TypeSet,
+        rows: &[Row<'_>],
+    ) -> Result<VariantCounts, EvaluateError> {
+        let (mut counts, decoder) = (VariantCounts::default(), &mut SetDecoder::default());
+        for (reference, alternate) in SMALL_ALLELES {
+            let key = RowKey { span: base, reference, alternate, attributes: Default::default() };
+            if types.contains(key.classify()) {
+                counts += self.sum_lines(&key, rows, decoder)?;
+                self.count_baselines(&key, blocks)?.into_iter().for_each(|baseline| counts += baseline);
+            }
+        }
+        Ok(counts)
+    }
+}
