@@ -58,6 +58,8 @@ pub(crate) struct InvariantChange {
     pub types: TypeSet,
     /// It applies only to the variant with this [`RowKey::compute_hash`], which has a row.
     pub variant_hash: Option<u64>,
+    /// It applies only to the variants that end at or after this position, because coverage depends on the whole span.
+    pub min_end: u64,
     pub counts: VariantCounts,
 }
 
@@ -158,7 +160,9 @@ impl BaselineCursor {
         let mut counts = self.count_people(key.span, types)?;
         let mut changes = self.baseline.iter_invariant_changes(Interval::new(key.span.start, key.span.start));
         let applies = |change: &&InvariantChange| {
-            change.types.contains(types) && change.variant_hash.is_none_or(|hash| hash == key.compute_hash())
+            change.types.contains(types)
+                && change.min_end <= key.span.end
+                && change.variant_hash.is_none_or(|hash| hash == key.compute_hash())
         };
         if let Some(change) = changes.find(applies) {
             counts += change.counts;

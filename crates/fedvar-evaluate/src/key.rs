@@ -55,17 +55,25 @@ impl<'a> RowKey<'a> {
         Variant { position: self.span.start, reference, alternate, end: self.span.end }
     }
 
-    /// Such a row has the people on a record without an ALT, on which somebody has no call.
+    /// Such a row has the people on a record with the ALT `.` or `*`, at whose position somebody has no call.
     #[inline]
     pub fn is_invariant(&self) -> bool {
         self.reference == self.alternate
     }
 
-    /// Returns whether both are small variants with the same position.
+    /// Returns whether it is a small variant that starts at `position`, or a substitution whose REF contains it.
+    #[inline]
+    pub fn describes_base(&self, position: u64) -> bool {
+        let last_position = if self.reference.len() == self.alternate.len() { self.span.end } else { self.span.start };
+        (self.span.start..=last_position).contains(&position)
+            && !self.is_invariant()
+            && TypeSet::SMALL.contains(self.classify())
+    }
+
+    /// Returns whether [`Self::describes_base`] holds for both at the position of `other`.
     #[inline]
     pub fn shares_first_base(&self, other: &RowKey<'_>) -> bool {
-        let is_small_variant = |key: &RowKey<'_>| !key.is_invariant() && TypeSet::SMALL.contains(key.classify());
-        self.span.start == other.span.start && is_small_variant(self) && is_small_variant(other)
+        self.describes_base(other.span.start) && other.describes_base(other.span.start)
     }
 
     /// Returns a key that is ordered as [`Variant`] is.

@@ -2,7 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use fedvar_genome::interval::Interval;
+use fedvar_genome::coverage::MIN_STRUCTURAL_CALLER_LENGTH;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::variant_type::TypeSet;
 
 use super::{Evaluator, visit_rows};
@@ -59,7 +60,13 @@ impl Evaluator<'_> {
                     counts -= self.count_row(&row, decoder)?.counts;
                 }
                 let (positions, variant_hash) = (Interval::new(position, position), Some(row.key.compute_hash()));
-                variant_changes.push(InvariantChange { positions, types: row.key.classify(), variant_hash, counts });
+                variant_changes.push(InvariantChange {
+                    positions,
+                    types: row.key.classify(),
+                    variant_hash,
+                    min_end: 0,
+                    counts,
+                });
             }
             Ok(ControlFlow::Continue(()))
         })?;
@@ -76,15 +83,23 @@ impl Evaluator<'_> {
             rows.clear();
             rows.extend(bases.iter().map(|base| invariant_rows[base.1]));
             for &(reference, alternate) in alleles {
-                let key = RowKey { span: positions, reference, alternate, ..rows[0].key };
-                let types = if is_uniform { TypeSet::SMALL } else { key.classify() };
-                let counts = self.sum_lines(&key, &rows, decoder)?;
-                match changes[first_class_index..].iter_mut().find(|change| change.counts == counts) {
-                    Some(change) => change.types = change.types.union(types),
-                    None if counts == VariantCounts::default() => {}
-                    None => changes.push(InvariantChange { positions, types, variant_hash: None, counts }),
+                let mut shorter_counts = VariantCounts::default();
+                for span in self.iter_coverage_spans(positions.start) {
+                    let key = RowKey { span, reference, alternate, ..rows[0].key };
+                    let counts = self.sum_lines(&key, &rows, decoder)?;
+                    if counts == std::mem::replace(&mut shorter_counts, counts) {
+                        continue;
+                    }
+                    let types = if is_uniform { TypeSet::SMALL } else { key.classify() };
+                    let min_end = if span == positions { 0 } else { span.end };
+                    let mut class_changes = changes[first_class_index..].iter_mut();
+                    match class_changes.find(|change| change.min_end == min_end && change.counts == counts) {
+                        Some(change) => change.types = change.types.union(types),
+                        None => changes.push(InvariantChange { positions, types, variant_hash: None, min_end, counts }),
+                    }
                 }
             }
+            changes[first_class_index..].sort_by_key(|change| std::cmp::Reverse(change.min_end));
             let (run, own_changes) = changes[run_index..].split_at_mut(first_index - run_index);
             let continues = |(last, next): (&InvariantChange, &InvariantChange)| {
                 last.positions.end + 1 == positions.start && InvariantChange { positions, ..*last } == *next
@@ -97,6 +112,13 @@ impl Evaluator<'_> {
             }
         }
         Ok(changes)
+    }
+
+    /// Returns, in ascending order, the shortest span with each coverage that a small variant at `position` can have.
+    fn iter_coverage_spans(&self, position: u64) -> impl Iterator<Item = Interval> {
+        let max_end = MAX_POSITION.min(position + MIN_STRUCTURAL_CALLER_LENGTH);
+        let find_next_end = move |&end: &u64| Some(self.coverage.find_next_edge(end) + 1).filter(|&end| end <= max_end);
+        std::iter::successors(Some(position), find_next_end).map(move |end| Interval::new(position, end))
     }
 
     /// Returns the counts of `rows` as the lines of the variant `key`, over all groups and minus their baseline.

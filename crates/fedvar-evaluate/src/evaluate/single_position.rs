@@ -33,10 +33,10 @@ impl Evaluator<'_> {
         visit_rows(blocks, Selection::overlapping(base), |row| {
             if row.key.is_invariant() {
                 rows.extend(self.find_call(&row, decoder)?.map(|_| row));
-            } else if row.key.span.start == base.start
-                && TypeSet::SMALL.contains(row.key.classify())
+            } else if row.key.describes_base(base.start)
                 && !row.has_uncounted_evidence(self.options.pass_only)?
                 && let Some(is_called) = self.find_call(&row, decoder)?
+                && (row.key.span.start == base.start || !is_called)
             {
                 has_call |= is_called;
                 has_kept_call |= is_called && self.options.keeps_variant(&row.key) && !self.may_lack_reads(&row)?;

@@ -1,0 +1,60 @@
+"""The lines that contain a base decide together whether it is called, in every source and cache."""
+
+import pytest
+from known_bugs.harness import format_snv, start_federation
+from test_coverage import register_source, write_sources
+from test_region_start import COUNT_FIELDS, repeat_until_hot
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with start_federation(tmp_path) as federation:
+        federation.run_command("admin", "site", "set", "a", "--cache-ttl-s", 600)
+        yield federation
+
+
+def format_line(position, alleles, calls="./. ./."):
+    return f"chr1 {position} . {alleles} . PASS . GT {calls}"
+
+
+def check_snv_verdicts(federation, records, expected_by_position):
+    """The values are the verdicts of the SNV A>T, as a variant and as a filtered position."""
+
+    def check_answers():
+        for position, expected in expected_by_position.items():
+            region_request = {"region": f"chr1:{position}-{position}", "filter": {"alt": "T"}}
+            for request in ({"variant": f"chr1:{position}:A:T"}, region_request):
+                for kind in ("exists", "count", "records"):
+                    assert federation.get_result(kind=kind, **request)["verdict"] == expected, (source, kind, request)
+
+    name = federation.write_vcf("cohort", "A B", [format_snv(100, "0/1 0/0"), *records])
+    for source in write_sources(federation, [name]):
+        assert register_source(federation, source).returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:90-110"])
+
+
+def test_later_bases_of_an_uncalled_mnv_are_inconclusive(federation):
+    records = [format_line(200, "AAA GCC"), format_line(300, "AA GC", "0/0 ./.")]
+    records += [format_line(400, "AA GC", "0/0 0/0"), format_line(401, "A G")]
+    expected = dict.fromkeys([200, 201, 202, 401], "inconclusive") | dict.fromkeys([199, 203, 301], "absent")
+    check_snv_verdicts(federation, records, expected)
+
+
+def test_row_of_a_deletion_that_reaches_into_a_target_counts_uncalled_people(federation):
+    records = [format_line(498, f"{reference} A", "0/1") for reference in ("ACG", "ACGT", "ACGTAC")]
+    federation.add_dataset(federation.write_vcf("P", "P", records), dataset_id="other")
+    federation.write_table("targets.bed", "chr1 0 200", "chr1 500 600")
+    records = [format_snv(100, "0/1 0/1"), *(format_line(position, "A .") for position in range(450, 650))]
+    expected = {"ACG": [1, 0, 0, 1.0], "ACGT": [1, 2, 0, 1.0], "ACGTAC": [1, 2, 0, 1.0]}
+
+    def check_answers():
+        for region, row_count in [("chr1:501-600", 2), ("chr1:400-600", 3)]:
+            rows = federation.get_result(kind="records", region=region)["records"]
+            assert len(rows) == row_count
+            for row in rows:
+                for counts in (federation.get_result(variant=f"chr1:498:{row['ref']}:A"), row):
+                    assert [counts[field] for field in COUNT_FIELDS] == expected[row["ref"]], (source, region)
+
+    for source in write_sources(federation, [federation.write_vcf("panel", "A B", records)]):
+        assert register_source(federation, source, targets="targets.bed").returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:90-110"])

@@ -1,0 +1,33 @@
+"""Wrong verdicts and counts at the bases of lines with an uncalled person."""
+
+from .harness import check_promise, format_snv, mark_known_bug
+
+
+@mark_known_bug("absent-55: the later bases of an uncalled deletion are reference if they have no line of their own")
+def test_snv_inside_an_uncalled_deletion(federation):
+    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 200 . CAA C . PASS . GT:DP ./.:0"]))
+    assert federation.get_result(variant="chr1:200:C:T")["verdict"] == "inconclusive"
+    federation.check_not_absent(variant="chr1:201:A:T")
+
+
+@mark_known_bug("count-38: a withdrawn person's missing call on a line without an ALT changes the others' counts")
+def test_missing_call_of_a_withdrawn_person(federation):
+    records = [format_snv(100, "0/1 0/0"), "chr1 200 . A . . PASS . GT 0/0 0/0", "chr1 300 . A . . PASS . GT 0/0 ./."]
+    federation.write_table("samples.tsv", "sample withdrawn", "W yes")
+    federation.add_dataset(federation.write_vcf("cohort", "A W", records), "--samples", "samples.tsv")
+    counts = [federation.get_result(variant=f"chr1:{position}:A:T")["called_sample_count"] for position in (200, 300)]
+    check_promise(counts[0] == counts[1], counts)
+
+
+@mark_known_bug("absent-54: an uncalled indel overrules the reference calls at its anchor base")
+def test_reference_call_beside_an_uncalled_indel(federation):
+    records = [format_snv(100), "chr1 200 . A . . PASS . GT 0/0", "chr1 200 . AC A . PASS . GT ./."]
+    federation.add_dataset(federation.write_vcf("A", "A", records))
+    verdict = federation.get_result(variant="chr1:200:A:T")["verdict"]
+    check_promise(verdict == "absent", verdict)
+
+
+@mark_known_bug("absent-55: the uncalled people on a line with only the ALT `*` are reference")
+def test_uncalled_line_with_a_spanning_deletion_allele(federation):
+    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 200 . A * . PASS . GT ./."]))
+    federation.check_not_absent(variant="chr1:200:A:T")
