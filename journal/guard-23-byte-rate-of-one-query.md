@@ -26,6 +26,6 @@ Three counts at caps of 40 and 300, twice each on real processes, got 55 to 78% 
 has 90% apart from the moves.
 
 Cost: a share is unused for about 1 s while it moves, and a reader that has yielded has one permit until its next grant. A reader that reads at
-least every 0.5 s keeps its share.
+least every 0.5 s keeps its share. The expected failure is `reader_with_a_low_demand_yields_its_share_of_a_byte_rate`.
 
 Tests: `recently_active_reader_yields_its_share_of_a_byte_rate` and `moving_shares_do_not_exceed_max_bytes_per_second`.

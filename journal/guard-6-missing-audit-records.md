@@ -84,4 +84,4 @@ ended the query, the one that wrote the records frees them. The audit log still 
 **Cost.** About 15 bytes for each query. Version 0.2 cannot read the field, so it is written only once every coordinator is upgraded. Before
 that, after a crash of the query's first coordinator, and for a query without an ID, the record counts as before.
 
-**Test.** `release_frees_the_quota_of_the_request`.
+**Test.** `release_frees_the_quota_of_the_request`. The expected failure is `request_of_a_disconnected_client_does_not_count_in_the_quota`.

@@ -64,7 +64,7 @@ above. Releasing the buffer when the second run starts would leave the first run
 Near the quota, the other sites can be read three times.
 
 **What remains.** As in version 0.2, a blocked query keeps its buffer for half of its remaining time, and a query with a much shorter
-timeout can expire while it waits for one.
+timeout can expire while it waits for one. The expected failure is `query_with_a_short_timeout_gets_a_row_buffer_beside_blocked_queries`.
 
 **Tests.** `queries_that_a_hung_site_blocks_leave_their_row_buffers_to_waiting_queries`,
 `result_that_fits_the_quota_once_is_stored_beside_a_blocking_site`, and the control

@@ -194,3 +194,14 @@ async fn release_frees_the_quota_of_the_request() {
     }
     assert_eq!(byte_counts, [0; 5]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "guard-6")]
+async fn request_of_a_disconnected_client_does_not_count_in_the_quota() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.set_reaction(|_, _, _| HANG);
+    timeout(Duration::from_secs(1), cluster.try_query(build_request())).await.unwrap_err();
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.engine.list_queries(&create_user("alice"), None, 10).await.unwrap().queries, []);
+    assert_eq!(cluster.ledger.read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0, "guard-6");
+}

@@ -29,6 +29,21 @@ async fn queries_that_a_hung_site_blocks_leave_their_row_buffers_to_waiting_quer
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-19")]
+async fn query_with_a_short_timeout_gets_a_row_buffer_beside_blocked_queries() {
+    let cluster = Cluster::start(create_wide_datasets(2)).await;
+    cluster.set_reaction(|_, site, _| if site == "s0" { HANG } else { ANSWER });
+    let request = json!({"kind": "records", "region": "chr1", "sites": ["s1"], "timeout_s": 20});
+    assert_eq!(cluster.run_query(request.clone()).await["state"], "complete");
+    for _ in 0..8 {
+        cluster.start_query(json!({"kind": "records", "region": "chr1", "timeout_s": 200})).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let document = cluster.run_query(request).await;
+    assert_eq!(document["state"], "complete", "outage-19: {document}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_site_has_the_whole_timeout_while_no_query_waits_for_a_row_buffer() {
     let cluster = Cluster::start(create_wide_datasets(2)).await;
     let recovery_time = Instant::now() + Duration::from_secs(30);
