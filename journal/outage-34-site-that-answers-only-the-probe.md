@@ -46,3 +46,4 @@ Tests: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_
 A reader that has at most half of its permits free sends no such request. Queries of the hung file then wait for their
 timeout or their failed reads, as at a site whose other files answer. At a cap of 300, such a file was read again 16 s after its
 recovery if its hung requests were never answered. With two files at a cap of 40, the silence can lapse for about 11 s between paced retries.
+The expected failures are `site_whose_only_file_hangs_is_silent_after_a_burst` and `silence_of_two_hung_files_does_not_lapse_between_retries`.

@@ -232,7 +232,9 @@ impl SiteHealth {
             let is_suspect = is_overdue && self.unanswered_count >= MIN_SUSPECT_COUNT && free_count < permit_count;
             return is_suspect && elapsed_time < MAX_PROBE_INTERVAL.min(self.get_silence(now) / 3);
         }
-        (is_overdue || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
+        (is_overdue
+            || self.stalls.is_site_hung(permit_count)
+            || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
             && elapsed_time < compute_turn_delay(allowance, free_count, self.last_interval, loss_duration)
     }
 }

@@ -185,7 +185,11 @@ impl PermitLosses {
     }
 
     pub fn count_failing_objects(&self) -> usize {
-        self.objects.values().filter(|object| object.is_failing).count()
+        self.list_failing_paths().count()
+    }
+
+    pub fn list_failing_paths(&self) -> impl Iterator<Item = &String> {
+        self.objects.iter().filter(|(_, object)| object.is_failing).map(|(path, _)| path)
     }
 
     /// Returns `None` if an attempt for `path` must wait for an earlier one, or because of earlier losses.

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 
 use self::demand::Demand;
 use self::handshakes::Handshakes;
-use self::health::{SiteHealth, convert_duration};
+use self::health::{SiteHealth, compute_reserve_count, convert_duration};
 use self::idle::IdleConnections;
 pub(crate) use self::idle::SETTLING_TIME;
 pub(crate) use self::latency::LatencyWindow;
@@ -307,9 +307,12 @@ impl Schedule {
             && !self.health.stalls.allows_read(path, self.health.is_overdue(now), self.build_pacing_input(now))
     }
 
-    /// A request for an object that is known to hang is no part of the site's silence.
+    /// A request for an object that is known to hang is no part of the site's silence, unless it takes a turn of
+    /// a site that is already silent. Otherwise the next read would get a second permit in that turn.
     pub fn record_object_request(&mut self, path: &str, start: RequestStart, progress: &Progress) {
-        if self.health.stalls.get_isolated_silence(path, start.time).is_some() {
+        let is_silent = self.health.is_overdue(start.time) || self.health.stalls.is_site_hung(self.permit_count);
+        let takes_turn = is_silent && self.count_free_permits() < compute_reserve_count(self.allowance);
+        if !takes_turn && self.health.stalls.get_isolated_silence(path, start.time).is_some() {
             self.health.undo_start(start.time);
         }
         self.health.stalls.record_start(path, start, progress);
@@ -479,10 +482,11 @@ impl Schedule {
         self.compute_loss_pause(now).is_some_and(|pause| self.losses.is_paused(pause, now))
     }
 
-    /// The losses of a single object pace only that object.
+    /// The losses of a single object, or of two isolated ones, pace only those objects.
     fn compute_loss_pause(&self, now: Instant) -> Option<Duration> {
-        (self.losses.count_failing_objects() > 1)
-            .then(|| self.losses.compute_site_pause(self.build_pacing_input(now)))?
+        (self.losses.count_failing_objects() > 1
+            && !self.health.stalls.paces_objects(self.losses.list_failing_paths(), self.permit_count))
+        .then(|| self.losses.compute_site_pause(self.build_pacing_input(now)))?
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {

@@ -204,7 +204,11 @@ impl ObjectStalls {
     }
 
     /// Returns whether `path` has few unanswered requests, or none of the read with `progress` among them.
+    /// No object gets a hedge while silent requests hold half of the permits.
     pub fn allows_hedge(&self, path: &str, progress: &Progress, permit_count: usize) -> bool {
+        if self.has_many_silent_requests(permit_count) {
+            return false;
+        }
         self.objects.get(path).is_none_or(|object| {
             object.requests.len() < compute_stall_limit(permit_count)
                 || !object.requests.iter().any(|request| Arc::ptr_eq(&request.arrival_time, &progress.read))
@@ -240,6 +244,16 @@ impl ObjectStalls {
         object.is_retry_due || (remaining_count > 1 && now >= object.latest_start_time + interval)
     }
 
+    /// Returns whether `paths` are at most [`MAX_ISOLATED_OBJECT_COUNT`] objects, which [`Self::allows_read`] paces.
+    pub fn paces_objects<'a>(&self, paths: impl Iterator<Item = &'a String>, permit_count: usize) -> bool {
+        let is_paced = |object: &UnansweredObject| {
+            object.is_isolated && object.requests.len() >= compute_stall_limit(permit_count)
+        };
+        paths
+            .enumerate()
+            .all(|(index, path)| index < MAX_ISOLATED_OBJECT_COUNT && self.objects.get(path).is_some_and(is_paced))
+    }
+
     /// Returns `last_path`, or the empty path if an absent one can show that only the overdue objects hang.
     pub fn select_probe_path<'a>(&self, last_path: &'a str, permit_count: usize) -> &'a str {
         if self.is_overdue(last_path) && self.needs_absent_probe(permit_count) { ABSENT_PATH_KEY } else { last_path }
@@ -257,6 +271,19 @@ impl ObjectStalls {
 
     fn list_overdue_objects(&self) -> impl Iterator<Item = &UnansweredObject> {
         self.objects.values().filter(|object| object.overdue_since.is_some())
+    }
+
+    /// Returns whether too many objects are unanswered to be paced alone, and silent requests hold half of the permits.
+    pub fn is_site_hung(&self, permit_count: usize) -> bool {
+        self.objects.keys().filter(|path| *path != ABSENT_PATH_KEY).nth(MAX_ISOLATED_OBJECT_COUNT).is_some()
+            && self.has_many_silent_requests(permit_count)
+    }
+
+    /// Returns whether requests for overdue objects that started after `data_arrival_time` hold half of the permits.
+    fn has_many_silent_requests(&self, permit_count: usize) -> bool {
+        let requests = self.list_overdue_objects().flat_map(|object| &object.requests);
+        requests.filter(|request| Some(request.start_time) > self.data_arrival_time).count()
+            >= permit_count.div_ceil(2).max(MIN_SUSPECT_COUNT)
     }
 
     fn count_held_permits(&self) -> usize {

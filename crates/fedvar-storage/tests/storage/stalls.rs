@@ -5,7 +5,9 @@ use std::time::Duration;
 use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{SiteReader, Storage};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
 use crate::model::{Action, ModelSite, build_model_site, start_load, time_path_read, time_read, time_reads};
@@ -208,4 +210,119 @@ async fn hung_file_leaves_other_files_readable_at_a_cap_of_ten() {
     sleep(5 * SECOND).await;
     let result = time_read(reader, 1, INTERACTIVE).await;
     assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "outage-32: {result:?}");
+}
+
+/// Returns three readers at a cap of 40 whose `file_count` faulty files hang from now on, and a load of 3 reads/s on those.
+async fn start_hung_file_load(
+    file_count: u32,
+    seed: u64,
+) -> (ModelSite, [SiteReader; 3], tokio::task::JoinSet<Instant>) {
+    let site = ModelSite::with_latency(10);
+    let readers = open_reader_group(&site, 40);
+    for index in 0..180 {
+        let path = format!("faulty{}", index / 3 % file_count);
+        time_path_read(readers[index as usize % 3].clone(), path, 1, INTERACTIVE).await.unwrap();
+    }
+    site.0.lock().faulty_path_action = Some(HANG);
+    let mut random = StdRng::seed_from_u64(seed);
+    // A task ends only if its read succeeds, and returns the time of that.
+    let load = (0..600).map(|_| {
+        let (reader, delay) =
+            (readers[random.random_range(0..3)].clone(), random.random_range(0..200_000) * SECOND / 1000);
+        let read = time_path_read(reader, format!("faulty{}", random.random_range(0..file_count)), 1, INTERACTIVE);
+        async move {
+            sleep(delay).await;
+            match timeout(10 * SECOND, read).await {
+                Ok(Ok(_)) => Instant::now(),
+                _ => std::future::pending().await,
+            }
+        }
+    });
+    let load = load.collect();
+    (site, readers, load)
+}
+
+/// Returns the time from the end of a hang of all files to the first successful read.
+async fn measure_recovery_time(file_count: u32, fault_duration_s: u32) -> Duration {
+    let (site, _readers, mut load) = start_hung_file_load(file_count, fault_duration_s.into()).await;
+    sleep(fault_duration_s * SECOND).await;
+    site.0.lock().faulty_path_action = None;
+    let end_time = Instant::now();
+    let read_time = timeout(100 * SECOND, load.join_next()).await.unwrap().unwrap().unwrap();
+    assert!(site.0.lock().max_concurrency <= 40);
+    read_time - end_time
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_that_answers_only_the_probe_is_read_within_two_turns_of_its_recovery() {
+    for file_count in [3, 8] {
+        for fault_duration_s in (10..100).step_by(2) {
+            let time = measure_recovery_time(file_count, fault_duration_s).await;
+            assert!(time < 2 * 91 * SECOND / 10, "{file_count} files, a fault of {fault_duration_s} s: {time:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-43")]
+async fn site_that_answers_only_the_probe_is_read_within_the_promised_time() {
+    for fault_duration_s in (10..100).step_by(2) {
+        let time = measure_recovery_time(3, fault_duration_s).await;
+        assert!(time < 5 * 91 * SECOND / 40, "outage-43: a fault of {fault_duration_s} s: {time:?}");
+    }
+}
+
+/// Reads a healthy file 360 times in 120 s while two files hang, and counts the reads that fail or take over 1 s.
+async fn count_failed_healthy_reads(seed: u64) -> usize {
+    let (site, readers, _load) = start_hung_file_load(2, seed).await;
+    let reads = (0..360).zip(readers.iter().cycle()).map(|(index, reader)| async move {
+        sleep(index * SECOND / 3).await;
+        timeout(SECOND, time_read(reader.clone(), 1, INTERACTIVE)).await
+    });
+    let results = join_all(reads).await;
+    assert!(site.0.lock().max_concurrency <= 40);
+    results.iter().filter(|result| !matches!(result, Ok(Ok(_)))).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn losses_of_two_hung_files_do_not_pace_a_healthy_file() {
+    for seed in 0..10 {
+        let failure_count = count_failed_healthy_reads(seed).await;
+        assert!(failure_count <= 1, "seed {seed}: {failure_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-32")]
+async fn two_hung_files_leave_other_files_readable_under_every_load() {
+    for seed in 0..12 {
+        assert_eq!(count_failed_healthy_reads(seed).await, 0, "outage-32: seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-34")]
+async fn site_whose_only_file_hangs_is_silent_after_a_burst() {
+    let (site, storage, reader) = open_warm_reader(90, Action::Respond(SECOND / 100)).await;
+    for path in ["faulty-index", "faulty0"] {
+        time_path_read(reader.clone(), path.into(), 1, INTERACTIVE).await.unwrap();
+    }
+    sleep(SECOND).await;
+    site.0.lock().faulty_path_action = Some(HANG);
+    for _ in 0..50 {
+        tokio::spawn(time_path_read(reader.clone(), "faulty0".into(), 1, INTERACTIVE));
+    }
+    let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
+    assert!(silence_ms >= 11_000, "outage-34: {silence_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-34")]
+async fn silence_of_two_hung_files_does_not_lapse_between_retries() {
+    let (_site, storage, reader) = open_warm_reader(12, HANG).await;
+    assert!(measure_silence_ms(&storage, &reader, 2, 14).await >= 11_000);
+    for second in (16..300).step_by(2) {
+        let silence_ms = measure_silence_ms(&storage, &reader, 2, 2).await;
+        assert!(silence_ms >= 11_000, "outage-34: {silence_ms} at {second} s");
+    }
 }
