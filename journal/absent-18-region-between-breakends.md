@@ -71,6 +71,10 @@ still inconclusive above that limit, or if somebody has another structural varia
 the mates are unknown as above. A query with a hit reads no other file's summary for them.
 
 **Cost.** Those reads, once for each worker. A small dataset with several files' summaries has no hot block before them.
+A query without a hit is inconclusive if they take three quarters of its timeout, and they continue for the next one.
+
+The tester of summaries found two regressions of the first version. A query waited for 22 shards of a slow site until it was partial: `test_unread_mates_of_another_shard_leave_the_site_complete`.
+Unknown mates also applied to repeat alleles, which have none: `test_unknown_mates_do_not_apply_to_a_repeat_allele`.
 
 **Tests.** `test_mate_without_a_record_is_not_absent`, and the last two of `test_previous_registrations.py`.
 

@@ -19,8 +19,11 @@ from a panel that 0.2 accepted. Refusing both [kept withdrawn people counted](fo
 **Fix.** The state does have each file's people and record count. An update keeps the sum for each person without a fault, and marks a faulty file if one of its people has lost
 over a tenth of it, or had only files with targets. Registration exempts no marked file.
 
-**Cost.** Up to five bytes for each person in the description of each later version.
+The tester of summaries found that this refused a withdrawal: erasing one column of a trio removes a fifth of its records. The update now also keeps each person's number of files and of columns,
+and a person with fewer columns in as many files gives no mark. Neither do the sites-only files, if there are fewer of them.
 
-**Tests.** `test_rewritten_file_of_an_old_summary_is_checked` and `test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets`.
+**Cost.** Three numbers for each person in the description of each later version. The update that erases a column can also turn a file of its remaining people into a panel, as a later update can with the rewritten file.
+
+**Tests.** `test_rewritten_file_of_an_old_summary_is_checked`, `test_erased_column_can_make_a_file_of_an_old_summary_sparse` and `test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets`.
 
 **Open.** A summary in a new directory has no predecessor, and so no marks: `test_rewritten_file_in_a_new_directory_is_checked` in `tests/known_bugs`.

@@ -14,7 +14,8 @@ What a development build of 0.3 stored with only the contigs keeps them until th
 **Test.** `test_dataset_with_too_many_mates_keeps_their_ranges` in `test_structural_calls.py`.
 
 **Manta's joint files.** For two breakends of equal orientation, Manta writes each POS at the left end of their homology and each mate at its right end, so both counted as unpaired.
-Two records with MATEID and the same shift now pair, so only their POS counts, as in a single-sample file: `test_joint_pair_with_homology_has_no_unpaired_mate`.
+Two records with the same shift now pair if each MATEID is the other's ID, so only their POS counts, as in a single-sample file: `test_joint_pair_with_homology_has_no_unpaired_mate`.
+A first version required only some MATEID. The tester of summaries then got "absent" at a mate that was filtered out, beside another person's pair: `test_shifted_record_with_another_id_is_not_the_mate`.
 
 **Splitting the dataset.** The tester of outage-34 registered the same ID with fewer files, and the mate stayed "absent": the reused inspections had lost their links.
 Such a dataset now reads all its files again if one of them is removed or changed, which costs the time of a first registration.

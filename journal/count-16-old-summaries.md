@@ -25,7 +25,10 @@ and the sparse files that kept their clusters got gaps from only each other. Sto
 
 **Options.** Uncovering every such file would have made all structural variants of an ordinary dataset inconclusive. Dosages pages are smaller, but have no types or reference calls.
 
-**Cost.** For each worker, registration and contig with such a file without targets: the update state again, and the Calls pages, of which a large contig reads a sample.
+**Cost.** For each worker, registration and contig with such a file without targets: the update state again, and about 4 MiB of Calls pages at most.
+The sample of a large contig gives wider gaps than the files have, so until the summary is written again, fewer people are covered and more answers are inconclusive.
+
+**Failed attempt.** Four rounds of 32 MiB read 105 MB of a summary of 113 MB. The tester of summaries got partial answers for a carried SNV at 20 Mbit/s.
 
 **Test.** `test_previous_summary_gaps.py` in `tests/upgrade`.
 

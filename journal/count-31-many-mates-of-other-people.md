@@ -4,8 +4,16 @@
 
 **Cause.** A link has no carriers, so each needs a read, and a task read at most 256.
 
-**Fix.** A task checks every mate, 32 at a time, until one is carried. It skips the links of a file without a selected person, so that a dataset of single-sample files needs no read for them.
+**Fix.** A task skips the links of a file without a selected person. If over 256 remain, it reads the breakends of each of their contigs once, and checks the intervals between those that its people carry.
 
-**Cost.** In a joint file or a dataset summary, a region without a hit reads one position for each mate that none of its people carries. Thousands of those can make the site incomplete at a short `timeout_s`.
+**Failed attempt.** One read for every mate, without a limit. With 4,500 mates and a latency of 100 ms, the tester of summaries got a partial answer after 10 s.
 
-**Test.** `test_many_mates_count_only_for_their_carrier` in `test_structural_calls.py`.
+**Cost.** A task without a hit reads up to 2 MiB for them, or twice that without a cache.
+
+**Tests.** `test_many_mates_count_only_for_their_carrier` and the two after it in `test_structural_calls.py`.
+
+## Open: beyond the limits of those reads
+
+A carrier is still assumed above 2 MiB, 32 contigs of files or 256 intervals, and after three quarters of the timeout. A fix needs the carriers in the links, which is a change of format.
+
+**Test.** `test_many_mates_of_a_withdrawn_person_among_carried_breakends` in `tests/known_bugs`.

@@ -213,6 +213,44 @@ def test_many_mates_count_only_for_their_carrier(federation):
             assert federation.get_result(region="chr2:1-3000000", **request)["verdict"] == verdict, (source, arm)
 
 
+def test_many_mates_of_a_withdrawn_person_do_not_count(federation):
+    """A carries a single breakend among the records of B."""
+    calls = {position: "0/0 0/1" for position in range(1000, 1_000_000, 1000)} | {500_500: "./. 0/1"}
+    records = {position: f"A[chr2:{position}[ . PASS . GT {text}" for position, text in calls.items()}
+    records |= {200_500: "A. . PASS . GT 0/1 0/0", 300_500: "A[chr2:2000000[ . PASS . GT 0/1 0/0"}
+    lines = [f"chr1 {position} . A {records[position]}" for position in sorted(records)]
+    name = federation.write_vcf("cohort", "A B", [*lines, "chr2 9000 . A <DEL> . PASS END=9900 GT 0/1 0/0"])
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    expected = dict.fromkeys(["chr2:1-500000", "chr2:600000-1000000"], "absent")
+    expected |= dict.fromkeys(["chr2:1-600000", "chr2:600000-2000000"], "inconclusive")
+    for source in write_sources(federation, [name]):
+        assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+        for region, verdict in expected.items():
+            result = federation.get_result(region=region, filter={"variant_types": ["BND"]})
+            assert result["verdict"] == verdict, (source, region)
+
+
+def test_thousands_of_mates_need_few_reads(federation):
+    records = [f"chr1 {position} . A A[chr2:{position}[ . PASS . GT 0/0 0/1" for position in range(1000, 401_000, 100)]
+    name = federation.write_vcf("cohort", "A B", [*records, "chr2 9000 . A <DEL> . PASS END=9900 GT 0/1 0/0"])
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    federation.add_dataset(name, "--samples", "samples.tsv")
+    byte_count = federation.get_counters()["byte_count"]
+    assert federation.get_result(region="chr2:1-500000", filter={"variant_types": ["BND"]})["verdict"] == "absent"
+    assert federation.get_counters()["byte_count"] - byte_count < 10 * (federation.directory / name).stat().st_size
+
+
+def test_shifted_record_with_another_id_is_not_the_mate(federation):
+    records = [
+        "chr1 40000 a1 A A]chr2:45030] . PASS MATEID=a2 GT 0/1 0/0",
+        "chr1 40030 b1 A A]chr2:45000] . PASS MATEID=b2 GT 0/0 0/1",
+        "chr2 45000 b2 A A]chr1:40030] . PASS MATEID=b1 GT 0/0 0/1",
+    ]
+    expected = {"chr2:45010-46000": "inconclusive", "chr2:45031-46000": "absent"}
+    names = [federation.write_vcf("cohort", "A B", records)]
+    check_verdicts(federation, names, expected, filter={"variant_types": ["BND"]})
+
+
 def test_joint_pair_with_homology_has_no_unpaired_mate(federation):
     """Manta writes each POS at the left end of the homology, and each mate at its right end."""
     records = [

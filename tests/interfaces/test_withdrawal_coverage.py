@@ -141,6 +141,18 @@ def test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_tar
     assert count_carriers(federation) == 3
 
 
+@NEEDS_PREVIOUS_RELEASE
+def test_erased_column_can_make_a_file_of_an_old_summary_sparse(federation):
+    federation.write_table("files.tsv", write_joint_file(federation, "joint", "A B C", range(100, 20_000_000, 2000)))
+    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
+    subprocess.run([PREVIOUS_BINARY, *arguments], cwd=federation.directory, check=True)
+    federation.add_dataset("--summary", "summary", whole_genome=False)
+    write_joint_file(federation, "joint", "B C", range(100, 20_000_000, 4000))
+    federation.run_command(*arguments)
+    federation.add_dataset("--summary", "summary", *SHEET_OPTIONS, whole_genome=False)
+    assert count_carriers(federation) == 2
+
+
 def collect_counts(federation):
     """Returns what each kind of query counts inside and outside the gap from 100,000 to 900,000."""
     fields = ("verdict", "sample_count", "called_sample_count", "carrier_count", "allele_number", "records")

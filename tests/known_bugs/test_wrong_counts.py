@@ -18,3 +18,26 @@ def test_count_of_unverified_dataset(federation):
     federation.add_dataset(federation.write_vcf("cohort", "P1 P2", records), "--trust-index")
     carrier_count = federation.get_result(region="chr1:19950-20050")["carrier_count"]
     check_promise(carrier_count in (None, 2), carrier_count)
+
+
+@mark_known_bug("count-30: a spelled repeat allele with only off-target carriers has the frequency 0")
+def test_frequency_of_a_spelled_repeat_allele(federation):
+    alternate = "A" + "CAG" * 30
+    names = [federation.write_vcf("A", "A", [f"chr1 3000 . A {alternate} . PASS END=3000;TRID=X GT 0/1"])]
+    federation.add_dataset(*names, federation.write_vcf("B", "B", ["chr1 9000 . A <DEL> . PASS END=9900 GT 0/1"]))
+    result = federation.get_result(variant=f"chr1:3000:A:{alternate}")
+    assert result["carrier_count"] == 1
+    check_promise(result["carrier_frequency"] != 0, result)
+
+
+@mark_known_bug("count-31: over 256 mates of a withdrawn person, among other breakends, make a region inconclusive")
+def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
+    records = []
+    for position in range(1000, 4000, 10):
+        records.append(f"chr1 {position} . A A[chr2:{position}[ . PASS . GT 0/0 0/1")
+        records.append(f"chr1 {position + 5} . A A. . PASS . GT 0/1 0/0")
+    name = federation.write_vcf("cohort", "A B", [*records, "chr2 9000 . A <DEL> . PASS END=9900 GT 0/1 0/0"])
+    federation.write_table("samples.tsv", "sample withdrawn", "B yes")
+    federation.add_dataset(name, "--samples", "samples.tsv")
+    result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
+    check_promise(result["verdict"] == "absent", result)

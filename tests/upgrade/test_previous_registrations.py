@@ -110,6 +110,12 @@ def collect_verdicts(dataset, region, variant_type=None):
     return {get_result(dataset, region, kind, **request)["verdict"] for kind in ("exists", "count", "records")}
 
 
+def test_unknown_mates_do_not_apply_to_a_repeat_allele():
+    for allele, expected in {"<STR20>": "absent", "<TRA>": "inconclusive"}.items():
+        request = {"assembly": "test", "kind": "count", "datasets": ["many"], "variant": f"chr1:8000100:N:{allele}"}
+        assert call_api("POST", "/v1/queries?wait=60", request)["result"]["verdict"] == expected
+
+
 @pytest.mark.parametrize("dataset", ["merged", "structural"])
 def test_structural_region_of_a_file_is_inconclusive_until_it_is_registered_again(dataset):
     for variant_type in ("SV", "DEL", "BND"):

@@ -4,6 +4,7 @@ import random
 import subprocess
 
 import pytest
+import urllib3
 from known_bugs.harness import format_snv, start_federation
 from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
@@ -131,3 +132,44 @@ def test_rows_beside_a_truncated_genome_equal_those_of_the_files(federation):
         rows.append(federation.get_result(kind="records", region="chr1:195000-205000")["records"])
         federation.run_command("dataset", "remove", "lab")
     assert rows[0] == rows[1] != []
+
+
+def test_large_summary_is_sampled(federation):
+    """The SNVs of B are too dense for the sample, and the indel file of C is truncated."""
+    generator = random.Random(1)
+    calls = [" ".join(generator.choices(["0/0", "0/1", "1/1", "./."], k=500)) for _ in range(3)]
+    records = [format_snv(position, generator.choice(calls)) for position in range(101, CONTIG_LENGTH, 400)]
+    paths = [federation.write_vcf("cohort", " ".join(f"P{index}" for index in range(500)), records, (), 1)]
+    for name, gap in {"B": range(0), "C": END}.items():
+        paths.append(federation.write_vcf(name, name, map(format_snv, draw_positions(name, 200))))
+        records = [format_indel(position, "0/1") for position in draw_positions(name, 4000, gap)]
+        paths.append(federation.write_vcf(f"{name}-indels", name, records))
+    federation.write_table("files.tsv", *paths)
+    command = [PREVIOUS_BINARY, "summarize", "--manifest", "files.tsv", "--output", "large"]
+    subprocess.run(command, cwd=federation.directory, check=True)
+    assert (federation.directory / "large/00000001.fvs").stat().st_size > 12 << 20
+    federation.add_dataset("--summary", "large")
+    byte_count = federation.get_counters()["byte_count"]
+    assert federation.get_result(variant="chr1:501:A:G")["verdict"] == "present"
+    byte_count = federation.get_counters()["byte_count"] - byte_count
+    expected = {"chr1:5000003:A:T": 502, "chr1:5000003:A:AT": 502, "chr1:15000003:A:T": 502, "chr1:15000003:A:AT": 501}
+    actual = {variant: federation.get_result(variant=variant)["sample_count"] for variant in expected}
+    federation.run_command("dataset", "remove", "lab")
+    assert actual == expected
+    assert byte_count < 7 << 20
+
+
+def test_unread_mates_of_another_shard_leave_the_site_complete(federation):
+    records = {key: [f"{key} 100 . A <DEL> . PASS END=900 GT 0/1"] for key in ("chr1", "chr2")}
+    paths = [federation.write_vcf(key, "A", records[key]) for key in records]
+    for path in paths:
+        subprocess.run([PREVIOUS_BINARY, "summarize", path], cwd=federation.directory, check=True)
+    files = [{"path": path, "summary_path": f"{path}.fvs"} for path in paths]
+    with federation.start_site("b"):
+        body = {"site": "b", "assembly": "GRCh38", "files": files, "whole_genome": True}
+        assert federation.service.administer("PUT", "/v1/datasets/shards?wait=60", body)["state"] == "active"
+        fault = {"kind": "hang", "path_suffix": "chr2.vcf.gz.fvs"}
+        assert urllib3.request("PUT", f"{federation.control_urls['b']}/fault", json=fault).status < 300
+        document = federation.run_query(region="chr1:2000-3000", filter={"variant_types": ["SV"]}, timeout_s=10)
+        federation.run_command("dataset", "remove", "shards")
+    assert (document["state"], document["result"]["verdict"]) == ("complete", "inconclusive"), document

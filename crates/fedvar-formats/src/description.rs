@@ -99,6 +99,9 @@ pub struct DatasetDescription {
     /// targets. Empty without such a predecessor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub version_3_record_counts: Vec<u32>,
+    /// For each entry of `version_3_record_counts`, the number of its files and the sum of their sample columns.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub version_3_file_counts: Vec<(u32, u64)>,
 }
 
 /// A source file that registration can refuse.

@@ -1,6 +1,7 @@
 //! Links from breakends to their mates. Many callers write one record for both, so no index has the mate's position.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +31,16 @@ pub struct BreakendLink {
     pub junction_type: Option<VariantType>,
     /// The record passes FILTER.
     pub is_passing: bool,
-    /// The record has INFO/MATEID. [`remove_paired_links`] clears it.
+    /// The [`hash_ids`] of the record. [`remove_paired_links`] clears it.
     #[serde(skip)]
-    pub has_mate_id: bool,
+    pub id_hashes: Option<[u32; 2]>,
+}
+
+/// Returns the hashes of a record's ID and INFO/MATEID, or `None` if one of them is missing.
+pub fn hash_ids(id: &[u8], mate_id: &[u8]) -> Option<[u32; 2]> {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    let hash_id = |id: &[u8]| (!matches!(id, b"" | b".")).then(|| hasher.hash_one(id) as u32);
+    Some([hash_id(id)?, hash_id(mate_id)?])
 }
 
 impl BreakendLink {
@@ -48,7 +56,7 @@ impl BreakendLink {
             position,
             junction_type,
             is_passing,
-            has_mate_id: false,
+            id_hashes: None,
         })
     }
 
@@ -60,7 +68,7 @@ impl BreakendLink {
             position: 0,
             junction_type: None,
             is_passing: true,
-            has_mate_id: false,
+            id_hashes: None,
         }
     }
 
@@ -117,7 +125,7 @@ impl BreakendLink {
 
 /// Removes the links whose mates have a record that links back, and that passes FILTER if their own does.
 /// `contigs` are those of one file, with their links. Among several samples, a nearby record can be another person's.
-/// Two records with MATEID then pair only if both name a mate that is shifted equally, as Manta does by their homology.
+/// Two records whose mates are shifted equally, as Manta does by their homology, then pair only if each MATEID is the other's ID.
 pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)], sample_count: usize) {
     let mut records = Vec::new();
     for (key, links) in contigs.iter() {
@@ -129,8 +137,8 @@ pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)], 
     records.sort_unstable_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
     for (key, links) in contigs {
         links.retain_mut(|link| {
-            let has_mate_id = std::mem::take(&mut link.has_mate_id);
-            let max_distance = if sample_count > 1 && !has_mate_id { 0 } else { MAX_BREAKPOINT_DISTANCE };
+            let mate_hashes = link.id_hashes.take().map(|[id, mate_id]| [mate_id, id]);
+            let max_distance = if sample_count > 1 && mate_hashes.is_none() { 0 } else { MAX_BREAKPOINT_DISTANCE };
             let count_before = |position| {
                 records.partition_point(|record| get_sort_key(record) < (&link.mate_contig, &*key, position))
             };
@@ -138,8 +146,8 @@ pub fn remove_paired_links(contigs: &mut [(ContigKey, &mut Vec<BreakendLink>)], 
             let mut candidates = records[start..count_before(link.mate_position + max_distance + 1)].iter();
             !candidates.any(|(other_key, other)| {
                 let shift = link.mate_position.wrapping_sub(other.position);
-                let is_same_junction =
-                    other.mate_position.wrapping_sub(link.position) == shift && (shift == 0 || other.has_mate_id);
+                let is_same_junction = other.mate_position.wrapping_sub(link.position) == shift
+                    && (shift == 0 || other.id_hashes == mate_hashes);
                 (other.is_passing || !link.is_passing)
                     && other.mate_position.abs_diff(link.position) <= max_distance
                     && (sample_count <= 1 || is_same_junction)
@@ -195,13 +203,22 @@ mod tests {
 
     #[test]
     fn shifted_links_of_several_samples_are_paired_only_with_mate_ids() {
-        for (has_mate_id, mate, expected_count) in [(true, 103, 0), (false, 103, 2), (true, 104, 2)] {
+        let cases = [
+            ("abba", 103, 0),
+            ("a.b.", 103, 2),
+            ("abba", 104, 2),
+            ("abcd", 103, 2),
+            ("abbc", 103, 2),
+            ("....", 103, 2),
+        ];
+        for (ids, mate, expected_count) in cases {
             let keys = ["1", "2"].map(ContigKey::new);
-            let parse_link = |key, position, text: &str| {
-                vec![BreakendLink { has_mate_id, ..BreakendLink::parse(key, position, text, true).unwrap() }]
+            let parse_link = |key, position, text: &str, ids: &str| {
+                let id_hashes = hash_ids(&ids.as_bytes()[..1], &ids.as_bytes()[1..]);
+                vec![BreakendLink { id_hashes, ..BreakendLink::parse(key, position, text, true).unwrap() }]
             };
-            let mut first = parse_link(&keys[0], 100, "A]2:503]");
-            let mut second = parse_link(&keys[1], 500, &format!("A]1:{mate}]"));
+            let mut first = parse_link(&keys[0], 100, "A]2:503]", &ids[..2]);
+            let mut second = parse_link(&keys[1], 500, &format!("A]1:{mate}]"), &ids[2..]);
             remove_paired_links(&mut [(keys[0].clone(), &mut first), (keys[1].clone(), &mut second)], 2);
             assert_eq!(first.len() + second.len(), expected_count);
         }

@@ -65,7 +65,7 @@ impl Version {
             let excluded_people = description.excluded_people.iter().copied();
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
             let metadata = read_range(&file, head.get_metadata_range())?;
-            description.version_3_record_counts = head.count_version_3_records(&metadata)?;
+            head.count_version_3_records(&metadata, &mut description)?;
         }
         let files = decode_files(&state)?;
         Ok(Self { path: path.into(), file, head, description, files })

@@ -342,6 +342,7 @@ fn visit_numbers(value_type: ValueType, bytes: &[u8], mut visit: impl FnMut(usiz
 struct BcfSite<'a> {
     prefix: RecordPrefix,
     layout: &'a RecordLayout,
+    id: &'a [u8],
     reference: &'a [u8],
     /// Starts at the first ALT, and every allele is valid.
     alternates: ByteReader<'a>,
@@ -354,13 +355,13 @@ impl<'a> BcfSite<'a> {
     /// Parses the shared fields that follow the prefix.
     fn parse(prefix: RecordPrefix, shared: &'a [u8], layout: &'a RecordLayout) -> Option<Self> {
         let mut reader = ByteReader(shared);
-        read_vector(&mut reader)?;
+        let id = read_vector(&mut reader)?.1;
         let reference = read_text(&mut reader)?;
         let alternates = reader;
         (1..prefix.allele_count).try_for_each(|_| read_text(&mut reader).map(drop))?;
         // PASS is always entry 0 of the dictionary.
         let is_passing = read_vector(&mut reader)?.1.iter().all(|&byte| byte == 0);
-        Some(Self { prefix, layout, reference, alternates, is_passing, info: reader, block_length: None })
+        Some(Self { prefix, layout, id, reference, alternates, is_passing, info: reader, block_length: None })
     }
 
     /// Returns the vector of `key`, which is empty if the record lacks it, or `None` if INFO is malformed.
@@ -381,6 +382,10 @@ impl<'a> BcfSite<'a> {
 impl SiteFields for BcfSite<'_> {
     fn position(&self) -> u64 {
         self.prefix.position
+    }
+
+    fn get_id(&self) -> &[u8] {
+        strip_padding(self.id)
     }
 
     fn reference(&self) -> &[u8] {

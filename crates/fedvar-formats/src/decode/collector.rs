@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::breakend::infer_junction;
-use fedvar_genome::breakend_link::BreakendLink;
+use fedvar_genome::breakend_link::{BreakendLink, hash_ids};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
@@ -357,12 +357,8 @@ impl<'a> RecordCollector<'a> {
             let link =
                 BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate, site.is_passing());
             let link = link.or_else(|| parse_symbolic_link(site, name));
-            let has_mate_id = site.get_info_text(FieldKey::MateId).is_some();
-            self.breakend_links.extend(link.map(|link| BreakendLink {
-                position: variant.position,
-                has_mate_id,
-                ..link
-            }));
+            let id_hashes = site.get_info_text(FieldKey::MateId).and_then(|mate_id| hash_ids(site.get_id(), mate_id));
+            self.breakend_links.extend(link.map(|link| BreakendLink { position: variant.position, id_hashes, ..link }));
         }
     }
 

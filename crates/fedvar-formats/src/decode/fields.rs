@@ -20,6 +20,8 @@ pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
 pub(super) trait SiteFields {
     fn position(&self) -> u64;
 
+    fn get_id(&self) -> &[u8];
+
     fn reference(&self) -> &[u8];
 
     fn alternates(&self) -> impl Iterator<Item = &[u8]>;
@@ -143,7 +145,7 @@ pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> 
         position: site.position(),
         junction_type: None,
         is_passing: site.is_passing(),
-        has_mate_id: false,
+        id_hashes: None,
     })
 }
 

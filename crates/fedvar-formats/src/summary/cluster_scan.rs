@@ -7,7 +7,9 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{Block, ClassMembers, Detail, EvaluateError, Row, SampleSet, SitesOnlyEvidence};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordDistribution, RecordKinds};
+use fedvar_genome::coverage::{
+    MIN_GAP_RECORD_COUNT, MIN_STRUCTURAL_CALLER_LENGTH, RecordDistribution, RecordKinds, join_clusters,
+};
 use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file_coverage::{MIN_INDEL_FILE_RECORD_COUNT, ResolvedCoverage};
@@ -17,12 +19,12 @@ use super::version_3::{Version3File, Version3State};
 use super::{Page, PagedContig, PagedSummary, Section};
 use crate::Result;
 
-/// A round reads an even sample of its candidate pages if they have more bytes. An unread row can only widen a gap.
-const MAX_ROUND_SIZE: u64 = 32 << 20;
-/// A round reads at least one in this many candidate pages, whatever their size.
-const MAX_PAGE_STRIDE: u64 = 64;
-const MAX_ROUND_COUNT: u32 = 4;
-const MAX_EDGE_COUNT: usize = 8;
+/// A query waits for the scan, so a round reads an even sample of its candidate pages if they have more bytes.
+/// An unread row can only widen a gap.
+const MAX_ROUND_SIZE: u64 = 2 << 20;
+/// A sample has at most this many runs of consecutive pages, each of which is one request.
+const MAX_RUN_COUNT: u64 = 64;
+const MAX_ROUND_COUNT: u32 = 2;
 
 /// Without a record of one type in this many of its mean distances, a file of that type is missing.
 const MIN_TYPE_GAP_DISTANCE_RATIO: u64 = 50;
@@ -111,7 +113,7 @@ impl ClusterScan {
             }
         };
         self.rounds.push(HashMap::new());
-        extract_sample(&mut self.unread_pages, &intervals)
+        extract_sample(&mut self.unread_pages, &intervals, self.rounds.len() == 1)
     }
 
     /// Adds the verified `content` of the next page of the round, which has `interval`.
@@ -159,7 +161,7 @@ impl ClusterScan {
     fn resolve_coverage(&self) -> ResolvedCoverage {
         let split_files = self.find_split_files();
         self.state.resolve_coverage(|index, outline| {
-            let distributions = match (split_files.get(&index), self.representatives.get(&index)) {
+            let mut distributions = match (split_files.get(&index), self.representatives.get(&index)) {
                 (Some((kinds, distribution)), _) => {
                     outline.classification = *kinds;
                     outline.classification.insert(RecordKinds::CLASSIFIED);
@@ -168,6 +170,12 @@ impl ClusterScan {
                 (None, Some(&person)) => self.select_rows(person, &self.state.files[index]),
                 (None, None) => return,
             };
+            // A file that has enough records for gaps covers nothing if the sample has none of them.
+            let record_count = self.state.files[index].count_records(&self.key);
+            if distributions == [None, None] && record_count >= MIN_GAP_RECORD_COUNT && !self.unread_pages.is_empty() {
+                let positions = Interval::new(1, 1);
+                distributions[0] = Some(RecordDistribution { record_count, positions, clusters: vec![positions] });
+            }
             if distributions.iter().any(Option::is_some) {
                 let lists = [&mut outline.distributions, &mut outline.mixed_distributions];
                 for (entries, mut distribution) in lists.into_iter().zip(distributions) {
@@ -211,8 +219,13 @@ impl ClusterScan {
             let Some(&person) = indexes.iter().find_map(|index| self.representatives.get(index)) else { continue };
             let Some(row_count) = self.sum_rows(person, SMALL_ROWS).map(|rows| rows.record_count) else { continue };
             let record_count: u64 = indexes.iter().map(|&index| self.state.files[index].count_records(&self.key)).sum();
-            let scale_rows = |kinds, file_count: usize| {
-                let rows = self.sum_rows(person, kinds)?;
+            let scale_rows = |kinds: Range<usize>, file_count: usize| {
+                let mut rows = self.sum_rows(person, kinds.clone())?;
+                // A sample is too coarse for the densest file of a group, which has the SNVs and its stored clusters.
+                if kinds != INDELS && !self.unread_pages.is_empty() {
+                    let clusters = indexes.iter().flat_map(|&index| self.state.files[index].iter_clusters(&self.key));
+                    rows.clusters = join_clusters(clusters.chain(rows.clusters).collect());
+                }
                 let record_count =
                     (rows.record_count.saturating_mul(record_count) / row_count / file_count as u64).max(1);
                 Some(RecordDistribution { record_count, ..rows })
@@ -253,20 +266,25 @@ fn classify_row(Row { key, .. }: &Row<'_>) -> usize {
     }
 }
 
-/// Removes and returns an even sample of the `pages` that overlap the sorted, disjoint `intervals`, and those next
-/// to the first [`MAX_EDGE_COUNT`] edges of the intervals.
-fn extract_sample(pages: &mut Vec<Page>, intervals: &[Interval]) -> Vec<Page> {
-    let candidates = pages.iter().filter(|page| overlaps_any(intervals, page.interval));
-    let size: u64 = candidates.clone().map(|page| page.location.range.end - page.location.range.start).sum();
-    let stride = size.div_ceil(MAX_ROUND_SIZE).clamp(1, MAX_PAGE_STRIDE) as usize;
-    let mut selection = Vec::from_iter(candidates.step_by(stride).map(|page| page.interval));
-    // Unread pages next to an edge can move it. A run of them is shorter than `MAX_PAGE_STRIDE` after one round.
-    for edge in intervals.iter().flat_map(|interval| [interval.start, interval.end]).take(MAX_EDGE_COUNT) {
-        let (index, margin) = (pages.partition_point(|page| page.interval.end < edge), MAX_PAGE_STRIDE as usize);
-        let neighbors = pages.iter().take(index + margin).skip(index.saturating_sub(margin));
-        selection.extend(neighbors.map(|page| page.interval).filter(|&page| overlaps_any(intervals, page)));
+/// Removes and returns an even sample of the `pages` that overlap the sorted, disjoint `intervals`. That of the first
+/// round has the first and the last page, and the runs of the next lie between its runs.
+fn extract_sample(pages: &mut Vec<Page>, intervals: &[Interval], is_first_round: bool) -> Vec<Page> {
+    let candidates = Vec::from_iter(pages.iter().filter(|page| overlaps_any(intervals, page.interval)));
+    let size: u64 = candidates.iter().map(|page| page.location.range.end - page.location.range.start).sum();
+    let mut selection = intervals.to_vec();
+    if size > MAX_ROUND_SIZE {
+        let page_count = (candidates.len() as u64 * MAX_ROUND_SIZE / size).max(2);
+        let run_count = page_count.min(MAX_RUN_COUNT) as usize;
+        let run_length = page_count as usize / run_count;
+        let last_start = candidates.len() - run_length;
+        let compute_start = |run_index: usize| match is_first_round {
+            true => run_index * last_start / (run_count - 1),
+            false => (2 * run_index + 1) * last_start / (2 * (run_count - 1)),
+        };
+        let starts = (0..run_count - usize::from(!is_first_round)).map(compute_start);
+        let sample = starts.flat_map(|start| &candidates[start..start + run_length]);
+        selection = merge_intervals(sample.map(|page| page.interval).collect());
     }
-    let selection = merge_intervals(selection);
     pages.extract_if(.., |page| overlaps_any(&selection, page.interval)).collect()
 }
 
@@ -276,19 +294,21 @@ mod tests {
     use crate::summary::PageLocation;
 
     #[test]
-    fn large_contig_is_sampled_and_then_read_at_the_edge_of_a_gap() {
+    fn sample_of_a_large_contig_is_bounded_and_even() {
         const PAGE_SIZE: u64 = 32 << 10;
         let create_page = |index: u64| Page {
             interval: Interval::new(1000 * index, 1000 * index + 999),
             location: PageLocation { range: index * PAGE_SIZE..(index + 1) * PAGE_SIZE, checksum: 0 },
         };
         let mut pages = Vec::from_iter((0..30_000).map(create_page));
-        for interval in [Interval::WHOLE_CONTIG, Interval::new(9_000_500, 20_000_000)] {
-            let sample = extract_sample(&mut pages, &[interval]);
-            assert!(sample.len() as u64 * PAGE_SIZE < 2 * MAX_ROUND_SIZE);
+        let gap = Interval::new(9_000_500, 20_000_000);
+        for (interval, is_first_round) in [(Interval::WHOLE_CONTIG, true), (gap, false)] {
+            let sample = extract_sample(&mut pages, &[interval], is_first_round);
+            assert!((MAX_ROUND_SIZE - PAGE_SIZE..=MAX_ROUND_SIZE).contains(&(sample.len() as u64 * PAGE_SIZE)));
             assert!(sample.iter().all(|page| page.interval.overlaps(interval)));
-            assert!(sample.windows(2).all(|pair| pair[1].interval.start - pair[0].interval.start <= 30_000));
+            let max_distance = interval.base_count().min(30_000_000) / 60;
+            assert!(sample.windows(2).all(|pair| pair[1].interval.start - pair[0].interval.start <= max_distance));
         }
-        assert!(!pages.iter().any(|page| page.interval.overlaps(Interval::new(9_000_500, 9_030_500))));
+        assert!(pages.iter().all(|page| Interval::new(1000, 29_998_999).contains(page.interval)));
     }
 }

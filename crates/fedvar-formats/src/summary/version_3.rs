@@ -70,6 +70,10 @@ impl Version3File {
         self.get_records(key).iter().map(|contig| contig.record_count).sum()
     }
 
+    pub(super) fn iter_clusters(&self, key: &ContigKey) -> impl Iterator<Item = Interval> {
+        self.get_records(key).iter().flat_map(|contig| &contig.clusters).copied()
+    }
+
     pub(super) fn has_targets(&self) -> bool {
         self.profile.targets.is_some()
     }
@@ -257,18 +261,25 @@ impl PagedSummary {
         state.start.min(description.start)..state.end.max(description.end)
     }
 
-    /// Returns [`DatasetDescription::version_3_record_counts`]. `metadata` holds [`Self::get_metadata_range`].
-    pub fn count_version_3_records(&self, metadata: &[u8]) -> Result<Vec<u32>> {
-        let Some(state) = Version3State::decode(self, metadata, None, |_| None)? else { return Ok(Vec::new()) };
+    /// Sets [`DatasetDescription::version_3_record_counts`] and [`DatasetDescription::version_3_file_counts`].
+    /// `metadata` holds [`Self::get_metadata_range`].
+    pub fn count_version_3_records(&self, metadata: &[u8], description: &mut DatasetDescription) -> Result<()> {
+        let Some(state) = Version3State::decode(self, metadata, None, |_| None)? else { return Ok(()) };
         let faults = state.resolve_coverage(|_, _| {}).collect_faults(&Default::default(), &self.targets);
         // By person, the records in files without targets, and whether a file has targets or a fault.
         let mut totals = vec![(0u64, false, false); self.number_count as usize + 1];
+        description.version_3_file_counts = vec![(0, 0); totals.len()];
         for (index, file) in state.files.iter().enumerate() {
             let record_count: u64 = file.contigs.iter().map(|contig| contig.record_count).sum();
             let people = file.iter_people().map(|person| person.0);
             for person in people.chain((file.column_count == 0).then_some(self.number_count)) {
                 let (total_count, has_targets, has_fault) = &mut totals[person as usize];
-                *total_count += if file.has_targets() { 0 } else { record_count };
+                if !file.has_targets() {
+                    let (file_count, column_count) = &mut description.version_3_file_counts[person as usize];
+                    *file_count += 1;
+                    *column_count += u64::from(file.column_count);
+                    *total_count += record_count;
+                }
                 *has_targets |= file.has_targets();
                 *has_fault |= faults.contains_key(&index);
             }
@@ -278,7 +289,8 @@ impl PagedSummary {
             (0, true, _) => u32::MAX,
             (record_count, ..) => u32::try_from(record_count).unwrap_or(u32::MAX),
         };
-        Ok(totals.into_iter().map(convert_total).collect())
+        description.version_3_record_counts = totals.into_iter().map(convert_total).collect();
+        Ok(())
     }
 
     /// Adds the gaps of each file to the strata: see [`Strata::add_gaps`].

@@ -159,14 +159,20 @@ pub fn summarize_dataset(
         None => {
             let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
             let head_digests = previous.as_ref().map(|version| version.list_head_digests(people.names.len()));
-            let mut version_3_record_counts =
-                previous.as_ref().map_or(Vec::new(), |version| version.description.version_3_record_counts.clone());
+            let (mut version_3_record_counts, mut version_3_file_counts) =
+                previous.as_ref().map(|version| &version.description).map_or_else(Default::default, |description| {
+                    (description.version_3_record_counts.clone(), description.version_3_file_counts.clone())
+                });
             // The summary keeps no measurement of an excluded person.
-            for (person, count) in version_3_record_counts.iter_mut().enumerate().dropping_back(1) {
-                *count *= u32::from(included_people.contains(person as u32));
+            version_3_file_counts.resize(version_3_record_counts.len(), (0, 0));
+            for person in (0..version_3_record_counts.len()).dropping_back(1) {
+                if !included_people.contains(person as u32) {
+                    (version_3_record_counts[person], version_3_file_counts[person]) = Default::default();
+                }
             }
             let description = DatasetDescription {
                 version_3_record_counts,
+                version_3_file_counts,
                 earlier_head_digests: head_digests.transpose()?.unwrap_or_default(),
                 reference_digest: sources.reference_digest,
                 people: people.names,
@@ -271,8 +277,7 @@ fn build_metadata(
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
-    let faulty_files =
-        merge.collect_faults(&description.file_hashes, &sources.targets, &description.version_3_record_counts);
+    let faulty_files = merge.collect_faults(&description, &sources.targets);
     description.coverage_findings = Some(faulty_files.iter().map(|file| (file.manifest_index, file.faults)).collect());
     description.faulty_files = Some(faulty_files);
     let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);

@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use fedvar_evaluate::{RelatedVariant, RowKey};
+use fedvar_evaluate::{RegionAnswer, RelatedVariant, RowCursor, RowKey};
+use fedvar_formats::summary::Section;
 use fedvar_genome::breakend_link::LINKING_CLASSES;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
-use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use fedvar_genome::normalize::get_symbolic_id;
+use fedvar_genome::variant_type::{TypeSet, VariantClass, is_tandem_repeat};
 use fedvar_protocol::task::{Lookup, Operation, Selection, TaskAnswer, TaskError};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout_at;
 
 use super::context::TaskContext;
 use super::execute::Execution;
@@ -21,6 +25,19 @@ use crate::source::summary::mates::{load_version_3_links, needs_other_summaries}
 const JUNCTION_CLASSES: [VariantClass; 3] =
     [VariantClass::SymbolicDeletion, VariantClass::Duplication, VariantClass::Inversion];
 const MAX_CONCURRENT_LINK_COUNT: usize = 32;
+/// A task checks at most this many positions or intervals of records. Beyond that, somebody is assumed to carry one.
+const MAX_CHECK_COUNT: usize = 256;
+/// The limits of the reads that join more than [`MAX_CHECK_COUNT`] positions into intervals.
+const MAX_JOINED_READ_SIZE: u64 = 2 << 20;
+const MAX_JOINED_READ_COUNT: usize = 32;
+
+/// A contig, and an interval in which records start that name mates.
+type Check = (ContigKey, Interval);
+
+/// `checks` are sorted, of one contig, and not empty.
+fn enclose_checks(checks: &[Check]) -> Check {
+    (checks[0].0.clone(), checks[0].1.enclose(checks[checks.len() - 1].1))
+}
 
 fn find_links(context: &TaskContext, interval: Interval) -> Vec<LinkedRecord> {
     let contig = context.get_contig();
@@ -100,19 +117,20 @@ impl Execution<'_> {
             if result.counts.exists() || TypeSet::SMALL.contains(types) {
                 continue;
             }
-            load_version_3_links(&context, lookup.interval).await?;
+            let has_all_links = load_version_3_links(&context, lookup.interval, self.link_deadline).await?;
             let mut links = find_links(&context, lookup.interval);
             let matcher = VariantMatcher::new(key, &lookup.variant, lookup.other_reading.as_deref(), None);
             links.retain(|LinkedRecord { link, .. }| {
                 if link.is_for_whole_contig() {
-                    return types.overlaps(TypeSet::from_iter(LINKING_CLASSES));
+                    return types.overlaps(TypeSet::from_iter(LINKING_CLASSES))
+                        && !get_symbolic_id(&lookup.variant.alternate).is_some_and(is_tandem_repeat);
                 }
                 let mates = [lookup.variant.position, lookup.variant.end].map(|end| link.create_nearest_mate(end));
                 mates
                     .iter()
                     .any(|mate| matcher.matches(mate) || matcher.relate(key, mate, Default::default()).is_some())
             });
-            if self.has_carried_record(&context, links).await? {
+            if !has_all_links || self.has_carried_record(&context, links).await? {
                 let related = RelatedVariant::from_withdrawn_evidence(&lookup.variant);
                 result.details.get_or_insert_default().related_variants.push(related);
             }
@@ -123,8 +141,10 @@ impl Execution<'_> {
 
     /// Returns whether one of the task's people may carry one of `links`.
     pub(super) async fn has_carried_link(&self, links: LinkSelection<'_>) -> Result<bool, TaskError> {
-        if links.keeps_mates || links.junction_types != TypeSet::NONE {
-            load_version_3_links(links.context, links.selection.interval).await?;
+        if (links.keeps_mates || links.junction_types != TypeSet::NONE)
+            && !load_version_3_links(links.context, links.selection.interval, self.link_deadline).await?
+        {
+            return Ok(true);
         }
         self.has_carried_record(links.context, links.list_records(self.task.options.get_types())).await
     }
@@ -139,24 +159,81 @@ impl Execution<'_> {
         if links.iter().any(|record| !record.link.has_record()) {
             return Ok(true);
         }
-        let mut loci = BTreeSet::from_iter(links.into_iter().map(|record| (record.contig, record.link.position)));
+        let loci = BTreeSet::from_iter(links.into_iter().map(|record| (record.contig, record.link.position)));
+        let mut checks =
+            Vec::from_iter(loci.into_iter().map(|(key, position)| (key, Interval::new(position, position))));
+        if checks.len() > MAX_CHECK_COUNT {
+            match timeout_at(self.link_deadline, Box::pin(self.join_checks(&checks))).await.unwrap_or(Ok(None))? {
+                Some(joined_checks) => checks = joined_checks,
+                None => return Ok(true),
+            }
+        }
         // Somebody usually carries the first, so it is read alone.
-        let Some((key, position)) = loci.pop_first() else { return Ok(false) };
-        if self.has_breakend(key, position).await? {
+        let mut checks = checks.into_iter();
+        let Some(check) = checks.next() else { return Ok(false) };
+        if self.has_breakend(check).await? {
             return Ok(true);
         }
-        let searches = stream::iter(loci).map(|(key, position)| self.has_breakend(key, position));
+        let searches = stream::iter(checks).map(|check| self.has_breakend(check));
         searches.buffered(MAX_CONCURRENT_LINK_COUNT).try_any(std::future::ready).await
     }
 
-    /// Returns whether one of the task's people may carry a breakend at `position` of `contig`.
-    async fn has_breakend(&self, contig: ContigKey, position: u64) -> Result<bool, TaskError> {
-        let Some(context) = self.open_contig(&contig).await? else { return Ok(false) };
-        let context = context.replace_filter(TypeSet::from_iter(LINKING_CLASSES), 0..=u64::MAX, position..=position);
-        let operation = Operation::Exists(Selection::starting_in(Interval::new(position, position)));
+    /// Joins the sorted `checks` of single positions, except across a breakend that the task's people carry.
+    /// Returns `None` if they carry one of `checks`, or if a limit is exceeded.
+    async fn join_checks(&self, checks: &[Check]) -> Result<Option<Vec<Check>>, TaskError> {
+        let (dataset, contigs) =
+            (&self.access.dataset, Vec::from_iter(checks.chunk_by(|left, right| left.0 == right.0)));
+        let summary = if dataset.has_dataset_summary() { Some(self.access.get_summary_head(0).await?) } else { None };
+        let (mut read_size, mut read_count) = (0, 0);
+        for (key, interval) in contigs.iter().copied().map(enclose_checks) {
+            if let Some(contig) = summary.as_ref().and_then(|summary| summary.expect_paged().contigs.get(&key)) {
+                read_size += contig.index.sum_sizes(Section::Calls);
+                read_count += 1;
+            } else if let Some(number) = dataset.find_contig_number(&key) {
+                let contig = &dataset.contigs[number as usize];
+                read_size += contig.estimate_size(interval);
+                read_count += contig.find_parts(interval).len();
+            }
+            if read_size > MAX_JOINED_READ_SIZE || read_count > MAX_JOINED_READ_COUNT {
+                return Ok(None);
+            }
+        }
+        let reads =
+            Vec::from_iter(contigs.iter().map(|checks| self.read_breakends(enclose_checks(checks), Operation::Rows)));
+        let (answers, mut joined_checks) = (try_join_all(reads).await?, Vec::new());
+        for (checks, answer) in contigs.into_iter().zip(answers) {
+            let mut carried_positions = BTreeSet::new();
+            RowCursor::new(answer.rows).visit_rows_before(u64::MAX, |key, counts| {
+                carried_positions.extend(counts.exists().then_some(key.span.start));
+            });
+            if checks.iter().any(|(_, interval)| carried_positions.contains(&interval.start)) {
+                return Ok(None);
+            }
+            let runs =
+                checks.chunk_by(|left, right| carried_positions.range(left.1.start..right.1.start).next().is_none());
+            joined_checks.extend(runs.map(enclose_checks));
+        }
+        Ok((joined_checks.len() <= MAX_CHECK_COUNT).then_some(joined_checks))
+    }
+
+    /// Returns whether one of the task's people may carry a breakend of `check`.
+    async fn has_breakend(&self, check: Check) -> Result<bool, TaskError> {
+        let answer = self.read_breakends(check, Operation::Exists).await?;
+        Ok(answer.has_hit() || !answer.genotypes.uncalled_variants.is_empty())
+    }
+
+    async fn read_breakends(
+        &self,
+        (key, interval): Check,
+        create_operation: fn(Selection) -> Operation,
+    ) -> Result<Box<RegionAnswer>, TaskError> {
+        let Some(context) = self.open_contig(&key).await? else { return Ok(Box::default()) };
+        let context =
+            context.replace_filter(TypeSet::from_iter(LINKING_CLASSES), 0..=u64::MAX, interval.start..=interval.end);
+        let operation = create_operation(Selection::starting_in(interval));
         let TaskAnswer::Region(answer) = Box::pin(answer_operation(&context, &operation)).await?.value else {
             unreachable!("a selection has a region's answer")
         };
-        Ok(answer.has_hit() || !answer.genotypes.uncalled_variants.is_empty())
+        Ok(answer)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::assembly::HumanAssembly;
@@ -14,6 +15,7 @@ use fedvar_protocol::task::{
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
+use tokio::time::Instant;
 
 use crate::dataset::people::ContigPeople;
 use crate::source::file::junctions::{has_distant_junction, may_have_junction};
@@ -30,12 +32,18 @@ use crate::worker::Worker;
 /// A row must fit into a stored chunk of 32 MiB.
 const MAX_ROW_ALLELE_SIZE: usize = 31 << 20;
 
+/// Returns [`Execution::link_deadline`] for tasks that start now and fail after `timeout_ms`.
+pub(crate) fn compute_link_deadline(timeout_ms: u64) -> Instant {
+    Instant::now() + Duration::from_millis(timeout_ms / 4 * 3)
+}
+
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
     query_id: u128,
     task: Task,
     read_context: ReadContext,
     requires_upgrade: bool,
+    link_deadline: Instant,
 ) -> Result<TaskOutput, TaskError> {
     let dataset = worker.datasets.get_dataset(task.dataset, requires_upgrade).await?;
     let access = DatasetAccess { site: SiteAccess::new(worker, &dataset.definition.site, read_context)?, dataset };
@@ -44,9 +52,9 @@ pub(crate) async fn execute_task(
     }
     let (site, dataset_id) = (&access.site, &access.dataset.definition.id);
     let outcome = if task.people.group_by.is_empty() {
-        answer_task(&access, &task, query_id, Arc::default()).await
+        answer_task(&access, &task, query_id, link_deadline, Arc::default()).await
     } else {
-        let run_attempt = |usage| answer_task(&access, &task, query_id, usage);
+        let run_attempt = |usage| answer_task(&access, &task, query_id, link_deadline, usage);
         let is_site_silent = |duration| site.reader.is_silent_for(duration);
         Box::pin(run_preemptible(&site.worker.group_memory, &site.site.id, is_site_silent, run_attempt)).await
     };
@@ -64,6 +72,7 @@ async fn answer_task(
     access: &DatasetAccess,
     task: &Task,
     query_id: u128,
+    link_deadline: Instant,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
     let groups = divide_people(access, task).await?;
@@ -71,7 +80,7 @@ async fn answer_task(
         usage.group_memory_time.get_or_init(tokio::time::Instant::now);
     }
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
-    let execution = Execution { task, access, query_id, groups, usage };
+    let execution = Execution { task, access, link_deadline, query_id, groups, usage };
     let PartAnswer { value: mut answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
@@ -105,6 +114,8 @@ async fn answer_task(
 pub(super) struct Execution<'a> {
     pub task: &'a Task,
     pub access: &'a DatasetAccess,
+    /// After this time, the task assumes a carried mate instead of waiting for the breakends of whole contigs.
+    pub link_deadline: Instant,
     query_id: u128,
     groups: Option<PeopleGroups>,
     usage: Arc<SourceUsage>,

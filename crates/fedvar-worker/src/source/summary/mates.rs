@@ -7,6 +7,7 @@ use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout_at};
 
 use super::breakends::{find_structural_contig, get_structural_index};
 use crate::cache::CacheKey;
@@ -19,14 +20,19 @@ const MAX_READ_CONTIG_COUNT: usize = 128;
 const MAX_READ_FILE_COUNT: usize = 32;
 
 /// Sets [`LoadedDataset::version_3_links`] if a query of `interval` reads a summary of version 3.
-pub(crate) async fn load_version_3_links(context: &TaskContext, interval: Interval) -> Result<(), TaskError> {
+/// Returns false if they are still missing at `deadline`. The started reads then continue for a later query.
+pub(crate) async fn load_version_3_links(
+    context: &TaskContext,
+    interval: Interval,
+    deadline: Instant,
+) -> Result<bool, TaskError> {
     let heads = stream::iter(list_unlinked_summaries(context, interval));
     let heads = heads.map(|number| context.access.get_summary_head(number)).buffered(MAX_CONCURRENT_FILE_COUNT);
     if heads.try_any(|summary| std::future::ready(is_version_3(&summary))).await? {
-        let index = derive_links(context).await?;
+        let Some(index) = timeout_at(deadline, derive_links(context)).await.ok().transpose()? else { return Ok(false) };
         context.access.dataset.version_3_links.get_or_init(|| index);
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Returns whether [`load_version_3_links`] would read summaries on which a hit in `interval` does not depend.
