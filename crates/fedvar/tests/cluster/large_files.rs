@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use fedvar_cluster::ClusterOptions;
 use fedvar_site::Behavior;
 
 use rand::{RngExt, SeedableRng};
@@ -27,13 +28,17 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with_options(ClusterOptions::default()).await
+    }
+
+    async fn start_with_options(options: ClusterOptions) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let mut bases: Vec<u8> = (0..400_000).map(|_| b"ACGT"[random.random_range(0..4)]).collect();
         for (position, unit_length, length) in REPEATS {
             (position - 1 + unit_length..position - 1 + length)
                 .for_each(|index| bases[index] = bases[index - unit_length]);
         }
-        let (cluster, sequence) = (TestCluster::start().await, String::from_utf8(bases).unwrap());
+        let (cluster, sequence) = (TestCluster::start_with_options(options).await, String::from_utf8(bases).unwrap());
         let site = cluster.add_site("site", Behavior::default()).await;
         cluster.add_assembly("test", Some(&site.write_reference(&sequence))).await;
         Self { cluster, site, sequence }
@@ -212,7 +217,8 @@ async fn span_that_ends_on_the_first_base_of_an_index_window_is_found_from_every
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scan_requests_no_index_window_before_its_shards() {
-    let fixture = Fixture::start().await;
+    // A late task would be repeated at another worker, which requests its bytes again.
+    let fixture = Fixture::start_with_options(ClusterOptions { workers: Some(1), ..ClusterOptions::default() }).await;
     let text = fixture.format_snvs(SNV_COUNT);
     fixture.write_file("data", &text, &text);
     fixture.register_file("data", json!({})).await.unwrap();
