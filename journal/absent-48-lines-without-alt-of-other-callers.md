@@ -8,7 +8,10 @@ made its person missing for every SNV, so a frequency of 0.1 became 1.0. GangSTR
 **Fix.** It is neither if it has SVTYPE, a REF of structural length, or END with a REF of several bases. Nor is a line with END and the ALT `.` that has no depth or quality,
 and no GT or the REF `N`. Blocks with FORMAT/CN are unchanged. A line with SVTYPE and an END at least 1,000 bases further shows a structural caller.
 
-**Cost.** A file with only the other such lines covers nothing. A neutral segment with a real REF and GT `0/0`, and without SVTYPE or CN, cannot be told from a block.
+The first fix dropped these lines with their missing calls, so `./.` counted as reference for a `<DEL>`, as the tester of coverage found. Now such a line with END and a REF of one base is a block
+for structural variants in any file with blocks, which includes registrations of 0.2, and a missing GT on it gives a structural file blocks.
+
+**Cost.** The people of a file with an uncalled segment are missing for structural variants outside its called lines, as in 0.2. A file with only the other such lines covers nothing. A neutral segment with a real REF and GT `0/0`, and without SVTYPE or CN, cannot be told from a block.
 The next `summarize` reads every file again. Existing datasets keep their coverage until they are summarized and scanned again.
 
-**Tests.** `test_line_without_alt_of_another_caller_covers_no_small_variant` and `test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf` in `test_file_kinds.py`.
+**Tests.** `test_line_without_alt_of_another_caller_covers_no_small_variant`, `test_person_of_an_uncalled_segment_is_missing` and `test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf` in `test_file_kinds.py`.

@@ -5,15 +5,19 @@ was reference for SNVs, which made them "absent". People without a CNV file were
 
 **Cause.** The declaration replaced each file's own kind.
 
-**Fix.** If the declaration names both kinds, a file of only structural variants keeps only the structural types. If somebody has such a file beside one of small variants,
-the dataset has two callers, and every file keeps the declared types of its own kinds. Workers apply this, so registered datasets need no refresh.
+**Fix.** If the declaration has `SNV`, a file that covers no small variant by its records keeps only the structural types. A file of structural variants
+does so only if `DUP`, `CNV`, `INV`, `BND` or `SV` is declared: under `SNV,INS,DEL` it can be an SNV caller's file with one long indel. A file of neither kind does so only if it has a segment, as a ploidy VCF has.
+Workers apply this, so registered datasets need no refresh.
 
-**Options.** Narrowing the small files without such a pair would defeat the declaration's purpose: with one caller of both kinds, most panel files have no structural record.
-So they still cover the declared structural types where nobody has both files.
+**Failed attempt.** If somebody had a file of each kind, every file kept only the declared types of its own kinds. The tester of coverage showed that people whose CNV file had no structural call
+left the denominators (0.25 became 1.0), that one shard with a deletion of 52 bases had the same effect, and that a withdrawal changed the rule. It was removed.
 
-**Cost.** With one caller of both kinds, a person whose only records are structural is not in the denominators of small variants, as without a declaration.
+**Cost.** With one caller of both kinds and such a declaration, a person whose only records are structural is not in the denominators of small variants, as without a declaration.
 
-**Test.** `test_declared_types_are_divided_between_the_files_of_two_callers` in `test_file_kinds.py`.
+**Tests.** `test_file_of_only_structural_records_covers_no_declared_small_type` and the five tests after it in `test_file_kinds.py`.
 
-**Open.** If the two callers have no person in common, the people of the small files are reference for the declared structural types, which can be "absent" for them:
-`test_declared_types_of_two_callers_with_separate_people` in `tests/known_bugs`. Registering each caller's files as a dataset avoids it.
+**Open.** Each has an expected failure in `tests/known_bugs/test_wrong_absent.py`.
+
+- People with only a small-variant file are reference for the declared structural types. With one caller of both kinds, most panel files look the same. Registering each caller's files as a dataset avoids it.
+- `DEL,DUP` on CNV files makes a short deletion "absent", because `DEL` includes it. Narrowing was not attempted: a structural caller's short calls show no kind, so a declaration is the only way to cover them.
+  Declaring `CNV` or `SV` avoids it.

@@ -5,6 +5,7 @@ from known_bugs.harness import format_snv, start_federation
 from test_coverage import register_source, write_sources
 
 DELETION = "chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"
+LONG_INDEL = f"chr2 3000 . A{'CGTT' * 13} A . PASS . GT 0/1"
 
 
 @pytest.fixture
@@ -31,11 +32,35 @@ def write_panels(federation):
     return [federation.write_vcf(f"P{index}", f"P{index}", records[: 1 if index else 3]) for index in range(3)]
 
 
-def test_declared_types_are_divided_between_the_files_of_two_callers(federation):
+def test_file_of_only_structural_records_covers_no_declared_small_type(federation):
     names = write_panels(federation) + [federation.write_vcf(f"{name}.cnv", name, [DELETION]) for name in ("P0", "P3")]
-    expected = {"chr1:600:A:G": ("absent", 0, 0, 3), "chr1:5000:N:<DEL>": ("present", 2, 0, 0)}
-    expected |= {"chr2:600:AC:A": ("absent", 0, 0, 3), "chr2:5000:N:<DUP>": ("absent", 0, 0, 2)}
+    expected = dict.fromkeys(["chr1:600:A:G", "chr2:600:AC:A"], ("absent", 0, 0, 3))
     check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+def test_declared_types_apply_to_structural_files_without_a_structural_call(federation):
+    files = {"P0": DELETION, "P1": LINES_OF_OTHER_CALLERS["neutral segment"]}
+    files["P2"] = f"chr1 30000 . A{'CGTT' * 5} A . PASS SVTYPE=DEL;END=30020 GT 0/1"
+    names = write_panels(federation) + [federation.write_vcf(f"{name}.cnv", name, [files[name]]) for name in files]
+    check_counts(federation, names, {"chr1:5000:N:<DEL>": ("present", 1, 0, 2)}, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+def test_shard_with_only_a_long_indel_shows_no_second_caller(federation):
+    names = [*write_panels(federation), federation.write_vcf("P3", "P3", [format_snv(100), DELETION])]
+    names.append(federation.write_vcf("P3.chr2", "P3", [LONG_INDEL]))
+    check_counts(federation, names, {"chr1:5000:N:<DEL>": ("present", 1, 0, 3)}, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+def test_file_with_only_a_long_indel_covers_the_declared_types_of_an_snv_caller(federation):
+    names = [*write_panels(federation), federation.write_vcf("P3", "P3", [LONG_INDEL])]
+    check_counts(federation, names, {"chr1:60000:A:G": ("present", 1, 0, 3)}, "--variant-types", "SNV,INS,DEL")
+
+
+@pytest.mark.parametrize("variant_types", ["SNV,INDEL", "SNV,INDEL,DEL,DUP"])
+def test_ploidy_file_covers_no_declared_small_type(federation, variant_types):
+    names = [*write_panels(federation), federation.write_vcf("P3", "P3", [LINES_OF_OTHER_CALLERS["ploidy"]])]
+    expected = dict.fromkeys(["chr1:600:A:G", "chr1:600:AC:A"], ("absent", 0, 0, 3))
+    check_counts(federation, names, expected, "--variant-types", variant_types)
 
 
 def test_declared_types_apply_to_every_small_file_of_one_caller(federation):
@@ -72,6 +97,27 @@ def test_mitochondrial_gvcf_covers_no_other_contig(federation):
     expected = dict.fromkeys(["chr1:60000:A:G", "chr2:100:A:G"], ("present", 1, 0, 2))
     expected |= {"chrM:100:A:G": ("absent", 4, 0, 0), "chrM:16100:A:G": ("inconclusive", 0, 4, 0)}
     check_counts(federation, names, expected)
+
+
+def test_mitochondrial_gvcf_without_records_covers_no_other_contig(federation):
+    header, block = ['##ALT=<ID=NON_REF,Description="">'], "chrM 1 . G <NON_REF> . . END=16000 GT:DP 0/0:900"
+    names = write_panels(federation)
+    names += [federation.write_vcf(f"M{index}", f"P{index}", [] if index else [block], header) for index in range(3)]
+    check_counts(federation, names, {"chr1:60000:A:G": ("present", 1, 0, 2), "chrM:100:A:G": ("absent", 1, 2, 0)})
+
+
+def test_beacon_copy_number_loss_needs_no_small_coverage(federation):
+    federation.add_dataset(federation.write_vcf("cnv", "P0", [DELETION]))
+    for parameters, expected in [
+        ("start=20000&end=30000", False),
+        ("start=20000&end=30000&variantMinLength=1", False),
+        ("start=20000,25000&end=24000,30000", False),
+        ("start=4000,7000&end=6000,10000", True),
+    ]:
+        for term in ("EFO:0030067", "EFO:0030069"):
+            path = f"/beacon/v2/g_variants?referenceName=1&{parameters}&variantType={term}"
+            document = federation.service.send_request("GET", path).json()
+            assert document.get("responseSummary") == {"exists": expected}, path
 
 
 @pytest.mark.parametrize("depth", [None, 0, 30])
@@ -123,3 +169,12 @@ def test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf(federation):
     files = {"P0": [DELETION], "P1": [trimmed], "P2": [format_snv(100), trimmed]}
     names = [federation.write_vcf(person, person, records) for person, records in files.items()]
     check_counts(federation, names, {"chr1:5000:N:<DEL>": ("present", 1, 0, 2), "chr1:60000:A:G": ("absent", 0, 0, 1)})
+
+
+@pytest.mark.parametrize("fields", ["A . . PASS SVTYPE=DEL;", "N . . PASS "])
+def test_person_of_an_uncalled_segment_is_missing(federation, fields):
+    files = {"P0": DELETION, "P1": f"chr1 5000 . {fields}END=9000 GT ./.", "P2": f"chr1 5000 . {fields}END=9000 GT 0/0"}
+    uncalled = f"chr1 20000 . {fields}END=29000 GT ./."
+    names = [federation.write_vcf(f"{person}.cnv", person, [line, uncalled]) for person, line in files.items()]
+    expected = {"chr1:5000:N:<DEL>": ("present", 2, 1, 0), "chr1:20000:N:<DEL>": ("inconclusive", 0, 3, 0)}
+    check_counts(federation, names + write_panels(federation), expected | {"chr1:60000:A:G": ("present", 1, 0, 2)})

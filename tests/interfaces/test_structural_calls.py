@@ -117,6 +117,7 @@ def test_junction_of_which_only_the_higher_breakend_passes(federation):
 def test_region_under_distant_junctions_reads_at_most_one_of_their_records(federation):
     starts = range(250, 8_000_000, 40_000)
     records = {position: format_snv(position) for position in range(500, 10_000_000, 100)}
+    records |= {position: f"chr1 {position} . AC A . PASS . GT 0/1" for position in range(1500, 10_000_000, 2000)}
     records |= {start: f"chr1 {start} . A A[chr1:9000000[ . PASS SVTYPE=BND GT 0/1" for start in starts}
     name = federation.write_vcf("A", "A", [records[position] for position in sorted(records)], compression_level=0)
     federation.add_dataset(name)
@@ -128,7 +129,7 @@ def test_region_under_distant_junctions_reads_at_most_one_of_their_records(feder
 
     measure_query("present")
     max_byte_count = (federation.directory / name).stat().st_size // 6
-    assert measure_query("absent", filter={"variant_types": ["INDEL"], "min_length": 50}) < max_byte_count
+    assert measure_query("absent", filter={"variant_types": ["INDEL"]}) < max_byte_count
     assert measure_query("present", kind="records") < max_byte_count
     assert measure_query("inconclusive", filter={"variant_types": ["DEL"]}) < max_byte_count
 
@@ -189,9 +190,8 @@ def test_dataset_with_too_many_mates_keeps_their_ranges(federation):
         assert register_source(federation, source).returncode == 0
         for region, inconclusive_types in types_by_region.items():
             for variant_type in ("BND", "SV", "DEL"):
-                result = federation.get_result(
-                    region=region, filter={"variant_types": [variant_type], "min_length": 50}
-                )
+                conditions = {"variant_types": [variant_type]} | ({"min_length": 50} if variant_type == "DEL" else {})
+                result = federation.get_result(region=region, filter=conditions)
                 verdict = "inconclusive" if variant_type in inconclusive_types else "absent"
                 assert result["verdict"] == verdict, (source, variant_type, region)
         assert {target: federation.get_result(target=target)["verdict"] for target in expected} == expected, source

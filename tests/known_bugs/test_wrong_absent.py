@@ -35,14 +35,23 @@ def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
     federation.check_not_absent(region="chr1:1001-1200")
 
 
-@mark_known_bug("absent-50: small-variant files cover the declared structural types if nobody has both kinds of file")
-def test_declared_types_of_two_callers_with_separate_people(federation):
+@mark_known_bug("absent-50: small-variant files cover the declared structural types of another caller")
+@pytest.mark.parametrize("has_file_pair", [False, True])
+def test_declared_types_of_two_callers_with_separate_people(federation, has_file_pair):
     names = [federation.write_vcf("small", "A", [format_snv(100)]), federation.write_vcf("cnv", "B", [DELETION])]
+    if has_file_pair:
+        names.append(federation.write_vcf("B", "B", [format_snv(100)]))
     federation.write_table("samples.tsv", "sample role", "A case", "B control")
     options = ["--variant-types", "SNV,INDEL,DEL,DUP", "--samples", "samples.tsv", "--queryable-columns", "role"]
     federation.add_dataset(*names, *options)
     assert federation.get_result(target="chr1:5000:N:<DEL>")["verdict"] == "present"
     federation.check_not_absent(target="chr1:5000:N:<DEL>", people={"role": ["case"]})
+
+
+@mark_known_bug("absent-50: CNV files cover short deletions if their dataset declares DEL")
+def test_declared_deletions_of_a_copy_number_caller(federation):
+    federation.add_dataset(federation.write_vcf("cnv", "A", [DELETION]), "--variant-types", "DEL,DUP")
+    federation.check_not_absent(target="chr1:500:AC:A")
 
 
 @mark_known_bug("absent-51: beside other small files, an empty file of a summary keeps the kind of a withdrawn file")

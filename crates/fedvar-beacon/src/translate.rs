@@ -8,6 +8,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::target::parse_variant;
+use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
 
 use crate::request::{ResultSets, VariantParameters};
 use crate::{BeaconError, BeaconRequest, Granularity};
@@ -91,11 +92,15 @@ fn format_exact_variant(contig: &str, start: u64, filter: &RowFilter) -> Option<
     })
 }
 
+fn is_copy_number_loss(name: &str) -> bool {
+    matches!(name, "EFO:0030067" | "EFO:0030068" | "EFO:0020073" | "EFO:0030069")
+}
+
 /// Files do not state the level of a loss or a gain, so each EFO term stands for all of its direction.
 fn translate_variant_type(name: &str) -> &str {
     match name {
         "EFO:0030066" => "CNV",
-        "EFO:0030067" | "EFO:0030068" | "EFO:0020073" | "EFO:0030069" => "DEL",
+        name if is_copy_number_loss(name) => "DEL",
         "EFO:0030070" | "EFO:0030071" | "EFO:0030072" | "EFO:0030073" => "DUP",
         name => name,
     }
@@ -170,6 +175,14 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
                  with one start and one end, or with two of each",
             ));
         }
+    }
+    // `DEL` includes short deletions. A copy-number loss is structural, unless REF or `max_length` says otherwise.
+    if parameters.variant_type.as_deref().is_some_and(is_copy_number_loss)
+        && request.variant.is_none()
+        && filter.reference.is_none()
+        && filter.max_length.is_none_or(|length| length >= MIN_STRUCTURAL_LENGTH)
+    {
+        filter.min_length = filter.min_length.max(Some(MIN_STRUCTURAL_LENGTH));
     }
     request.filter = Some(filter).filter(|filter| *filter != RowFilter::default());
     Ok(request)

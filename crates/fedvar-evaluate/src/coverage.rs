@@ -38,16 +38,19 @@ pub struct Declarations<'a> {
 }
 
 impl Declarations<'_> {
-    /// Returns the types that the files with `profile` cover. Declared types of both kinds can describe two callers
-    /// with separate files, each of which covers only its own kind.
-    fn select_types(&self, profile: &FileProfile, has_file_pairs: bool) -> TypeSet {
-        let own_types = get_own_types(profile);
-        let Some(types) = self.variant_types else { return own_types };
-        // `DEL` and `INS` include short variants, but alone they name no caller of small variants.
-        let has_both_kinds = types.overlaps(TypeSet::STRUCTURAL)
-            && types.overlaps(TypeSet::SUBSTITUTIONS.union(VariantClass::ShortComplex.into()));
-        match has_both_kinds && (has_file_pairs || own_types == TypeSet::STRUCTURAL) {
-            true => types.intersect(own_types),
+    /// Returns the types that the files with `profile` cover. Declared types apply to every file, except that the
+    /// small types of an SNV caller do not apply to the files of another caller.
+    fn select_types(&self, profile: &FileProfile) -> TypeSet {
+        use VariantClass::*;
+        let Some(types) = self.variant_types else { return get_own_types(profile) };
+        let is_other_caller = match profile.content.covers_structural {
+            // An SNV caller also writes indels of structural length, which can be a file's only records.
+            true => types.overlaps(TypeSet::from_iter([Duplication, Inversion, Breakend])),
+            // Only segments show another caller. An empty file can be from either.
+            false => profile.has_blocks(),
+        };
+        match types.contains(Snv.into()) && !profile.content.covers_small && is_other_caller {
+            true => types.intersect(TypeSet::STRUCTURAL),
             false => types,
         }
     }
@@ -61,14 +64,6 @@ fn get_own_types(profile: &FileProfile) -> TypeSet {
         (true, false) => TypeSet::SMALL,
         (false, false) => TypeSet::NONE,
     }
-}
-
-/// Returns whether somebody has a file of only structural variants beside one that covers small variants.
-fn has_file_pairs(strata: &Strata) -> bool {
-    (0..strata.person_counts().len() as u32).map(|stratum| strata.get_profiles(stratum)).any(|profiles| {
-        profiles.iter().any(|profile| profile.content.covers_small)
-            && profiles.iter().any(|profile| get_own_types(profile) == TypeSet::STRUCTURAL)
-    })
 }
 
 /// What the files with one profile cover.
@@ -136,7 +131,7 @@ impl ContigCoverage {
     ) -> Self {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
-        let (mut structural_gaps, has_file_pairs) = (HashMap::new(), has_file_pairs(strata));
+        let mut structural_gaps = HashMap::new();
         let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
@@ -149,7 +144,7 @@ impl ContigCoverage {
                 }),
             };
             let list_indexes = gaps.select_lists(has_targets).map(find_list);
-            let (content, types) = (profile.content, declarations.select_types(profile, has_file_pairs));
+            let (content, types) = (profile.content, declarations.select_types(profile));
             if types.overlaps(TypeSet::STRUCTURAL) {
                 let select_gaps = || {
                     let [own_gaps, ..] = gaps.select_lists(has_targets);

@@ -70,6 +70,10 @@ impl RecordKinds {
     pub const CLUSTERED: Self = Self(1 << 10);
     /// A repeat genotyper's record without a variant.
     pub const REFERENCE_REPEAT: Self = Self(1 << 11);
+    /// A structural or ploidy caller's line in the form of a block, without FORMAT/CN.
+    pub const SEGMENT: Self = Self(1 << 14);
+    /// A [`Self::SEGMENT`] on which a GT is missing.
+    pub const UNCALLED_SEGMENT: Self = Self(1 << 15);
     /// Marks a file that was inspected by this release's rules. Move it to the next bit if an inspection measures more.
     pub const CURRENT_INSPECTION: Self = Self(1 << 12);
 
@@ -102,11 +106,18 @@ impl RecordKinds {
         let has_copy_number_blocks = self.contains(Self::COPY_NUMBER_BLOCK);
         let has_other_records = self.contains(Self::VARIANT) || self.contains(Self::REFERENCE_REPEAT);
         let covers_small = self.contains(Self::SMALL) || !(has_other_records || has_copy_number_blocks);
+        let has_uncalled_segment = self.contains(Self::UNCALLED_SEGMENT);
+        let has_structural_records = self.contains(Self::STRUCTURAL) || has_uncalled_segment;
+        let covers_structural = (!covers_small && has_structural_records) || self.shows_structural_caller();
+        // Blocks keep the person of an uncalled segment from counting as reference. In a file that covers nothing,
+        // they distinguish it from an empty file.
+        let has_segment_blocks =
+            if covers_structural { has_uncalled_segment } else { !covers_small && self.contains(Self::SEGMENT) };
         FileContent {
             covers_small,
-            covers_structural: (!covers_small && self.contains(Self::STRUCTURAL)) || self.shows_structural_caller(),
+            covers_structural,
             has_reference_blocks: self.contains(Self::REFERENCE_BLOCK),
-            has_copy_number_blocks,
+            has_copy_number_blocks: has_copy_number_blocks || has_segment_blocks,
         }
     }
 

@@ -1,6 +1,6 @@
 //! What each file of a dataset covers, given the other files. Registration and `fedvar summarize` share it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
@@ -226,8 +226,8 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
-    /// The signatures of the files with reference blocks.
-    gvcf_callers: HashSet<CallerSignature>,
+    /// The signatures of the files with reference blocks, each with its contig if all of them are mitochondrial.
+    gvcf_callers: HashMap<CallerSignature, Option<ContigKey>>,
     /// The index and the contig of each gVCF with only mitochondrial records.
     mitochondrial_gvcfs: Vec<(usize, ContigKey)>,
     keeps_extents: bool,
@@ -264,10 +264,10 @@ impl CoverageResolver {
             self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
         }
         if file.content.has_reference_blocks {
-            self.gvcf_callers.insert(file.caller);
-            if person_count > 0 && file.distributions.iter().all(|(key, _)| key.is_mitochondrial()) {
-                self.mitochondrial_gvcfs.extend(file.distributions.first().map(|(key, _)| (file_index, key.clone())));
-            }
+            let is_mitochondrial = file.distributions.iter().all(|(key, _)| key.is_mitochondrial());
+            let key = file.distributions.first().filter(|_| is_mitochondrial).map(|(key, _)| key.clone());
+            self.gvcf_callers.entry(file.caller).or_insert_with(|| key.clone()).take_if(|_| key.is_none());
+            self.mitochondrial_gvcfs.extend(key.filter(|_| person_count > 0).map(|key| (file_index, key)));
         }
         // Outside its reference blocks, the people of a gVCF are missing anyway.
         if !file.content.has_reference_blocks || person_count == 0 {
@@ -358,6 +358,9 @@ impl CoverageResolver {
                 let content =
                     FileContent { covers_small, covers_structural, has_reference_blocks, ..FileContent::default() };
                 coverage.contents.insert(file_index, content);
+                if has_reference_blocks && let Some(Some(key)) = self.gvcf_callers.get(&caller) {
+                    self.mitochondrial_gvcfs.push((file_index, key.clone()));
+                }
             }
         }
         // With targets, such a gVCF would make its person missing on the contigs that their other files cover.
@@ -403,9 +406,9 @@ impl CoverageResolver {
     /// Returns whether a gVCF has the signature `caller`. If no file with records has it, all small files decide.
     fn is_gvcf_caller(&self, caller: CallerSignature) -> bool {
         if self.gvcf_callers.is_empty() || self.kinds_by_caller.contains_key(&caller) {
-            return self.gvcf_callers.contains(&caller);
+            return self.gvcf_callers.contains_key(&caller);
         }
-        self.kinds_by_caller.iter().all(|(other, kinds)| !kinds[1] || self.gvcf_callers.contains(other))
+        self.kinds_by_caller.iter().all(|(other, kinds)| !kinds[1] || self.gvcf_callers.contains_key(other))
     }
 
     /// Returns what an empty one of `files` covers, which is nothing if either kind of caller can have written it.

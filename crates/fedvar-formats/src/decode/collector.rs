@@ -58,6 +58,8 @@ struct CurrentRecord {
     /// It is a block without an end, and not the next base after another one. Splitting `G,<NON_REF>` leaves such a
     /// line in a plain VCF, so it does not make the file a gVCF.
     is_isolated_base: bool,
+    /// See [`is_segment_without_copy_number`]. Such a block applies only to structural variants.
+    is_segment: bool,
     has_symbolic_allele: bool,
     keeps_span: bool,
 }
@@ -83,6 +85,7 @@ impl CurrentRecord {
             last_variant_span: None,
             is_reference_block: false,
             is_isolated_base: false,
+            is_segment: false,
             has_symbolic_allele: false,
             keeps_span: false,
         }
@@ -91,7 +94,7 @@ impl CurrentRecord {
     fn get_span_kind(&self, samples: &impl SampleFields) -> SpanKind {
         match self.is_reference_block {
             false => SpanKind::Line,
-            true if samples.has_key(FieldKey::CopyNumber) => SpanKind::CopyNumberBlock,
+            true if self.is_segment || samples.has_key(FieldKey::CopyNumber) => SpanKind::CopyNumberBlock,
             true => SpanKind::ReferenceBlock,
         }
     }
@@ -393,15 +396,10 @@ impl<'a> RecordCollector<'a> {
             self.record.is_isolated_base |=
                 !samples.has_key(FieldKey::Genotype) && !samples.has_key(FieldKey::LocalGenotype);
         }
-        if self.record.is_reference_block && is_segment_without_copy_number(site, samples) {
-            (self.record.is_reference_block, self.record.keeps_span) = (false, false);
-            if let Some(outline) = self.outlines.last_mut() {
-                outline.kinds.insert(NO_CALLER_KIND);
-            }
-        }
+        self.record.is_segment = self.record.is_reference_block && is_segment_without_copy_number(site, samples);
         let record = self.record;
-        if record.is_reference_block && !record.keeps_span && !self.seeks_call {
-            self.complete_outline(record.get_span_kind(samples), false);
+        if record.is_reference_block && !record.is_segment && !record.keeps_span && !self.seeks_call {
+            self.complete_outline(record.get_span_kind(samples), false, false);
             return Ok(());
         }
         let has_genotypes = match scan_calls(samples, self.genotypes) {
@@ -452,7 +450,7 @@ impl<'a> RecordCollector<'a> {
         let uses_copy_numbers = record.has_symbolic_allele || span_kind == SpanKind::CopyNumberBlock;
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
-        self.complete_outline(span_kind, copy_numbers.is_some());
+        self.complete_outline(span_kind, has_genotypes, copy_numbers.is_some());
         // `copy_numbers` lacks the samples whose calls this removes, so that no missing call turns into a loss.
         if has_genotypes && !record.is_reference_block {
             self.remove_calls_without_reads(samples);
@@ -484,10 +482,17 @@ impl<'a> RecordCollector<'a> {
     }
 
     /// Adds what the FORMAT fields show to the outline of the current record, if it has one.
-    fn complete_outline(&mut self, span_kind: SpanKind, has_copy_number: bool) {
+    fn complete_outline(&mut self, span_kind: SpanKind, has_genotypes: bool, has_copy_number: bool) {
         let Some(RecordOutline { kinds, .. }) = self.outlines.last_mut() else { return };
         match span_kind {
             SpanKind::Line => {}
+            SpanKind::CopyNumberBlock if self.record.is_segment => {
+                kinds.insert(NO_CALLER_KIND);
+                kinds.insert(RecordKinds::SEGMENT);
+                if has_genotypes && self.genotypes.has_uncalled_sample() {
+                    kinds.insert(RecordKinds::UNCALLED_SEGMENT);
+                }
+            }
             SpanKind::CopyNumberBlock => kinds.insert(RecordKinds::COPY_NUMBER_BLOCK),
             SpanKind::ReferenceBlock if self.record.is_isolated_base => kinds.insert(RecordKinds::SMALL),
             SpanKind::ReferenceBlock => {
