@@ -14,4 +14,5 @@ for structural variants in any file with blocks, which includes registrations of
 **Cost.** The people of a file with an uncalled segment are missing for structural variants outside its called lines, as in 0.2. A file with only the other such lines covers nothing. A neutral segment with a real REF and GT `0/0`, and without SVTYPE or CN, cannot be told from a block.
 The next `summarize` reads every file again. Existing datasets keep their coverage until they are summarized and scanned again.
 
-**Tests.** `test_line_without_alt_of_another_caller_covers_no_small_variant`, `test_person_of_an_uncalled_segment_is_missing` and `test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf` in `test_file_kinds.py`.
+**Tests.** `test_line_without_alt_of_another_caller_covers_no_small_variant`, `test_person_of_an_uncalled_segment_is_missing` and `test_trimmed_deletion_shows_a_structural_caller_and_no_gvcf` in `test_file_kinds.py`,
+and `test_neutral_segment_calls_a_declared_structural_type` in `tests/upgrade`.

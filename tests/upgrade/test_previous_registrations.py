@@ -13,8 +13,10 @@ COLUMNS = "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT A B"
 SNVS = [(position, "G", "0/1 0/0") for position in range(500, 10_000_000, 500)]
 
 
-def write_vcf(directory, name, records, status="PASS"):
-    lines = [f"chr1 {position} . A {allele} . {status} . GT {calls}" for position, allele, calls in sorted(records)]
+def write_vcf(directory, name, records, status="PASS", info="."):
+    lines = [
+        f"chr1 {position} . A {allele} . {status} {info} GT {calls}" for position, allele, calls in sorted(records)
+    ]
     (directory / f"{name}.vcf").write_text("\n".join(["##fileformat=VCFv4.2", COLUMNS, *lines, ""]).replace(" ", "\t"))
     subprocess.run(["bgzip", f"{name}.vcf"], cwd=directory, check=True)
     subprocess.run(["tabix", f"{name}.vcf.gz"], cwd=directory, check=True)
@@ -82,6 +84,8 @@ def upgraded_cluster(tmp_path_factory):
     for path in paths:
         subprocess.run([PREVIOUS_BINARY, "summarize", path, "--threads", "1"], cwd=site, check=True)
     sources["many"] = {"files": [{"path": path, "summary_path": f"{path}.fvs"} for path in paths]}
+    path = write_vcf(site, "segments", [(1000, ".", "0/0 ./.")], info="SVTYPE=DEL;END=50000")
+    sources["segments"] = {"files": [{"path": path}], "variant_types": ["DEL", "DUP"]}
     with start_upgraded_cluster(directory, sources):
         yield
 
@@ -103,6 +107,11 @@ def test_region_below_many_filtered_breakends_is_absent():
     for pass_only, expected in [(True, "absent"), (False, "inconclusive")]:
         result = get_result("filtered", "chr1:8000100-8000200", pass_only=pass_only, filter={"variant_types": ["SV"]})
         assert result["verdict"] == expected, result
+
+
+def test_neutral_segment_calls_a_declared_structural_type():
+    result = get_result("segments", None, variant="chr1:5000:N:<DEL>")
+    assert (result["called_sample_count"], result["missing_sample_count"]) == (1, 1)
 
 
 def collect_verdicts(dataset, region, variant_type=None):
