@@ -1,6 +1,7 @@
 """Every view by keyboard, at the width of a desktop and of a phone."""
 
 import gzip
+from contextlib import contextmanager
 
 import pytest
 from browser import pause_process, search_target, sign_in
@@ -112,8 +113,19 @@ def test_download_is_named_for_its_target_and_fails_beside_its_button(page):
     assert download.value.path().read_text().count("VERDICT=present") == 255
 
 
-def test_list_has_no_verdict_while_a_site_is_slow(page, service, spreadsheet):
+@contextmanager
+def pause_site(page, service):
+    """Gives the page's queries a `timeout_s`, without which they end as soon as the site counts as silent."""
+    page.route(
+        "**/v1/queries?wait=*",
+        lambda route: route.continue_(post_data=route.request.post_data_json | {"timeout_s": 50}),
+    )
     with pause_process(service.site_processes["b"].pid):
+        yield
+
+
+def test_list_has_no_verdict_while_a_site_is_slow(page, service, spreadsheet):
+    with pause_site(page, service):
         page.get_by_label("Or a VCF").set_input_files(spreadsheet)
         expect(page.locator(".site.complete")).to_have_count(1)
         expect(page.locator("#verdict h2 .state")).to_have_text("Running")
@@ -139,7 +151,7 @@ def test_patient_vcf_marks_uncarried_alleles_and_keeps_its_genotypes(page, tmp_p
 
 @pytest.mark.parametrize("uses_mouse", [False, True])
 def test_cancel_survives_a_refresh_and_stops_both_queries(page, service, uses_mouse):
-    with pause_process(service.site_processes["b"].pid):
+    with pause_site(page, service):
         search_target(page, "chr17")
         page.get_by_role("button", name="Cancel").focus()
         page.wait_for_event("requestfinished", lambda request: "wait=1" in request.url)

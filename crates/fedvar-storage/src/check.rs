@@ -8,6 +8,7 @@ use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_rpc::Router;
+use tokio::time::Instant;
 
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
@@ -16,13 +17,16 @@ use crate::permits::PermitPool;
 use crate::round::SiteState;
 use crate::schedule::SETTLING_TIME;
 use crate::validation::{validate_probe, validate_range};
-use crate::{ReadContext, ReadError, Storage, validate_path};
+use crate::{ReadContext, ReadError, SiteReader, Storage, validate_path};
 
 /// Several reads of one object reveal replicas whose validators differ.
 const READ_COUNT: u64 = 4;
 /// Many objects get fewer reads each, so that the check of a distant site ends within its timeout.
 const TOTAL_READ_COUNT: u64 = 16;
 const READ_SIZE: u64 = 1024;
+/// A coordinator can see a grant a few heartbeats before its worker does.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
+const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SUMMARY_REMEDY: &str = "or register a dataset summary, which verifies itself";
 
 struct SiteCheck {
@@ -58,8 +62,16 @@ impl Storage {
         SiteCheckReport { median_latency_ms, problem, has_open_request: check.has_open_request }
     }
 
+    async fn wait_for_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
+        let deadline = Instant::now() + GRANT_TIMEOUT;
+        while self.get_reader(site).is_err() && Instant::now() < deadline {
+            tokio::time::sleep(GRANT_POLL_INTERVAL).await;
+        }
+        self.get_reader(site)
+    }
+
     async fn create_check(&self, site: Arc<Site>, is_reserved: bool) -> Result<SiteCheck, ReadError> {
-        let state = self.get_reader(&site.id)?.0;
+        let state = self.wait_for_reader(&site.id).await?.0;
         let reserved_pool = is_reserved.then(|| self.create_reserved_pool(&site));
         let mut endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
         endpoint.is_trial = true;
