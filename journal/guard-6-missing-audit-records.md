@@ -56,7 +56,7 @@ It goes on when a majority has the record, or when it is committed as running. A
 client is gone. A local log would lose the record with the disk.
 
 **Cost.** One more commit before the first task, which with distant coordinators is one or two round trips between them. The request
-is stored twice. A commit that takes over half of `timeout_s` extends
+is stored twice, and the first copy counts against the quota even after a release. A commit that takes over half of `timeout_s` extends
 it, so that the sites have the other half. `fedvar bench --scenario quiet` (400 queries/s for 15 s, `demo`, dev profile, one pair of runs on a
 shared machine):
 
@@ -70,18 +70,19 @@ An earlier pair ran at a load average of about 90, and had a p50 of 28 ms before
 
 **Tests.** `site_gets_no_task_before_the_record_is_stored` and `test_query_of_a_crashed_coordinator_has_an_audit_record`.
 
-## A released query's request stayed in the quota
+## Open: a released query's request stays in the quota
 
 **Found by** the tester of this fix.
 
-**Cause.** The early record counts in its owner's quota, and a release did not know its location.
+**Cause.** The early record counts in its owner's quota until its segment is rewritten, and a release does not know its location.
 
-**Fix.** The query's frame lists its early records in an optional last field, and the release frees them too. If another coordinator has
-ended the query, the one that wrote the records frees them. The audit log still reads them.
+**Failed attempt.** The query's frame listed its early records in an optional last field, and the release freed them too. A tester found two
+regressions, so it was reverted:
+
+- A rewrite erases the early record without a tombstone, and a later release subtracted its size again. After four rounds of filling and
+  releasing, one user held 60% of the quota, and 31% of those bytes had no owner.
+- Earlier builds with command version 3 could not decode the field, and answered 503 during a rolling restart.
 
 **Options.** Records without an owner would let one user fill the whole quota. Freeing each after the commit would cost every query another commit.
 
-**Cost.** About 15 bytes for each query. Version 0.2 cannot read the field, so it is written only once every coordinator is upgraded. Before
-that, after a crash of the query's first coordinator, and for a query without an ID, the record counts as before.
-
-**Test.** `release_frees_the_quota_of_the_request`. The expected failure is `request_of_a_disconnected_client_does_not_count_in_the_quota`.
+**Tests.** `release_frees_the_quota_of_the_request` and `request_of_a_disconnected_client_does_not_count_in_the_quota` are expected to fail.

@@ -58,24 +58,32 @@ rows once it has dropped them. That changes nothing if the outcome was committed
 **Tests.** `rows_that_follow_a_discard_are_freed_when_their_outcome_is_rejected` and
 `rows_of_a_cancelled_commit_are_kept_only_with_their_outcome`.
 
-## Rows that were dropped without a quorum, or committed out of order
+## Rows that were dropped without a quorum
 
 **Found by** the tester of the preceding fix.
 
 **Symptom.** Two of three coordinators were down for 15 s while a query in its first 10 s waited for a site. The query got 503, and its
-3.9 MiB of rows stayed in the quota with no ID to release. Version 0.2 does the same. Rows that were uploaded during an election also
-stayed if their writer then crashed.
+3.9 MiB of rows stayed in the quota with no ID to release. Version 0.2 does the same.
 
 **Cause.** `Drop for UploadedChunks` proposed the release once, which fails without a quorum. The writer then removed the ledger's record
-of the rows without discarding them. In the election, retried commits overtook each other, and the ledger took the earlier batches for
-repetitions.
+of the rows without discarding them.
 
 **Fix.** The release is retried until it is committed, and the record stays until then. The rows that it names are the same as before:
-those of no proposed outcome, or of a permanently rejected one. A writer commits the batches of a row segment one at a time.
+those of no proposed outcome, or of a permanently rejected one.
 
-**Options.** The ledger could record a late batch, but cannot always prove that its query has not ended.
+**Test.** `rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery`.
 
-**Cost.** A coordinator stores at most one batch of rows, of 1 to 2 MiB, in the time of one commit. The effect on throughput was not measured.
+## Open: rows that are committed out of order
 
-**Tests.** `rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery` and
-`rows_that_are_uploaded_during_an_election_are_freed_after_a_crash`.
+**Symptom.** If a query that is not yet committed uploads rows during an election, and its coordinator then crashes, those rows can stay in the
+quota until they expire.
+
+**Cause.** Retried commits overtake each other. The ledger takes the earlier batch for a repetition, and does not record the queries of its rows.
+
+**Failed attempt.** A writer committed the batches of a row segment one at a time. A tester found that with a round trip of 80 ms, 24 `records`
+queries, 12 at a time, took 49 s instead of 7 s, and that healthy sites missed their timeout. It was reverted.
+
+**Options.** The ledger could record a late batch, but cannot always prove that its query has not ended. Committing all waiting batches as one
+is untried.
+
+**Test.** `rows_that_are_uploaded_during_an_election_are_freed_after_a_crash` is expected to fail.

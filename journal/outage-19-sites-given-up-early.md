@@ -95,12 +95,17 @@ with `quota_exceeded`. A result of 6.2 MiB in a share of 8 MiB had no rows, with
 **Cause.** Only a quota error of the query's own runs ended its first run. The second run was then discarded, and the third had only the
 remaining time.
 
-**Fix.** Once the second run has started, a first run with rows holds them under a lease (`revocation.rs`). An upload or a submission that reaches the
-quota revokes the leases at every coordinator that writes rows, waits up to 5 s for the releases, and checks again. There is no third run.
+**Fix.** Once the second run has started, a first run holds its uploaded rows under a lease while it stays blocked (`revocation.rs`). An upload or a
+submission that reaches the quota sends its owner and its excess to every coordinator that writes rows, waits up to 5 s, and checks again.
+A coordinator revokes the fewest leases that cover the excess, or none. A second run that is still refused starts again, as before.
 
-**Cost.** Any user's refusal for the quota ends every such first run, so its slow site is incomplete, as in version 0.2. Until every
-coordinator is upgraded, only local leases are revoked.
+**Failed attempt.** At first every refusal revoked every lease. A tester found that a user who retried a 429 for their own share made another
+user's answer partial, even after its slow site had recovered, and was still refused.
+
+**Cost.** A revoked run's slow site is incomplete, as in version 0.2. Leases at different coordinators are not added up, and a coordinator
+of version 0.2 revokes none.
 
 **Tests.** `blocked_first_run_leaves_its_quota_to_another_query`, `blocked_first_run_leaves_its_quota_to_a_new_submission`,
+`blocked_first_run_keeps_rows_that_cannot_lift_a_refusal`,
 `fallback_run_that_reaches_the_quota_keeps_the_healthy_site` and `leased_rows_are_released_for_a_submission_at_any_coordinator`.
 The first case of `result_that_fits_the_quota_once_is_stored_beside_a_blocking_site` had stored no row in its first run, and now asserts that it does.

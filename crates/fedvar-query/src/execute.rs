@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
-use fedvar_results::RowLease;
+use fedvar_results::{ChunkWriter, LeasedRows, RowLease};
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
@@ -49,7 +49,9 @@ pub(crate) trait ChunkSink: Send + Sync {
     /// As [`Self::restart`], but waits until the chunks no longer count in the quota. Cancel safe.
     fn release_chunks(&mut self) -> impl Future<Output = ()> + Send;
 
-    fn create_row_lease(&self) -> RowLease;
+    fn get_writer(&self) -> Option<&ChunkWriter>;
+
+    fn create_row_lease(&self, rows: LeasedRows) -> RowLease;
 
     /// Returns a sink for another run of the same query.
     fn create_empty_sink(&self) -> Self;
@@ -642,7 +644,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             Err(error) => return Ok(self.discard_rows(error)),
         };
         for chunk in encoder.take_chunks() {
-            self.fallback_trigger.inspect(|trigger| _ = trigger.first_chunk.set(()));
+            self.fallback_trigger.inspect(|trigger| trigger.blocked_rows.set_writer(None));
             self.sink.append_chunk(chunk).await?;
         }
         if self.is_streaming {
@@ -702,6 +704,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
         let remaining_time = self.deadline.saturating_duration_since(now);
         let (_, limit) = *self.blocking_task.get_or_insert((task_index, now + remaining_time / 2));
+        if let Some(trigger) = self.fallback_trigger {
+            trigger.blocked_rows.set_writer(self.sink.get_writer().filter(|_| now >= limit));
+        }
         if now < limit {
             return false;
         }

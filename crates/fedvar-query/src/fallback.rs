@@ -1,11 +1,12 @@
 //! Runs a plan a second time without a site that blocks its streaming merge, while the first run waits for that site.
 //!
 //! Merged rows hold the counts of every site, so a run that loses a site at the deadline loses all of them.
-//! The first run is given up if any run needs its storage, or another query needs its row buffer.
+//! The first run is given up if the fallback run needs its storage, or while it is blocked, if another query needs its quota or row buffer.
 
 use std::pin::pin;
 use std::sync::Arc;
 
+use fedvar_results::LeasedRows;
 use futures::future::{Either, select};
 use tokio::sync::{Notify, SetOnce};
 
@@ -22,8 +23,8 @@ pub(crate) struct FallbackTrigger {
     pub failures: SetOnce<SiteFailures>,
     /// Notified repeatedly while the merge is blocked and another query waits for its row buffer.
     pub buffer_contention: Notify,
-    /// Set when the first run passes a chunk to its sink.
-    pub first_chunk: SetOnce<()>,
+    /// The rows of the first run, while its merge stays blocked.
+    pub blocked_rows: LeasedRows,
 }
 
 type RunResult = Result<Answer, ExecutionError>;
@@ -81,8 +82,10 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
             };
             let wait_for_revocation = async {
                 trigger.failures.wait().await;
-                trigger.first_chunk.wait().await;
-                row_lease.insert(lease_source.create_row_lease()).wait_for_revocation().await;
+                row_lease
+                    .insert(lease_source.create_row_lease(trigger.blocked_rows.clone()))
+                    .wait_for_revocation()
+                    .await;
             };
             let result = tokio::select! {
                 biased;
@@ -117,7 +120,13 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
     };
     unused_sink.release_chunks().await;
     drop(row_lease);
-    selected_result.into_inner()
+    match selected_result {
+        Either::Right(result) if is_out_of_storage(&result) => {}
+        selected_result => return selected_result.into_inner(),
+    }
+    // The rows of a first run that was not revoked can have caused the error.
+    sink.release_chunks().await;
+    run_fallback(progress, directory, context, permit, sink, &trigger).await
 }
 
 fn select_result(first_result: Option<RunResult>, fallback_result: RunResult) -> Either<RunResult, RunResult> {

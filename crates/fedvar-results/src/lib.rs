@@ -16,9 +16,10 @@ mod queries;
 mod segment;
 mod store;
 
-pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject, EarlyRecords, EventDraft};
+pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject, EventDraft};
 pub use background::StoreStatus;
 pub use queries::{
-    ChunkSet, ChunkWriter, IdempotencyKey, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, RowLease, Submission,
+    ChunkSet, ChunkWriter, IdempotencyKey, LeasedRows, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, RowLease,
+    Submission,
 };
 pub use store::ResultStore;

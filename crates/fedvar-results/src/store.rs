@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::audit::{EarlyRecords, MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
+use crate::audit::{MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
 use crate::background;
 use crate::directory::Directory;
 use crate::index::IndexCache;
@@ -46,7 +46,6 @@ pub(crate) struct Store {
     pub uploads: Mutex<Vec<Weak<UploadedChunks>>>,
     /// By query, the time of an upload or a first commit whose result is unknown. No drop releases such rows.
     pub unconfirmed_query_ids: Mutex<BTreeMap<QueryId, Instant>>,
-    pub early_records: Mutex<BTreeMap<QueryId, Weak<EarlyRecords>>>,
     pub row_leases: Arc<RowLeases>,
     pub upload_permits: Arc<Semaphore>,
     pub audit_search_permits: Semaphore,
@@ -126,7 +125,6 @@ impl ResultStore {
             index_cache: Default::default(),
             uploads: Default::default(),
             unconfirmed_query_ids: Default::default(),
-            early_records: Default::default(),
             row_leases: Default::default(),
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             audit_search_permits: Semaphore::new(MAX_AUDIT_SEARCH_COUNT),

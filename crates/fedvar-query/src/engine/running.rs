@@ -9,7 +9,7 @@ use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
-use fedvar_results::{ChunkSet, ChunkWriter, EarlyRecords, Outcome, QueryState, RowLease, Submission};
+use fedvar_results::{ChunkSet, ChunkWriter, LeasedRows, Outcome, QueryState, RowLease, Submission};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -47,7 +47,6 @@ pub(super) struct RunningQuery {
     pub submission: OnceLock<Submission>,
     /// The sites of the audit record that precedes its commit.
     recorded_sites: Mutex<BitSet>,
-    pub early_records: Arc<EarlyRecords>,
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
@@ -126,8 +125,12 @@ impl ChunkSink for ResultSink<'_> {
         }
     }
 
-    fn create_row_lease(&self) -> RowLease {
-        self.engine.0.results.create_row_lease()
+    fn get_writer(&self) -> Option<&ChunkWriter> {
+        self.writer.as_ref()
+    }
+
+    fn create_row_lease(&self, rows: LeasedRows) -> RowLease {
+        self.engine.0.results.create_row_lease(rows)
     }
 
     fn create_empty_sink(&self) -> Self {
@@ -140,21 +143,16 @@ impl QueryEngine {
     async fn write_early_record(&self, query: &RunningQuery) -> Result<(), QueryError> {
         let Some(submission) = self.build_submission(query) else { return Ok(()) };
         let (results, sites) = (&self.0.results, submission.sites.clone());
-        if results.find_running_query(query.id).is_some() {
-            // `record_sites` adds the sites of a later plan.
-            return Ok(());
-        }
         let wait_until_running = async {
             while results.find_running_query(query.id).is_none() {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let mut write = Box::pin(query.early_records.clone().write_record(submission));
         tokio::select! {
             biased;
-            // The frame can still commit, and only its location frees its quota.
-            () = wait_until_running => drop(tokio::spawn(write)),
-            result = self.0.ledger.require_contact(&mut write) => {
+            // `record_sites` adds those of a later plan.
+            () = wait_until_running => {}
+            result = self.0.ledger.require_contact(results.record_started_query(submission)) => {
                 result?;
                 *query.recorded_sites.lock() = sites;
             }
@@ -204,7 +202,6 @@ impl QueryEngine {
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
         Ok(Arc::new(RunningQuery {
             id,
-            early_records: self.0.results.create_early_records(id, &stored_request.principal.user),
             stored_request,
             progress,
             sites,

@@ -51,7 +51,6 @@ impl UncommittedQuery {
 
     fn confirm_commit(mut self) {
         self.is_committed = true;
-        self.query.early_records.confirm_commit();
     }
 }
 

@@ -176,3 +176,18 @@ async fn blocked_first_run_leaves_its_quota_to_a_new_submission() {
     let document = cluster.get_document(&id, LONG_WAIT).await;
     assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocked_first_run_keeps_rows_that_cannot_lift_a_refusal() {
+    let cluster = start_cluster_with_hung_site(40, Duration::ZERO).await;
+    let mut writer = cluster.results.create_chunk_writer("bob", Default::default(), Bytes::clone);
+    while cluster.results.check_admission("bob").is_ok() {
+        writer.append_chunk(vec![7; (1 << 20) + 1].into()).await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+    }
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 40})).await;
+    sleep(Duration::from_secs(30)).await;
+    let result = cluster.results.request_admission("bob").await;
+    assert!(matches!(result, Err(LedgerError::QuotaExceeded { .. })), "{result:?}");
+    assert_eq!(cluster.get_document(&id, Duration::from_secs(5)).await["state"], "running");
+}

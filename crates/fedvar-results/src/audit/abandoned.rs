@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_ledger::LedgerResult;
 use tokio::time::sleep;
 
 use super::AuditRecord;
@@ -15,12 +16,17 @@ pub const MAX_ABANDONED_RECORDS_SIZE: usize = 256 << 20;
 const TASK_SIZE: usize = 8 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-pub(super) fn build_record(submission: Submission) -> AuditRecord {
+fn build_record(submission: Submission) -> AuditRecord {
     let Submission { id, owner, submitted_at_unix_ms, request, sites, .. } = submission;
     AuditRecord::from_query(QueryHeader { id, owner, submitted_at_unix_ms, sites }, request)
 }
 
 impl ResultStore {
+    /// Returns when a majority has the audit record of `submission`. Readers merge it with any other record of its ID.
+    pub async fn record_started_query(&self, submission: Submission) -> LedgerResult<()> {
+        self.store.write_records(&[build_record(submission)]).await
+    }
+
     /// Stores the audit record of `submission` in the background. Readers merge it with any other record of its ID.
     pub fn record_abandoned_query(&self, submission: Submission) {
         let (id, record) = (submission.id, build_record(submission));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{BitSet, Location, ManifestCommand, PendingEvent, SegmentKind, Summary};
+use fedvar_ledger::manifest::{BitSet, ManifestCommand, PendingEvent, SegmentKind, Summary};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use fedvar_protocol::{Name, codec};
 use tokio::time::timeout;
@@ -49,18 +49,18 @@ impl Store {
     }
 
     async fn write_events(&self, events: Vec<PendingEvent>) -> LedgerResult<()> {
-        self.write_records(&events.into_iter().map(AuditRecord::from).collect::<Vec<_>>()).await.map(drop)
+        self.write_records(&events.into_iter().map(AuditRecord::from).collect::<Vec<_>>()).await
     }
 
     /// Writes `records` to a segment of queries. Those of queries count against their owners' shares of the quota.
-    pub(super) async fn write_records(&self, records: &[AuditRecord]) -> LedgerResult<Vec<Location>> {
+    pub(super) async fn write_records(&self, records: &[AuditRecord]) -> LedgerResult<()> {
         let mut frames = PlainFrames::new(FrameKind::Event, Summary::default());
         for record in records {
             frames.summary.add_record(record.id, record.time_unix_ms, &record.sites);
             let owner = matches!(record.subject, AuditSubject::Query(_)).then(|| hash_owner(&record.owner));
             frames.add_payload(codec::encode(record).into(), owner);
         }
-        self.get_writer(SegmentKind::Queries).write_frames(frames).await
+        self.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
     }
 
     async fn add_pending_event(&self, event: PendingEvent, draft: &EventDraft) -> LedgerResult<()> {

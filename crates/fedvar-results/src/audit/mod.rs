@@ -5,7 +5,6 @@
 
 mod abandoned;
 pub(crate) mod backup;
-mod early_records;
 mod events;
 mod page;
 mod search;
@@ -18,7 +17,6 @@ use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::abandoned::MAX_ABANDONED_RECORDS_SIZE;
-pub use self::early_records::EarlyRecords;
 pub use self::events::EventDraft;
 pub use self::page::AuditPage;
 pub use self::search::AuditFilter;

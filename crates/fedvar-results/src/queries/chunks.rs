@@ -45,7 +45,7 @@ impl InlineChunk {
 /// Chunks in row segments. They are released when this is dropped, unless a query may refer to them.
 pub(crate) struct UploadedChunks {
     store: Weak<Store>,
-    owner: OwnerHash,
+    pub owner: OwnerHash,
     pub query_id: Option<QueryId>,
     /// In the order in which their uploads ended.
     pub locations: Mutex<Vec<Location>>,
@@ -142,7 +142,7 @@ pub struct ChunkWriter {
     query_id: Option<QueryId>,
     buffer: Vec<Bytes>,
     buffer_size: usize,
-    upload: Option<Arc<UploadedChunks>>,
+    pub(super) upload: Option<Arc<UploadedChunks>>,
     pending_uploads: VecDeque<JoinHandle<LedgerResult<Vec<Location>>>>,
     locations: Vec<Location>,
 }

@@ -13,7 +13,7 @@ pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
-pub use self::revocation::RowLease;
 pub(crate) use self::revocation::RowLeases;
+pub use self::revocation::{LeasedRows, RowLease};
 pub use self::submit::MAX_QUERY_SIZE;
 pub(crate) use self::submit::NewQuery;

@@ -1,7 +1,5 @@
 //! What is stored about a query.
 
-use std::marker::PhantomData;
-
 use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, KeyHash, Location, OwnerHash, RunningQuery};
 use fedvar_ledger::{ExecutorId, QueryId};
@@ -135,21 +133,16 @@ pub(crate) struct StoredQuery<B> {
     /// It is read only if the index that has it is lost.
     #[serde(deserialize_with = "deserialize_trailing_option")]
     pub key_hash: Option<KeyHash>,
-    /// The frames of [`crate::EarlyRecords`]. Version 0.2 cannot read a frame with it, so it needs command version 3.
-    #[serde(deserialize_with = "deserialize_trailing_option", skip_serializing_if = "Option::is_none")]
-    pub early_records: Option<Vec<Location>>,
 }
 
 /// Reads the tag and the value of an `Option` separately, because a frame can end before the tag.
-fn deserialize_trailing_option<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    input: D,
-) -> Result<Option<T>, D::Error> {
-    struct OptionVisitor<T>(PhantomData<T>);
-    impl<'de, T: Deserialize<'de>> Visitor<'de> for OptionVisitor<T> {
-        type Value = Option<T>;
+fn deserialize_trailing_option<'de, D: Deserializer<'de>>(input: D) -> Result<Option<KeyHash>, D::Error> {
+    struct OptionVisitor;
+    impl<'de> Visitor<'de> for OptionVisitor {
+        type Value = Option<KeyHash>;
 
         fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-            formatter.write_str("an optional last field")
+            formatter.write_str("an optional key hash")
         }
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
@@ -161,7 +154,7 @@ fn deserialize_trailing_option<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
             }
         }
     }
-    input.deserialize_tuple(2, OptionVisitor(PhantomData))
+    input.deserialize_tuple(2, OptionVisitor)
 }
 
 #[cfg(test)]

@@ -30,8 +30,7 @@ impl ResultStore {
         let frame = self.store.read_frame(location).await?;
         let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
         let mut frames = vec![(location, location.size + stored.added_chunk_size)];
-        let other_frames = stored.own_chunks.iter().chain(stored.early_records.iter().flatten());
-        frames.extend(other_frames.map(|location| (*location, location.size)));
+        frames.extend(stored.own_chunks.iter().map(|location| (*location, location.size)));
         let key = stored
             .key_hash
             .filter(|_| self.store.ledger.has_command_version(3))

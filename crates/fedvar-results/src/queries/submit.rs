@@ -30,8 +30,6 @@ struct FinishedQuery {
     /// `None` stands for the time of the batch.
     finished_at_ms: Option<u64>,
     precondition: Precondition,
-    /// Set by [`Store::write_query`].
-    early_records: Vec<Location>,
 }
 
 impl Item for FinishedQuery {
@@ -61,7 +59,6 @@ impl Item for FinishedQuery {
             added_chunk_size: builder.batch.length - start_offset,
             own_chunks: chunks.locations.to_vec(),
             key_hash,
-            early_records: Some(self.early_records.clone()).filter(|locations| !locations.is_empty()),
         };
         let location = builder.add_frame(FrameKind::Query, &codec::encode(&stored));
         let mut row_segments: Vec<_> = chunks.locations.iter().map(|location| location.segment).collect();
@@ -104,24 +101,19 @@ impl Store {
     }
 
     /// Returns whether the ledger has accepted `query`.
-    async fn write_query(&self, mut query: FinishedQuery) -> LedgerResult<bool> {
+    async fn write_query(&self, query: FinishedQuery) -> LedgerResult<bool> {
         let (size, start_time) = (query.request.len() + query.outcome.document.len(), Instant::now());
         if size > MAX_QUERY_SIZE {
             return Err(LedgerError::InvalidRequest(format!(
                 "result size {size} exceeds the limit of {MAX_QUERY_SIZE} bytes"
             )));
         }
-        let early_records = self.find_early_records(query.header.id).filter(|_| self.ledger.has_command_version(3));
-        query.early_records = early_records.iter().flat_map(|records| records.locations.lock().clone()).collect();
-        let (chunks, listed_records) = (query.outcome.chunks.clone(), query.early_records.clone());
+        let chunks = query.outcome.chunks.clone();
         chunks.set_referenced(true);
         let timeout =
             if self.ledger.is_ready() { WRITE_TIMEOUT + 4 * estimate_transfer_time(size) } else { WRITE_TIMEOUT / 20 };
         let is_accepted = self.get_writer(SegmentKind::Queries).write_item(Arc::new(query), timeout).await?.is_some();
         self.metrics.write_duration.observe(start_time.elapsed().as_secs_f64());
-        if let Some(records) = early_records.filter(|_| is_accepted) {
-            records.locations.lock().retain(|location| !listed_records.contains(location));
-        }
         Ok(is_accepted)
     }
 
@@ -162,7 +154,6 @@ impl Store {
                     outcome,
                     finished_at_ms,
                     precondition,
-                    early_records: Vec::new(),
                 })
                 .await
             }
@@ -299,7 +290,6 @@ impl ResultStore {
                     outcome: outcome.clone(),
                     finished_at_ms: None,
                     precondition,
-                    early_records: Vec::new(),
                 };
                 if store.write_query(query).await? {
                     return Ok(header.into_record(running.request.clone(), QueryState::Finished(outcome)));

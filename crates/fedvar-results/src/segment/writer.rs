@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::future::{join, try_join, try_join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::batch::{BatchBuilder, Item, SharedChunks};
@@ -118,8 +118,6 @@ struct OpenSegment {
     id: SegmentId,
     origin: SegmentOrigin,
     has_large_items: bool,
-    /// Held during the commit of a batch of rows, and granted in the order of the batches.
-    has_failed_commit: AsyncMutex<bool>,
 }
 
 /// The items of one kind, which pass from each segment to the next.
@@ -161,13 +159,8 @@ async fn write_segments(store: &Arc<Store>, kind: SegmentKind, receiver: ItemRec
             }
         };
         let origin = SegmentOrigin { kind, writer: store.ledger.get_rpc_address().clone(), holders };
-        let segment = OpenSegment {
-            store: store.clone(),
-            id: store.ledger.draw_random_number(),
-            origin,
-            has_large_items,
-            has_failed_commit: AsyncMutex::default(),
-        };
+        let segment =
+            OpenSegment { store: store.clone(), id: store.ledger.draw_random_number(), origin, has_large_items };
         let (sender, receiver) = oneshot::channel();
         store.spawn(segment.run(queue, sender));
         let Ok(returned_queue) = receiver.await else { return };
@@ -335,22 +328,12 @@ impl OpenSegment {
 
     /// Returns whether the ledger has accepted the batch.
     async fn commit_batch(&self, mut pending: PendingBatch, is_created: bool) -> bool {
-        // The ledger takes a batch that follows a later one for a repetition, and does not record the queries of its rows.
-        let mut has_failed_commit = match self.origin.kind {
-            SegmentKind::Rows => Some(self.has_failed_commit.lock().await),
-            _ => None,
-        };
-        if has_failed_commit.as_deref() == Some(&true) {
-            pending.fail(&LedgerError::Unavailable("an earlier batch of the segment has failed".into()));
-            return false;
-        }
         pending.batch.origin = (!is_created).then(|| self.origin.clone());
         let command = ManifestCommand::from_row_batch(&pending.batch, std::mem::take(&mut pending.uploads));
         let rejected_offsets = match self.store.ledger.propose_manifest_change(command).await {
             Ok(Verdict::Accepted) => Vec::new(),
             Ok(Verdict::RejectedEntries(offsets)) => offsets,
             result => {
-                has_failed_commit.iter_mut().for_each(|has_failed| **has_failed = true);
                 pending.fail(&result.err().unwrap_or(LedgerError::Unavailable("the segment was sealed".into())));
                 return false;
             }
