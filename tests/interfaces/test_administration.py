@@ -161,3 +161,15 @@ def test_removal_succeeds_if_its_coordinator_restarts_after_the_commit(tmp_path,
                 removal.result()
                 assert time.monotonic() - start_time > 5, "the lease of the paused worker has not ended"
                 assert "not_found" in federation.run_command(*command.split(), check=False).stderr
+
+
+def test_site_check_and_move_pass_at_a_latency_of_one_second(tmp_path):
+    with start_federation(tmp_path) as federation, federation.start_site("b", "--latency-median-ms", 1000):
+        url = federation.service.administer("GET", "/v1/sites/b", None)["url"]
+        federation.run_command("admin", "site", "remove", "b")
+        path = federation.write_vcf("P1", "P1", [format_snv(100)])
+        federation.write_table("sheet.tsv", "sample sex", "P1 f")
+        federation.run_command("summarize", path)
+        federation.add_dataset(path, "--summaries", "--samples", "sheet.tsv", "--queryable-columns", "sex")
+        federation.run_command("admin", "site", "add", "a", url, "--max-concurrent-reads", 4)
+        federation.run_command("admin", "site", "check", "a")

@@ -47,12 +47,12 @@ class Federation:
         self.directory, self.service, self.control_urls = directory, service, {}
 
     @contextmanager
-    def start_site(self, site_id):
+    def start_site(self, site_id, *options):
         port, control_port = find_free_port(), find_free_port()
         while control_port == port:
             control_port = find_free_port()
         addresses = ["--listen", f"127.0.0.1:{port}", "--control-listen", f"127.0.0.1:{control_port}"]
-        with start_process("site", "--directory", self.directory, *addresses):
+        with start_process("site", "--directory", self.directory, *addresses, *options):
             wait_until(lambda: is_listening(port) and is_listening(control_port))
             self.control_urls[site_id] = f"http://127.0.0.1:{control_port}"
             body = {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 40, "cache_ttl_s": 0}

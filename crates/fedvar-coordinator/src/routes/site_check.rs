@@ -22,6 +22,7 @@ use crate::state::{Coordinator, SharedState};
 
 const MAX_DATASET_COUNT: usize = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn build_routes() -> ApiRouter {
@@ -58,12 +59,18 @@ async fn wait_for_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Read
     Ok(readers)
 }
 
+/// Allows [`CHECK_TIMEOUT`] for each object, because a worker reads them sequentially.
+fn compute_check_timeout(check: &CheckSite) -> Duration {
+    MAX_CHECK_TIMEOUT.min(CHECK_TIMEOUT * check.objects.len() as u32)
+}
+
 async fn run_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> SiteCheckReport {
     let channel = state.transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Interactive);
-    let problem = match timeout(CHECK_TIMEOUT, channel.call(check)).await {
+    let check_timeout = compute_check_timeout(check);
+    let problem = match timeout(check_timeout, channel.call(check)).await {
         Ok(Ok(report)) => return report,
         Ok(Err(error)) => format!("the worker did not answer: {error}"),
-        Err(_) => format!("the reads did not end within {CHECK_TIMEOUT:?}; check the server's load"),
+        Err(_) => format!("the reads did not end within {check_timeout:?}; check the server's load"),
     };
     SiteCheckReport { median_latency_ms: None, problem: Some(problem), has_open_request: true }
 }
@@ -86,7 +93,8 @@ async fn run_move_check(state: &Coordinator, mut check: CheckSite) -> ApiResult<
         return Ok(());
     }
     // The second timeout is a margin for the delays of the call and of its cancellation.
-    let duration = 2 * CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
+    let duration =
+        compute_check_timeout(&check) + CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
     for reader in wait_for_readers(state, &check.site.id).await?.iter().take(2) {
         let (reservation_id, needs_permit) = state.reserve_url(&check.site, duration).await?;
         check.is_reserved = !needs_permit;
