@@ -15,4 +15,13 @@ stores lack later promises. A store with a failed checksum is never reinstated.
 
 **Cost.** A waiting coordinator reads its marked stores every 3 s.
 
-**Tests.** `test_stores_are_reinstated_when_their_read_errors_end`, `only_marked_stores_that_a_log_names_are_reinstated_and_only_before_raft_runs`.
+**Interrupted repair.** A second tester killed a coordinator after it had replaced its state, and before it set its log aside. The next start found
+that the intact log named no current state, and set it aside without a marker. A start now reinstates the state that its log names, if that
+is marked and readable. This changes no entry and no vote.
+
+**Open.** If both stores were unreadable and only one becomes readable, neither is used; version 0.2 is down then too. A sole voter needs a backup.
+No fix was tried. Each log names one state, so a fix must pair a former store with the other's replacement, and keep the record of the loss right across a crash.
+
+**Tests.** `test_stores_are_reinstated_when_their_read_errors_end`, `only_marked_stores_that_a_log_names_are_reinstated_and_only_before_raft_runs`,
+`state_is_reinstated_after_a_repair_that_was_interrupted_before_it_replaced_the_log`, and the expected failure
+`readable_log_is_reinstated_while_its_state_stays_unreadable`.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoint::{CHECKPOINT_STORE, renew_checkpoint_after_repair};
 use super::position::recover_metadata;
-use super::reinstatement::reinstate_stores;
+use super::reinstatement::{reinstate_missing_state, reinstate_stores};
 use super::salvage::save_salvaged_entries;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
 use crate::migration::log_rewrite::restore_replaced_log;
@@ -84,8 +84,12 @@ fn open_log(disk: &dyn Disk) -> io::Result<(Arc<dyn Store>, u64)> {
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     log.sync()?;
+    let generation = read_value(&*log, Table::Metadata, GENERATION_KEY)?;
+    if let Some(generation) = generation {
+        reinstate_missing_state(disk, &get_state_name(generation))?;
+    }
     let generations = list_generations(disk)?;
-    let generation = read_value(&*log, Table::Metadata, GENERATION_KEY)?
+    let generation = generation
         .filter(|generation| generations.is_empty() || generations.contains(generation))
         .ok_or_else(|| create_corruption_error("the log does not name the state store"))?;
     Ok((log, generation))

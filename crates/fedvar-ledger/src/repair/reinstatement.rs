@@ -13,22 +13,30 @@ const POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Returns the original names of the stores to reinstate, with that of the log last.
 fn list_readable_stores(disk: &dyn Disk) -> io::Result<Vec<String>> {
-    let mut names = disk.list_stores()?;
+    let current_names = disk.list_stores()?;
+    let mut names = current_names.clone();
     names.retain(|name| {
         name.starts_with(DAMAGED_PREFIX) && !name.ends_with(LATEST_SUFFIX) && disk.has_lost_sector_marker(name)
     });
+    Ok(select_readable_stores(&current_names, &names, |name| disk.is_store_readable(name)))
+}
+
+fn select_readable_stores(
+    current_names: &[String],
+    marked_names: &[String],
+    is_readable: impl Fn(&str) -> bool,
+) -> Vec<String> {
     // A log without its state would be set aside again, without a marker.
-    if !names.iter().all(|name| disk.is_store_readable(name)) {
-        return Ok(Vec::new());
+    if !marked_names.iter().all(|name| is_readable(name)) {
+        return Vec::new();
     }
-    let mut original_names = Vec::from_iter(names.iter().map(|name| name[DAMAGED_PREFIX.len()..].to_owned()));
+    let mut original_names = Vec::from_iter(marked_names.iter().map(|name| name[DAMAGED_PREFIX.len()..].to_owned()));
     if !original_names.iter().any(|name| name == LOG_STORE) {
         // The current log names only the current state, and a start would remove any other.
-        let current_names = disk.list_stores()?;
         original_names.retain(|name| current_names.contains(name));
     }
     original_names.sort_by_key(|name| name == LOG_STORE);
-    Ok(original_names)
+    original_names
 }
 
 /// Call this while no store is open.
@@ -42,11 +50,21 @@ pub fn reinstate_stores(disk: &dyn Disk) -> io::Result<()> {
             disk.rename_store(name, &partial_name)?;
         }
     }
-    for name in &names {
-        tracing::warn!(store = name, "reinstating a store of the ledger that is readable again");
-        disk.rename_store(&format!("{DAMAGED_PREFIX}{name}"), name)?;
+    names.iter().try_for_each(|name| reinstate_store(disk, name))
+}
+
+/// Reinstates the missing state `name` of an intact log, after a repair that was interrupted before it replaced that log.
+pub fn reinstate_missing_state(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let damaged_name = format!("{DAMAGED_PREFIX}{name}");
+    if disk.has_lost_sector_marker(&damaged_name) && !has_store(disk, name)? && disk.is_store_readable(&damaged_name) {
+        reinstate_store(disk, name)?;
     }
     Ok(())
+}
+
+fn reinstate_store(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    tracing::warn!(store = name, "reinstating a store of the ledger that is readable again");
+    disk.rename_store(&format!("{DAMAGED_PREFIX}{name}"), name)
 }
 
 /// Returns once [`reinstate_stores`] would reinstate a store.
@@ -95,4 +113,36 @@ async fn only_marked_stores_that_a_log_names_are_reinstated_and_only_before_raft
         names.sort();
         assert_eq!(names, expected_names);
     }
+}
+
+#[test]
+fn state_is_reinstated_after_a_repair_that_was_interrupted_before_it_replaced_the_log() {
+    use super::local::open_stores;
+    use crate::stores::{get_state_name, open_state_store};
+
+    for is_marked in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = crate::disk::FjallDisk::new(directory.path()).unwrap();
+        drop(open_stores(&disk, 1, false).unwrap());
+        let damaged_name = format!("{DAMAGED_PREFIX}{}", get_state_name(1));
+        disk.rename_store(&get_state_name(1), &damaged_name).unwrap();
+        if is_marked {
+            std::fs::write(directory.path().join(&damaged_name).join("lost-sector"), []).unwrap();
+        }
+        drop(open_state_store(&disk, 2).unwrap());
+
+        drop(open_stores(&disk, 3, false).unwrap());
+        assert_eq!(has_store(&disk, &get_state_name(1)).unwrap(), is_marked);
+        for name in ["damaged-log", &damaged_name] {
+            assert_eq!(has_store(&disk, name).unwrap(), !is_marked, "{name}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "outage-41")]
+fn readable_log_is_reinstated_while_its_state_stays_unreadable() {
+    let names = ["damaged-log", "damaged-state-1", "log", "state-2"].map(String::from);
+    let selected_names = select_readable_stores(&names, &names[..2], |name| name == "damaged-log");
+    assert_eq!(selected_names, [LOG_STORE], "outage-41: the readable log stays set aside");
 }
