@@ -7,13 +7,12 @@ long as the state had lagged. No record was missing. The log of a site that only
 
 **Cause.** Pages are ordered by IDs, which hold the ledger time, and that continued from the recovered state. The gap listed only that state's sites.
 
-**Fix.** Until `confirm-recovery`, a restored part raises the ledger time above its records, by at most the length of the gap. The recovery
-steps now restore the audit log before the confirmation. At any time, a part extends the gap of each later recovery to its sites.
+**Fix.** A restored part extends the gap of each later recovery to its sites.
 
-**Cost.** The survivor's results age by that step, as they had in the former cluster.
+**Failed attempt.** Until `confirm-recovery`, a restored part raised the ledger time above its records. A second tester found that the step
+expired the results and idempotency keys of the admin's queries during the recovery early. That is worse than the order, so it was undone.
 
-**Open.** A log that is restored after the confirmation is still out of order, and so are the events of the recovery before the restore. IDs that exist cannot change,
-and a step would expire new results early. Ordering pages by wall time needs another cursor and another search protocol; it was not tried.
+**Open.** The order. IDs that exist cannot change. Ordering pages by wall time needs another cursor and another search protocol; it was not tried.
 
-**Tests.** `test_new_queries_precede_a_later_audit_log_that_is_restored_before_the_confirmation`,
-`test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has`, and the expected failure `test_order_of_audit_log_that_is_restored_after_the_confirmation`.
+**Tests.** `test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has`, `test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock`,
+and the expected failure `test_order_of_later_audit_log_after_a_recovery`.

@@ -1,10 +1,11 @@
 """A backup has no hash of a sample name, and the cluster that is restored from it keeps its guards."""
 
+import time
 from contextlib import contextmanager
 
 import pytest
 from known_bugs.harness import format_snv, start_federation
-from known_bugs.recoveries import begin_recovery, list_recovered_audit_positions
+from known_bugs.recoveries import begin_lagging_recovery, begin_recovery, query_ledger_time_ms
 
 
 @pytest.fixture
@@ -136,5 +137,10 @@ def test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has(source):
             assert restored.service.administer("GET", path, None).get("gaps") == expected_gaps, path
 
 
-def test_new_queries_precede_a_later_audit_log_that_is_restored_before_the_confirmation(source):
-    assert list_recovered_audit_positions(source, is_confirmed_first=False) == [200, 100]
+def test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock(source):
+    with begin_lagging_recovery(source) as restored:
+        start_time = time.monotonic()
+        start_ledger_time_ms = query_ledger_time_ms(restored)
+        restored.run_command("admin", "restore", "--audit-only", "later")
+        ledger_duration_s = (query_ledger_time_ms(restored) - start_ledger_time_ms) / 1000
+        assert ledger_duration_s < time.monotonic() - start_time + 5

@@ -4,6 +4,7 @@ from contextlib import ExitStack
 from socketserver import ThreadingTCPServer
 from threading import Thread
 
+import pytest
 from mock_site import Site, SiteHandler
 
 from .harness import check_promise, format_snv, mark_known_bug, poll_condition
@@ -33,7 +34,8 @@ def test_cap_of_server_with_two_hosts(federation):
         check_promise(not poll_condition(is_cap_exceeded, 50), "2 concurrent reads at a cap of 1")
 
 
-@mark_known_bug("guard-29: a later audit log that is restored after `confirm-recovery` precedes newer records")
-def test_order_of_audit_log_that_is_restored_after_the_confirmation(federation):
-    positions = list_recovered_audit_positions(federation, is_confirmed_first=True)
+@mark_known_bug("guard-29: a later audit log that `--audit-only` restores precedes newer records")
+@pytest.mark.parametrize("is_confirmed_first", [False, True])
+def test_order_of_later_audit_log_after_a_recovery(federation, is_confirmed_first):
+    positions = list_recovered_audit_positions(federation, is_confirmed_first)
     check_promise(positions == [200, 100], positions)

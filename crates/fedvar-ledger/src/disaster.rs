@@ -10,7 +10,7 @@ use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Clock, Command, Proposal};
+use crate::command::{Command, Proposal};
 use crate::disk::{Disk, FjallDisk};
 use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_voter_addresses};
 use crate::repair::reinstatement::disable_reinstatement;
@@ -80,15 +80,6 @@ impl Ledger {
             stores.save_cluster_id(cluster_id, Some(Entry { log_id, payload })).await?;
         }
         Ok(stores.mark_complete().await?)
-    }
-
-    /// Makes the ledger time at least `time_ms`. The step counts towards the retention of all results.
-    pub async fn raise_ledger_time(&self, time_ms: u64) -> LedgerResult<()> {
-        let clock = self.get_clock();
-        if clock.time_ms < time_ms {
-            self.node.commit_and_apply(Command::AdvanceClock(Clock { time_ms, ..clock })).await?;
-        }
-        Ok(())
     }
 
     /// Continues the ledger time of `backup`, and records that what followed it is lost.

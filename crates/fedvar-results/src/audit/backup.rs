@@ -47,27 +47,20 @@ impl Store {
         Summary { ids: Some((id, id)), times_unix_ms: Some((0, end_unix_ms)), sites, ..Summary::default() }
     }
 
-    /// Applies a part of the former cluster's log, which can be newer than the recovered state, to each later recovery.
-    async fn update_recoveries(&self, records: &[AuditRecord], gaps: &[Summary], sites: BitSet) -> LedgerResult<()> {
+    /// Extends the gap of each recovery that is not in `gaps` to `sites`, which the recovered state can lack.
+    async fn update_recoveries(&self, gaps: &[Summary], sites: BitSet) -> LedgerResult<()> {
         let current_gaps = self.ledger.read_manifest().header.audit_gaps.clone();
         for gap in current_gaps.iter().filter(|gap| gaps.iter().all(|other| other.ids != gap.ids)) {
             // The gap of a recovery has one ID, which holds the ledger time of the recovered state.
             let ids = gap.ids.filter(|(first_id, last_id)| first_id == last_id && gap.owners == BitSet::default());
-            let Some(((id, _), (start_unix_ms, end_unix_ms))) = ids.zip(gap.times_unix_ms) else { continue };
+            if ids.is_none() || gap.times_unix_ms.is_none() {
+                continue;
+            }
             let is_covered = |site| current_gaps.iter().any(|other| other.ids == ids && other.sites.contains(site));
             let new_sites = BitSet::from_iter(sites.iter().filter(|&site| !is_covered(site)));
             if new_sites != BitSet::default() {
                 let extension = Summary { sites: new_sites, ..gap.clone() };
                 self.ledger.change_manifest(ManifestCommand::AddAuditGap(extension)).await?;
-            }
-            // A higher ledger time is that of an unrelated cluster.
-            let max_time_ms = id.get_ledger_time_ms() + end_unix_ms.saturating_sub(start_unix_ms);
-            let times_ms = records.iter().map(|record| record.id.get_ledger_time_ms());
-            // After the confirmation, a step of the ledger time would shorten the retention of new results.
-            if let Some(time_ms) = times_ms.filter(|&time_ms| time_ms <= max_time_ms).max()
-                && self.ledger.read_catalog().await?.is_recovery_pending
-            {
-                self.ledger.raise_ledger_time(time_ms + 1).await?;
             }
         }
         Ok(())
@@ -102,7 +95,7 @@ impl ResultStore {
         {
             *sites = sites.iter().filter_map(|number| numbers.get(&number).copied()).collect::<BitSet>();
         }
-        store.update_recoveries(&records, &gaps, numbers.into_values().collect()).await?;
+        store.update_recoveries(&gaps, numbers.into_values().collect()).await?;
         for gap in gaps {
             ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await?;
         }
