@@ -43,3 +43,8 @@ Open: whole depths after a name, or of lines that do not adjoin, have the bytes 
 and so do depths that are all 0 or count 0, 1, 2, and depths after more than four columns. `test_undeclared_depth_of_zero` is expected to fail.
 
 Tests: `tests/interfaces/test_dataset_tables.py`, `misaligned_title_hides_no_depth` and `placeholder_scores_and_numbered_targets_are_included`.
+
+## Decimal commas
+
+The next tester got "absent" from means that a spreadsheet had saved as `0,00` and `31,20`, because only a point marked means. Any fraction now does.
+Test: `means_with_decimal_commas_are_depths`. Not attempted: two titles of depths, and a titled line with a missing or extra field.

@@ -38,3 +38,6 @@ log kept, and refused correct rows for a cell under `Common name`, `Proxy` or `M
 Open: a change under an unknown title is not compared. `test_change_under_an_unknown_title` is expected to fail.
 
 Tests: `test_change_that_contradicts_the_identifier_is_refused`, `private_cells_that_resemble_variants` and `unversioned_transcript_beside_coordinates`.
+
+A later tester generated `GENE c.` changes on other transcripts than the main one. Of 480 correct rows, 59 are refused, as before. Of 480 contradicting rows,
+90 are answered for their rsID, where 271 were. No further fix was tried.
