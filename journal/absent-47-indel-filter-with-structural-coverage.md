@@ -14,3 +14,6 @@ so they now imply a length of at least 50 bases.
 or a dataset that declares that type. An EFO loss no longer matches a shorter deletion.
 
 **Tests.** `test_filter_that_can_keep_a_small_variant_needs_small_coverage` and `test_beacon_copy_number_loss_needs_no_small_coverage` in `test_file_kinds.py`. The test of absent-21 and the model of `feature_pairs` had the old rule for `DEL`.
+
+The implied length of a loss at first overrode `variantMinLength` and short brackets, so a carried deletion of 20 bases was not found. Both now take precedence
+(`test_beacon_copy_number_loss_finds_a_short_deletion_on_request`), and a minimum under 50 needs small-variant coverage.

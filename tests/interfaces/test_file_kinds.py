@@ -110,7 +110,7 @@ def test_beacon_copy_number_loss_needs_no_small_coverage(federation):
     federation.add_dataset(federation.write_vcf("cnv", "P0", [DELETION]))
     for parameters, expected in [
         ("start=20000&end=30000", False),
-        ("start=20000&end=30000&variantMinLength=1", False),
+        ("start=20000&end=30000&variantMinLength=50", False),
         ("start=20000,25000&end=24000,30000", False),
         ("start=4000,7000&end=6000,10000", True),
     ]:
@@ -178,3 +178,17 @@ def test_person_of_an_uncalled_segment_is_missing(federation, fields):
     names = [federation.write_vcf(f"{person}.cnv", person, [line, uncalled]) for person, line in files.items()]
     expected = {"chr1:5000:N:<DEL>": ("present", 2, 1, 0), "chr1:20000:N:<DEL>": ("inconclusive", 0, 3, 0)}
     check_counts(federation, names + write_panels(federation), expected | {"chr1:60000:A:G": ("present", 1, 0, 2)})
+
+
+def test_person_of_a_short_uncalled_segment_beside_snvs_is_missing(federation):
+    records = [format_snv(100), "chr1 5000 . A . . PASS SVTYPE=DEL;END=5300 GT ./."]
+    expected = {"chr1:5000:A:<DEL>": ("inconclusive", 0, 1, 0), "chr1:600:A:G": ("absent", 0, 0, 1)}
+    names = [federation.write_vcf("P0", "P0", records)]
+    check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
+
+
+@pytest.mark.parametrize("parameters", ["start=0&end=9000&variantMinLength=10", "start=4990,5010&end=5010,5030"])
+def test_beacon_copy_number_loss_finds_a_short_deletion_on_request(federation, parameters):
+    federation.add_dataset(federation.write_vcf("P0", "P0", [f"chr1 5000 . A{'C' * 20} A . . . GT 0/1"]))
+    path = f"/beacon/v2/g_variants?referenceName=1&{parameters}&variantType=EFO:0030067"
+    assert federation.service.send_request("GET", path).json().get("responseSummary") == {"exists": True}

@@ -176,13 +176,14 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
             ));
         }
     }
-    // `DEL` includes short deletions. A copy-number loss is structural, unless REF or `max_length` says otherwise.
+    // `DEL` includes short deletions. A copy-number loss is structural, unless REF, a length or a bracket says otherwise.
     if parameters.variant_type.as_deref().is_some_and(is_copy_number_loss)
         && request.variant.is_none()
         && filter.reference.is_none()
         && filter.max_length.is_none_or(|length| length >= MIN_STRUCTURAL_LENGTH)
+        && filter.min_position.zip(filter.max_end).is_none_or(|(start, end)| end >= start + MIN_STRUCTURAL_LENGTH)
     {
-        filter.min_length = filter.min_length.max(Some(MIN_STRUCTURAL_LENGTH));
+        filter.min_length.get_or_insert(MIN_STRUCTURAL_LENGTH);
     }
     request.filter = Some(filter).filter(|filter| *filter != RowFilter::default());
     Ok(request)
