@@ -13,3 +13,6 @@ so that a call of any of them in another dataset still supports "absent".
 **Cost.** A position with several uncalled lines needs the sets of people; not timed. The protocol is unchanged, and a worker of version 0.2 answers as before.
 
 **Tests.** `test_beacon_wildcard_at_an_uncalled_line_of_another_allele` and `test_beacon_wildcard_at_an_uncalled_base_of_one_dataset` in `test_uncalled_bases.py`.
+
+The tester of this fix found a wildcard inconclusive beside an uncalled indel, although people were called on a line without an ALT. Such a call now counts, as in a lookup
+(`test_beacon_wildcard_at_a_called_base_beside_an_uncalled_indel`).

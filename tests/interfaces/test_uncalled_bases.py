@@ -107,3 +107,8 @@ def test_beacon_wildcard_at_an_uncalled_base_of_one_dataset(federation):
     records = [format_snv(100), *(f"chr1 {position} . AA . . . . GT ./." for position in (500, 600, 700))]
     names = [federation.write_vcf("A", "A", [*records, format_snv(800, "./.")])]
     check_beacon_wildcards(federation, names, {500: None, 501: None, 502: False, 600: False, 700: True, 800: False})
+
+
+def test_beacon_wildcard_at_a_called_base_beside_an_uncalled_indel(federation):
+    records = [format_snv(100, "0/1 0/1"), "chr1 500 . A . . . . GT 0/0 ./.", "chr1 500 . AC A . PASS . GT ./. ./."]
+    check_beacon_wildcards(federation, [federation.write_vcf("cohort", "A B", records)], {500: False})

@@ -53,7 +53,10 @@ impl Evaluator<'_> {
             evidence.uncalled_variants.extend(is_uncalled(counts).then_some(POSITION_HASH));
         }
         evidence.called_variants.extend(has_kept_call.then_some(POSITION_HASH));
-        Ok(!has_call && !rows.is_empty() && is_uncalled(self.sum_small_classes(blocks, base, types, &rows)?))
+        Ok(!has_call
+            && !has_kept_call
+            && !rows.is_empty()
+            && is_uncalled(self.sum_small_classes(blocks, base, types, &rows)?))
     }
 
     /// Returns the summed counts of one variant at `base` for each small class in `types`, with `rows` as its lines.
