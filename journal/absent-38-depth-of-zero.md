@@ -46,5 +46,6 @@ Tests: `tests/interfaces/test_dataset_tables.py`, `misaligned_title_hides_no_dep
 
 ## Decimal commas
 
-The next tester got "absent" from means that a spreadsheet had saved as `0,00` and `31,20`, because only a point marked means. Any fraction now does.
+The next tester got "absent" from means that a spreadsheet had saved as `0,00` and `31,20`, because only a point marked means. Any fraction now does, and so does `0,0`, because `31,200` is read as grouped digits.
+Cost: beside a target named `1,2`, one named `0` is not covered.
 Test: `means_with_decimal_commas_are_depths`. Not attempted: two titles of depths, and a titled line with a missing or extra field.

@@ -11,8 +11,9 @@ and no GT or the REF `N`. Blocks with FORMAT/CN are unchanged. A line with SVTYP
 The first fix dropped these lines with their missing calls, so `./.` counted as reference for a `<DEL>`, as the tester of coverage found. Now such a line with END and a REF of one base is a block
 for structural variants in any file with blocks, which includes registrations of 0.2, and a missing GT on it gives a structural file blocks.
 
-That left out a file with SNVs whose only uncalled segment is under 1,000 bases, so a declared `DEL` was "absent" there. An uncalled segment now shows a structural caller in any file
-(`test_person_of_a_short_uncalled_segment_beside_snvs_is_missing`).
+That left out a file with SNVs whose only uncalled segment is under 1,000 bases, so a declared `DEL` was "absent" there. Letting that segment show a structural caller failed: its tester got
+"absent" for every structural type from a gVCF. It now gives its file blocks, which apply only to declared structural types (`test_person_of_a_short_uncalled_segment_beside_snvs_is_missing`,
+`test_short_uncalled_segment_gives_a_gvcf_no_structural_coverage`).
 
 **Cost.** The people of a file with an uncalled segment are missing for structural variants outside its called lines, as in 0.2. A file with only the other such lines covers nothing. A neutral segment with a real REF and GT `0/0`, and without SVTYPE or CN, cannot be told from a block.
 The next `summarize` reads every file again. Existing datasets keep their coverage until they are summarized and scanned again.

@@ -192,3 +192,15 @@ def test_beacon_copy_number_loss_finds_a_short_deletion_on_request(federation, p
     federation.add_dataset(federation.write_vcf("P0", "P0", [f"chr1 5000 . A{'C' * 20} A . . . GT 0/1"]))
     path = f"/beacon/v2/g_variants?referenceName=1&{parameters}&variantType=EFO:0030067"
     assert federation.service.send_request("GET", path).json().get("responseSummary") == {"exists": True}
+
+
+def test_beacon_loss_with_a_short_minimum_needs_small_coverage(federation):
+    federation.add_dataset(federation.write_vcf("cnv", "P0", [DELETION]))
+    path = "/beacon/v2/g_variants?referenceName=1&start=20000&end=30000&variantMinLength=1&variantType=EFO:0030067"
+    assert federation.service.send_request("GET", path).status == 422
+
+
+def test_short_uncalled_segment_gives_a_gvcf_no_structural_coverage(federation):
+    records = ["chr1 1 . A <NON_REF> . . END=90000 GT:DP 0/0:30", "chr1 5000 . A . . PASS SVTYPE=DEL;END=5300 GT ./."]
+    expected = {"chr1:40000:A:<DUP>": ("inconclusive", 0, 0, 0), "chr1:600:A:G": ("absent", 1, 0, 0)}
+    check_counts(federation, [federation.write_vcf("P0", "P0", records)], expected)

@@ -280,8 +280,9 @@ impl Callability {
     pub fn new(kind: SpanKind, ploidy: u8, content: FileContent) -> Self {
         let level = if kind == SpanKind::Line { LINE_LEVEL } else { ploidy.saturating_add(LINE_LEVEL) };
         let is_plain = content.has_reference_blocks && kind != SpanKind::CopyNumberBlock;
-        // Version 0.2 registered a file of neutral segments as a gVCF, which can cover declared structural types.
-        let is_segment = content.has_reference_blocks && kind == SpanKind::CopyNumberBlock;
+        // A small-variant file can cover declared structural types. Version 0.2 registered neutral segments as a gVCF.
+        let has_small_blocks = content.has_reference_blocks || (content.has_blocks() && content.covers_small);
+        let is_segment = has_small_blocks && kind == SpanKind::CopyNumberBlock;
         let is_structural = is_segment || (content.has_blocks() && content.covers_structural);
         Self([is_plain, is_structural].map(|applies| level * u8::from(applies)))
     }

@@ -156,7 +156,9 @@ impl ContigCoverage {
             if content.has_reference_blocks {
                 block_types[0] = if declarations.variant_types.is_some() { types } else { TypeSet::SMALL };
             }
-            if content.has_reference_blocks || (content.has_blocks() && content.covers_structural) {
+            if content.has_reference_blocks
+                || (content.has_blocks() && (content.covers_structural || content.covers_small))
+            {
                 block_types[1] = types.intersect(TypeSet::STRUCTURAL);
             }
             std::array::from_fn(|index| FileCoverage {

@@ -121,7 +121,10 @@ fn is_depth_track<'a>(lines: impl Iterator<Item = &'a str>, last_title: Option<&
             adjoins_previous,
         });
     }
-    if numeric_lines.iter().any(|line| line.text.contains('.') || line.value.fract() > 0.0) {
+    if numeric_lines
+        .iter()
+        .any(|line| line.text.contains('.') || line.text.starts_with("0,0") || line.value.fract() > 0.0)
+    {
         // `0.0` is a usual score of BED5, and mosdepth writes `0.00`.
         let is_placeholder = |line: &NumericLine<'_>| line.has_name && matches!(line.text, "0" | "0.0");
         return last_title.is_some_and(|title| title != "score") || !numeric_lines.iter().all(is_placeholder);
@@ -325,8 +328,10 @@ mod tests {
 
     #[test]
     fn means_with_decimal_commas_are_depths() {
-        let intervals = parse_bed("1\t0\t10\tA\t0,00\n1\t50\t60\tB\t31,20").unwrap();
-        assert_eq!(intervals.excluded, [("1", Interval::new(1, 10))]);
+        for (zero, mean) in [("0,00", "31,20"), ("0,00", "31,00"), ("0,000", "31,200")] {
+            let text = format!("1\t0\t10\tA\t{zero}\n1\t50\t60\tB\t{mean}");
+            assert_eq!(parse_bed(&text).unwrap().excluded, [("1", Interval::new(1, 10))], "{text}");
+        }
     }
 
     #[test]

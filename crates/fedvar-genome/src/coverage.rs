@@ -107,13 +107,12 @@ impl RecordKinds {
         let has_other_records = self.contains(Self::VARIANT) || self.contains(Self::REFERENCE_REPEAT);
         let covers_small = self.contains(Self::SMALL) || !(has_other_records || has_copy_number_blocks);
         let has_uncalled_segment = self.contains(Self::UNCALLED_SEGMENT);
-        let covers_structural = (!covers_small && self.contains(Self::STRUCTURAL))
-            || has_uncalled_segment
-            || self.shows_structural_caller();
+        let has_structural_records = self.contains(Self::STRUCTURAL) || has_uncalled_segment;
+        let covers_structural = (!covers_small && has_structural_records) || self.shows_structural_caller();
         // Blocks keep the person of an uncalled segment from counting as reference. In a file that covers nothing,
         // they distinguish it from an empty file.
         let has_segment_blocks =
-            if covers_structural { has_uncalled_segment } else { !covers_small && self.contains(Self::SEGMENT) };
+            has_uncalled_segment || (!covers_structural && !covers_small && self.contains(Self::SEGMENT));
         FileContent {
             covers_small,
             covers_structural,
