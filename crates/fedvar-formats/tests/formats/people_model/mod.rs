@@ -99,7 +99,7 @@ impl Model {
     }
 
     /// Returns the lines that `pass_only` keeps and that have a variant for which `is_match` holds.
-    fn list_lines(&self, is_match: Predicate) -> impl Iterator<Item = (&File, &Record)> {
+    pub fn list_lines(&self, is_match: Predicate) -> impl Iterator<Item = (&File, &Record)> {
         let lines = self.files.iter().flat_map(|file| file.records.iter().map(move |record| (file, record)));
         lines.filter(|(_, record)| {
             (record.is_passing || !self.pass_only) && record.variants.iter().any(|(_, variant)| is_match(variant))

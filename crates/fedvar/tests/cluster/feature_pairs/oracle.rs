@@ -37,9 +37,15 @@ struct Lookup {
     is_listed: bool,
     has_line_call: bool,
     has_withdrawn_evidence: bool,
+    /// The variant is small, and [`Cohort::is_position_uncalled`] holds for its position.
+    is_position_uncalled: bool,
 }
 
 impl Lookup {
+    fn supports_absence(&self) -> bool {
+        (self.counts.has_genotypes() || self.has_sites_only_file) && !self.is_position_uncalled
+    }
+
     /// Returns whether a structural variant exists or is uncalled, so that it can be a related variant.
     fn is_related(&self) -> bool {
         self.counts.exists() || self.is_listed && !self.has_line_call && !self.has_withdrawn_evidence
@@ -66,6 +72,21 @@ impl Cohort<'_> {
         files.any(|file| file.people.is_empty() || file.people.iter().any(|person| self.people.contains(person)))
     }
 
+    /// Returns whether the small variants at `position`, in the dataset's assembly, have lines with GT and no call,
+    /// every covered person is on those lines, and nobody is called in a reference block there.
+    fn is_position_uncalled(&self, position: u64) -> bool {
+        let model = &self.dataset.model;
+        let is_match = &|variant: &Variant| variant.position == position && !is_structural(variant);
+        let lines = model.list_lines(is_match).filter(|(_, record)| !record.is_uncounted_evidence);
+        let is_counted = |person: &&u32| self.people.contains(person);
+        let listed_people = BTreeSet::from_iter(lines.flat_map(|(file, _)| &file.people).filter(is_counted));
+        let files = model.list_covering_files(Interval::new(position, position), &[false]);
+        let locus = Variant { position, reference: "A".into(), alternate: "T".into(), end: position };
+        !listed_people.is_empty()
+            && model.count_people(&self.people, &locus, is_match).called_sample_count == 0
+            && files.flat_map(|file| &file.people).filter(is_counted).all(|person| listed_people.contains(person))
+    }
+
     /// `variant` and `is_match` are in the query's assembly.
     fn look_up_variant(&self, variant: &Variant, is_match: Predicate) -> Lookup {
         let (model, is_lifted) = (&self.dataset.model, self.dataset.is_lifted);
@@ -81,6 +102,7 @@ impl Cohort<'_> {
             is_listed: model.is_listed(&self.people, is_match),
             has_line_call: model.has_line_call(&self.people, is_match),
             has_withdrawn_evidence: model.has_withdrawn_evidence(&self.people, is_match),
+            is_position_uncalled: !is_structural(&local) && self.is_position_uncalled(local.position),
             ..Lookup::default()
         };
         for &person in &self.people {
@@ -328,8 +350,7 @@ impl<'a> Oracle<'a> {
         let evidence = Evidence {
             has_hit,
             is_filtered,
-            lacks_genotypes: !is_filtered
-                && !has_lookup(|lookup| lookup.counts.has_genotypes() || lookup.has_sites_only_file),
+            lacks_genotypes: !is_filtered && !has_lookup(Lookup::supports_absence),
             is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
             has_related_variants: related_lookups
                 .iter()
@@ -404,7 +425,9 @@ impl<'a> Oracle<'a> {
                     list_counts().filter(is_selected).count() >= required_count
                 };
                 sample_count += usize::from(has_entries(|counts| counts.count_samples() > 0));
-                is_genotyped |= has_entries(|counts| counts.has_genotypes());
+                let has_genotype =
+                    |lookup: &&Lookup| lookup.person_counts[index].has_genotypes() && !lookup.is_position_uncalled;
+                is_genotyped |= lookups.iter().filter(has_genotype).count() >= required_count;
                 if has_entries(|counts| counts.carrier_count > 0) {
                     carrier_count += 1;
                     allele_count +=
@@ -439,8 +462,12 @@ impl<'a> Oracle<'a> {
 
     fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
         let (kind, types) = (self.question.kind, self.list_types());
-        let has_genotypes = |Cohort { dataset, people, .. }: &Cohort| {
+        let has_genotypes = |cohort @ Cohort { dataset, people, .. }: &Cohort| {
             let can_keep_small = types.contains(&false);
+            let is_one_position = matches!(regions, [region] if region.start == region.end);
+            if can_keep_small && is_one_position && cohort.is_position_uncalled(regions[0].start) {
+                return false;
+            }
             let types = if can_keep_small { &[false] } else { types };
             let is_kept = &|variant: &Variant| self.is_kept(variant) && !(can_keep_small && is_structural(variant));
             regions.iter().any(|&region| dataset.model.has_filtered_genotypes(people, region, types, is_kept))
