@@ -40,4 +40,16 @@ Open: a change under an unknown title is not compared. `test_change_under_an_unk
 Tests: `test_change_that_contradicts_the_identifier_is_refused`, `private_cells_that_resemble_variants` and `unversioned_transcript_beside_coordinates`.
 
 A later tester generated `GENE c.` changes on other transcripts than the main one. Of 480 correct rows, 59 are refused, as before. Of 480 contradicting rows,
-90 are answered for their rsID, where 271 were. No further fix was tried.
+90 are answered for their rsID, where 271 were.
+
+## A position that the main transcript lacks
+
+Cause: a `GENE c.` change past the main transcript's coding sequence, or at another transcript's exon edge, did not map, and was ignored.
+
+Fix: if the rsID lies within that transcript, the change is compared on every transcript there, as a change without a gene is.
+A correct change also fails to map in a promoter (`TERT c.-124C>T`) or on a gapped transcript, and another transcript could give its number another position.
+Those are therefore still not compared, nor is a change whose gene has no main transcript.
+
+Cost: a correct row is refused if the annotation lacks its transcript, and its position maps only on a third one.
+
+Test: `test_change_on_another_transcript_is_compared`.

@@ -36,7 +36,8 @@ fn compute_site(locus: &Locus) -> Interval {
 impl TargetResolver<'_> {
     /// A notation that the assembly cannot resolve contradicts nothing, because `locus` does not depend on it.
     ///
-    /// The exception is a change with another REF or an unknown gene beside a queried rsID, which states no allele.
+    /// The exception is a change with another REF, an unknown gene or a position of another transcript beside a queried
+    /// rsID, which states no allele.
     pub(super) async fn check_other_spellings(
         &self,
         contig: &TargetContig,
@@ -69,7 +70,12 @@ impl TargetResolver<'_> {
                     let result = self.resolve_on_any_version(&variant, is_identifier_queried).await;
                     let has_error = |code: &str| result.as_ref().is_err_and(|error| error.code == code);
                     let is_mismatch = has_error("reference_mismatch");
-                    if is_identifier_queried && (is_mismatch || has_error("unknown_gene")) {
+                    if is_identifier_queried
+                        && (is_mismatch
+                            || has_error("unknown_gene")
+                            || has_error("unmappable_position")
+                                && self.can_describe_locus(contig, locus, text, &variant).await?)
+                    {
                         self.check_on_any_transcript(contig, locus, text, &variant, is_mismatch).await?;
                     }
                     result
@@ -94,6 +100,27 @@ impl TargetResolver<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the transcript of `variant` would map `text` if that were its notation of `locus`.
+    ///
+    /// It would not for a promoter's position, a gapped alignment, or a `c.*` position without a known stop codon.
+    async fn can_describe_locus(
+        &self,
+        contig: &TargetContig,
+        locus: &Locus,
+        text: &str,
+        variant: &TranscriptText<'_>,
+    ) -> Result<bool, QueryError> {
+        let annotation = self.open_annotation().await?;
+        let copies = self.find_transcript(&annotation, &variant.names).unwrap_or_default();
+        Ok(copies
+            .into_iter()
+            .filter(|copy| copy.contig == contig.key)
+            .filter_map(|copy| copy.alignment.as_ref())
+            .filter(|alignment| alignment.has_stop_codon || !text.contains('*'))
+            .filter_map(|alignment| alignment.exons.iter().copied().reduce(Interval::enclose))
+            .any(|span| span.contains(compute_site(locus))))
     }
 
     /// The annotation's versions stand in for an omitted version, and beside a queried rsID also for another one.
