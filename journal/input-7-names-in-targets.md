@@ -32,3 +32,18 @@ Open: the word is still sent, and is in its owner's result until that expires or
 version 0.2. `test_name_in_the_gene_column` is expected to fail.
 
 Tests: `tests/interfaces/test_unknown_genes.py`.
+
+## Other notations and fields
+
+Finder: the tester of that fix. `Smith p.Thr3Ala` in `variants` stayed in the audit log. So did a name alone, as a contig, or beside any other
+notation, and one after `ALSO=` in `variant` or `target`, which a steward also sees.
+
+Cause: only the words before a `c.` or `n.` change were looked up, and only in a list.
+
+Fix: so are the words before a `p.` or `r.` change, and any word of letters that is no sequence of bases and no part of a notation. A single variant
+is redacted like a list's entry. The budget counts a request's original size.
+Redacting every invalid entry was rejected: after a takeover, a mistyped position would lose its text and its cause.
+
+Cost: more invalid entries show the placeholder after a takeover. A date, a number, and a word with a digit outside a gene's position are still stored.
+
+Tests: `test_audit_log_has_no_name_in_any_notation`, `test_audit_log_has_no_name_beside_a_single_variant` and `test_entries_without_names_are_stored_unchanged`.

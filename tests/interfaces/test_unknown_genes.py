@@ -66,3 +66,82 @@ def test_idempotency_key_applies_to_a_list_with_an_unknown_gene(service, index):
     assert submit_list(service, ENTRIES, key)["id"] == submit_list(service, ENTRIES, key)["id"]
     changed = [*ENTRIES[:index], ENTRIES[index].replace("7A>G", "7A>C"), *ENTRIES[index + 1 :]]
     assert submit_list(service, changed, key)["error"]["code"] == "idempotency_key_reused"
+
+
+def fetch_stored_request(service, document):
+    page = service.administer("GET", "/v1/audit?user=researcher&limit=3", None)
+    [request] = [record["query"] for record in page["entries"] if record["query_id"] == document["id"]]
+    return request
+
+
+@pytest.mark.parametrize(
+    "notation",
+    [
+        "Surname p.Thr3Ala",
+        "Surname2:p.(Thr3Ala)",
+        "SURNAME r.7a>g",
+        "Surname g.101A>G",
+        "Surname m.101A>G",
+        "Surname T3A",
+        "Surname 7A>G",
+        "Surname",
+        "Surname-101-A-G",
+        "Surname_17_101_A_G",
+        "Surname 17-101-A-G",
+        "rs11 Surname",
+        "ABC1 c.7A>G Surname",
+        "ABC1 p.Thr3Ala (Surname)",
+        "A B C D Surname c.7A>G",
+        "Surname (invalid ALT)",
+        "Anna T3A",
+        "TANG p.Thr3Ala",
+        "王 rs11",
+    ],
+)
+def test_audit_log_has_no_name_in_any_notation(service, notation):
+    variants = ["ABC1:c.7A>C", notation, f"17-101-A-G ALSO={notation}"]
+    key = notation.encode().hex()
+    document = submit_list(service, variants, key)
+    assert submit_list(service, variants, key)["id"] == document["id"]
+    stored = fetch_stored_request(service, document)["variants"]
+    assert [entry.split("#")[0] for entry in stored] == [variants[0], "unknown gene ", "17-101-A-G ALSO=unknown gene "]
+    for result in (document["result"], service.run_query(kind="count", variants=stored)["result"]):
+        assert [answer.get("verdict") for answer in result["variants"]] == ["absent", None, "present"]
+
+
+def test_entries_without_names_are_stored_unchanged(service):
+    variants = [
+        "17-101-A-G ALSO=rs11 ALSO=NM_000001.2(ABC1):c.7A>G ALSO=NC_000017.11:g.101A>G ALSO=c.7A>G",
+        "ABC1 p.Thr3Ala",
+        "NP_000001.1:p.(Thr3Ala)",
+        "ABC1 c.7C>G (p.Thr3Ala), heterozygous",
+        "NM_000009.1:c.7_8delinsTT",
+        "chrX-101-ACGT-A",
+        "ChrX:g.101del",
+        "chrEBV-101-A-G",
+        "chrUn_KI270742v1-101-A-G",
+        "chr1_KI270706v1_random-101-A-G",
+        "17-999999-N-<DUP:TANDEM> END=1000000",
+        "17-101-A-nan",
+        "rs99",
+        "#N/A",
+        "row 12 (several transcripts)",
+    ]
+    document = service.run_query(kind="count", variants=variants)
+    assert fetch_stored_request(service, document)["variants"] == variants
+
+
+@pytest.mark.parametrize("field", ["variant", "target"])
+@pytest.mark.parametrize("variant", ["rs11", "17:101:A:G", "17 101 A G", "ABC1:c.7A>G"])
+def test_audit_log_has_no_name_beside_a_single_variant(service, field, variant):
+    def submit_variant(name):
+        headers = {"Authorization": f"Bearer {service.token}", "Idempotency-Key": field + variant.replace(" ", "_")}
+        request = {"kind": "count", "assembly": "GRCh38", field: f"{variant} ALSO={name} c.7A>G"}
+        return urllib3.request("POST", f"{service.url}/v1/queries?wait=60", json=request, headers=headers).json()
+
+    document = submit_variant("Surname")
+    assert submit_variant("Surname")["id"] == document["id"]
+    assert submit_variant("Forename")["error"]["code"] == "idempotency_key_reused"
+    stored = fetch_stored_request(service, document)[field]
+    assert stored.startswith(f"{variant} ALSO=unknown gene #")
+    assert service.run_query(kind="count", **{field: stored})["query"]["variant"] == document["query"]["variant"]

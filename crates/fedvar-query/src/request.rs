@@ -135,11 +135,20 @@ pub(crate) fn encode_versioned(request: &StoredRequest) -> Bytes {
     codec::encode_after(vec![FORMAT_VERSION], request).into()
 }
 
-/// Encodes `request` with each of `redacted_entries` at its index in `variants`.
+/// Returns `variants`, or the text of `variant` or `target` as the only entry.
+fn get_entries_mut(request: &mut QueryRequest) -> &mut [String] {
+    match (&mut request.variants, &mut request.variant) {
+        (Some(entries), _) => entries,
+        (_, Some(entry)) => std::slice::from_mut(entry),
+        _ => request.target.as_mut_slice(),
+    }
+}
+
+/// Encodes `request` with each of `redacted_entries` at its index.
 pub(crate) fn encode_redacted(request: &StoredRequest, redacted_entries: &[(usize, String)]) -> Bytes {
     let mut request = Cow::Borrowed(request);
     for (index, entry) in redacted_entries {
-        request.to_mut().request.variants.as_mut().expect("only a list has entries")[*index].clone_from(entry);
+        get_entries_mut(&mut request.to_mut().request)[*index].clone_from(entry);
     }
     encode_versioned(&request)
 }
@@ -200,10 +209,10 @@ pub fn decode_request(stored_request: &[u8]) -> Result<QueryRequest, QueryError>
 /// Refuses `request` unless it equals the stored request that first used its idempotency key.
 pub(crate) fn check_repeated_request(first_request: &[u8], request: &QueryRequest) -> Result<(), QueryError> {
     // Both pass through the same encoding, so that the rounding of a number cannot make them differ.
-    let repeated: QueryRequest =
+    let mut repeated: QueryRequest =
         serde_json::to_vec(request).and_then(|json| serde_json::from_slice(&json)).map_err(QueryError::internal)?;
     let mut first = decode_request(first_request)?;
-    for (stored_entry, entry) in first.variants.iter_mut().flatten().zip(repeated.variants.iter().flatten()) {
+    for (stored_entry, entry) in get_entries_mut(&mut first).iter_mut().zip(get_entries_mut(&mut repeated)) {
         if matches_stored_entry(stored_entry, entry) {
             stored_entry.clone_from(entry);
         }

@@ -54,6 +54,12 @@ impl RowError {
         format!("row {row_number}{suffix}")
     }
 
+    /// Returns whether `entry` has only the text of [`Self::format_entry`].
+    pub fn is_formatted_entry(entry: &str) -> bool {
+        let row_number = entry.split(' ').nth(1).and_then(|word| word.parse().ok());
+        Self::from_entry(entry).zip(row_number).is_some_and(|(error, number)| error.format_entry(number) == entry)
+    }
+
     pub(super) fn from_entry(entry: &str) -> Option<Self> {
         SUFFIXES.iter().find(|(_, suffix)| entry.ends_with(suffix)).map(|(error, _)| *error)
     }

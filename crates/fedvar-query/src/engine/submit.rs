@@ -16,7 +16,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
-use crate::request::{StoredRequest, append_catalog_version, check_repeated_request, encode_redacted};
+use crate::request::{
+    StoredRequest, append_catalog_version, check_repeated_request, encode_redacted, encode_versioned,
+};
 use crate::{ErrorKind, QueryError};
 
 /// The audit log keeps a whole request, so its bytes beyond this size count against the budget of variants.
@@ -120,7 +122,9 @@ impl QueryEngine {
             if self.0.ledger.has_command_version(3) { &plan.target.redacted_entries[..] } else { &[] };
         let user = stored_request.principal.user.clone();
         let encoded_request = encode_redacted(&stored_request, redacted_entries);
-        let charged_size = encoded_request.len().saturating_sub(FREE_REQUEST_SIZE);
+        // The result keeps the text of redacted entries.
+        let original_size = if redacted_entries.is_empty() { 0 } else { encode_versioned(&stored_request).len() };
+        let charged_size = encoded_request.len().max(original_size).saturating_sub(FREE_REQUEST_SIZE);
         let locus_count = plan.target.loci.len().max(charged_size / REQUEST_BYTES_PER_LOCUS) as u64;
         self.0.variant_budget.check_amount(&user, locus_count)?;
         if plan.echo.kind == QueryKind::Records {

@@ -79,7 +79,7 @@ pub(crate) struct Target {
     /// Sorted and distinct. Regions neither overlap nor touch.
     pub loci: Vec<Locus>,
     pub lifts: Vec<LiftedLoci>,
-    /// The index of each entry with an unknown gene, and the text that the stored request has instead.
+    /// The index of each entry with an unknown gene, or 0 for one variant, and the text that is stored instead.
     pub redacted_entries: Vec<(usize, String)>,
 }
 
@@ -145,8 +145,10 @@ impl TargetResolver<'_> {
         }
         if let Some(text) = &mut echo.variant {
             let (contig, locus) = self.resolve_variant(text).await.map_err(|error| error.in_field("variant", text))?;
+            let redacted_entries = Vec::from_iter(self.redact_entry(text, true).await.map(|entry| (0, entry)));
             *text = format_locus(&contig, &locus);
-            return self.lift_target(Target::new(TargetForm::Variant, vec![contig], vec![locus])).await;
+            let target = Target { redacted_entries, ..Target::new(TargetForm::Variant, vec![contig], vec![locus]) };
+            return self.lift_target(target).await;
         }
         if let Some(texts) = &mut echo.variants {
             return self.lift_target(self.resolve_variant_list(texts, echo.combine.is_some()).await?).await;

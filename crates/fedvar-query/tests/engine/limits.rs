@@ -42,7 +42,8 @@ async fn rows_of_repeated_entries_are_limited() {
 #[tokio::test(start_paused = true)]
 async fn query_with_an_oversized_document_ends_and_can_be_cancelled() {
     let cluster = Cluster::start(create_datasets()).await;
-    let (mut random, characters) = (StdRng::seed_from_u64(1), Uniform::new('#', '[').unwrap());
+    // An entry without letters is stored whole.
+    let (mut random, characters) = (StdRng::seed_from_u64(1), Uniform::new('!', 'A').unwrap());
     let mut variants: Vec<_> = (0..300).map(|_| characters.sample_string(&mut random, 100_000)).collect();
     variants.push("chr1:100:A:G".into());
     let request = json!({"kind": "exists", "variants": variants});

@@ -1,6 +1,8 @@
-//! Keeps a list's unknown genes, which can be people's names, out of the stored request and thus of the audit log.
+//! Keeps unknown genes and other words, which can be people's names, out of the stored request and thus of the audit log.
 
-use fedvar_genome::target::{OTHER_SPELLING_PREFIX, PastedTarget, is_accession, is_name_separator};
+use fedvar_genome::target::{
+    OTHER_SPELLING_PREFIX, PastedTarget, RowError, VariantSpelling, is_accession, is_name_separator, parse_spelling,
+};
 use fedvar_protocol::placement::hash_text;
 use fedvar_reference::{Annotation, is_transcript_accession};
 use itertools::{EitherOrBoth, Itertools};
@@ -13,6 +15,14 @@ use crate::QueryError;
 const PLACEHOLDER_PREFIX: &str = "unknown gene #";
 /// A genomic sequence, a transcript, and a gene on each side of them.
 const MAX_NAME_COUNT: usize = 4;
+/// Bounds the time for one notation. With more possible names, it is not stored.
+const MAX_LOOKUP_COUNT: usize = 16;
+/// The words without a digit in accessions, contigs, changes and their remarks.
+const NOTATION_WORDS: &str = "ng nw nm nr np xm xr xp lrg hgnc chr chrx chry chrm chrmt mt xy un hla alt fix \
+    decoy patch random del dup ins inv delins cnv bnd end fs het hom hemi heterozygous homozygous hemizygous \
+    mosaic likely pathogenic benign vus";
+/// The accessions of a gene's region and of a protein, which no annotation has.
+const SEQUENCE_PREFIXES: [&str; 4] = ["NG_", "NP_", "XP_", "ENSP0"];
 
 /// The checksum detects another request under the same idempotency key. With 16 bits, it identifies no name.
 fn format_placeholder(text: &str) -> String {
@@ -43,19 +53,49 @@ pub(crate) fn matches_stored_entry(stored_entry: &str, entry: &str) -> bool {
 pub(super) fn check_placeholder(entry: &str) -> Result<(), QueryError> {
     if entry.starts_with(PLACEHOLDER_PREFIX) {
         let message =
-            "a gene or transcript of the entry is not in the assembly's annotation, so its text was not stored";
+            "a word of the entry is no gene, transcript or contig of the assembly, so its text was not stored";
         return Err(QueryError::unanswerable("unknown_gene", message));
     }
     Ok(())
 }
 
-/// Returns the words before a `c.` or `n.` change, also an invalid one, except for accessions.
+/// Returns the words before a `c.`, `n.`, `p.` or `r.` change, also an invalid one, except for accessions.
 fn list_gene_names(spelling: &str) -> Vec<&str> {
     let mut words: Vec<_> =
         spelling.split(is_name_separator).filter(|word| !word.is_empty()).take(MAX_NAME_COUNT + 1).collect();
-    words.truncate(words.iter().position(|word| is_transcript_change(word)).unwrap_or(0));
-    words.retain(|word| !is_accession(word) && !word.starts_with("NG_") && !is_transcript_id(word));
+    let is_product_change = |word: &str| matches!(word.as_bytes(), [b'p' | b'P' | b'r' | b'R', b'.', ..]);
+    words.truncate(words.iter().position(|word| is_transcript_change(word) || is_product_change(word)).unwrap_or(0));
+    let is_sequence =
+        |word: &str| is_accession(word) || SEQUENCE_PREFIXES.iter().any(|prefix| word.starts_with(prefix));
+    words.retain(|word| !is_sequence(word) && !is_transcript_id(word));
     words
+}
+
+/// Returns whether a part of `text` between punctuation has only letters, and is neither bases nor a notation's word.
+fn has_free_text(text: &str) -> bool {
+    let has_only = |part: &str, letters: &str| part.chars().all(|letter| letters.contains(letter));
+    text.split(|character: char| !character.is_alphanumeric()).any(|part| {
+        part.len() > 1
+            && part.chars().all(char::is_alphabetic)
+            && !has_only(part, "ACGTN")
+            && !has_only(part, "acgtn")
+            && !matches!(part.as_bytes(), [b'c', b'h', b'r', b'A'..=b'Z', ..])
+            && !NOTATION_WORDS.split(' ').any(|word| word.eq_ignore_ascii_case(part))
+    })
+}
+
+/// Returns the words of `spelling` that can be a person's name, unless the assembly has them.
+fn list_possible_names(spelling: &str) -> Vec<&str> {
+    let mut names = list_gene_names(spelling);
+    if !has_free_text(spelling) || RowError::is_formatted_entry(spelling) {
+        return names;
+    }
+    let text = match parse_spelling(spelling) {
+        Ok(VariantSpelling::Genomic(variant)) => variant.contig,
+        _ => spelling,
+    };
+    names.extend(text.split(is_name_separator).filter(|word| has_free_text(word)).take(MAX_LOOKUP_COUNT + 1));
+    names
 }
 
 fn is_annotated(annotation: &Annotation, name: &str) -> bool {
@@ -69,7 +109,7 @@ impl TargetResolver<'_> {
     pub(super) async fn redact_entry(&self, entry: &str, is_resolved: bool) -> Option<String> {
         let mut unknown_indexes = Vec::new();
         for (index, spelling) in entry.split(OTHER_SPELLING_PREFIX).enumerate().skip(usize::from(is_resolved)) {
-            if spelling.contains('.') && self.has_unknown_gene(&PastedTarget::new(spelling).text).await {
+            if self.has_unknown_gene(&PastedTarget::new(spelling).text).await {
                 if !is_resolved {
                     return Some(self.redact_invalid_entry(entry).await);
                 }
@@ -94,7 +134,11 @@ impl TargetResolver<'_> {
     }
 
     async fn has_unknown_gene(&self, spelling: &str) -> bool {
-        let names = list_gene_names(spelling);
+        let mut names = list_possible_names(spelling);
+        if names.len() > MAX_LOOKUP_COUNT {
+            return true;
+        }
+        names.retain(|name| !self.is_contig(name));
         !names.is_empty()
             && !self
                 .open_annotation()
