@@ -4,6 +4,9 @@
 
 **Cause.** A line with the ALT `.` on which everybody is called had no row, so a lookup saw only the indel.
 
-**Open.** The decoder could store such a line if another line at its position has an uncalled sample. Ignoring indels would restore a wrong "absent" where the indel's line is the only one of its base.
+**Fix.** That of count-39: the called line has a row where a small variant's line of the same file has an uncalled sample. The indel itself stays inconclusive.
+Ignoring indels would restore a wrong "absent" where the indel's line is the only one of its base.
 
-**Test.** `test_reference_call_beside_an_uncalled_indel` in `tests/known_bugs`, an expected failure.
+**Cost.** As for count-39. The answer is still inconclusive if the reference call is in another file, or if the indel left-aligns before its own line.
+
+**Test.** `test_reference_call_beside_an_uncalled_indel` in `test_overlapping_lines.py`.

@@ -58,3 +58,32 @@ def test_row_of_a_deletion_that_reaches_into_a_target_counts_uncalled_people(fed
     for source in write_sources(federation, [federation.write_vcf("panel", "A B", records)]):
         assert register_source(federation, source, targets="targets.bed").returncode == 0
         repeat_until_hot(federation, check_answers, ["chr1:90-110"])
+
+
+def test_reference_call_inside_an_uncalled_line(federation):
+    records = [format_snv(10), format_line(118, "CCAA .", "./."), format_line(120, "A .", "0/0")]
+    records += [format_line(200, "A .", "0"), format_line(200, "AAC .", "./.")]
+    records += [format_line(299, "AAA .", "0/0/0"), format_line(300, "A .", "./.")]
+    called, missing, unlisted = [2, 0, 0, 0.5], [1, 1, 0, 1.0, 2], [1, 0, 1, 0.5, 2]
+    expected = {120: [*called, 4], 121: missing, 200: [*called, 3], 201: missing, 299: unlisted, 300: [*called, 5]}
+    names = [federation.write_vcf("A", "A", map(format_snv, expected)), federation.write_vcf("B", "B", records)]
+
+    def check_answers():
+        rows = federation.get_result(kind="records", region="chr1:120-400")["records"]
+        for row, (position, expected_counts) in zip(rows, expected.items(), strict=True):
+            for counts in (row, federation.get_result(variant=f"chr1:{position}:A:G")):
+                assert [counts[field] for field in [*COUNT_FIELDS, "allele_number"]] == expected_counts, (source, row)
+        result = federation.get_result(kind="records", region="chr1:120-400", filter={"max_carrier_frequency": 0.6})
+        assert [row["position"] for row in result["records"]] == [120, 200, 299, 300], source
+
+    for source in write_sources(federation, names):
+        assert register_source(federation, source).returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:5-400"])
+
+
+def test_reference_call_beside_an_uncalled_indel(federation):
+    records = [format_line(200, "A .", "0/0 0/0"), format_line(200, "AC A")]
+    records += [format_line(300, "AAA GCC"), format_line(301, "A .", "0/0 0/0")]
+    check_snv_verdicts(federation, records, {200: "absent", 301: "absent", 302: "inconclusive"})
+    for request in ({"variant": "chr1:200:AC:A"}, {"region": "chr1:200-200"}):
+        assert federation.get_result(**request)["verdict"] == "inconclusive"

@@ -19,15 +19,18 @@ def test_missing_call_of_a_withdrawn_person(federation):
     check_promise(counts[0] == counts[1], counts)
 
 
-@mark_known_bug("absent-54: an uncalled indel overrules the reference calls at its anchor base")
-def test_reference_call_beside_an_uncalled_indel(federation):
-    records = [format_snv(100), "chr1 200 . A . . PASS . GT 0/0", "chr1 200 . AC A . PASS . GT ./."]
-    federation.add_dataset(federation.write_vcf("A", "A", records))
-    verdict = federation.get_result(variant="chr1:200:A:T")["verdict"]
-    check_promise(verdict == "absent", verdict)
-
-
 @mark_known_bug("absent-55: the uncalled people on a line with only the ALT `*` are reference")
 def test_uncalled_line_with_a_spanning_deletion_allele(federation):
     federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 200 . A * . PASS . GT ./."]))
     federation.check_not_absent(variant="chr1:200:A:T")
+
+
+@mark_known_bug("count-39: an uncalled line without an ALT overrides the person's reference call in another file")
+def test_reference_call_in_another_file_than_an_uncalled_line(federation):
+    names = [federation.write_vcf("A", "A", [format_snv(120)])]
+    for name, call in [("B1", "./."), ("B2", "0/0")]:
+        names.append(federation.write_vcf(name, "B", [format_snv(10), f"chr1 120 . A . . PASS . GT {call}"]))
+    federation.add_dataset(*names)
+    result = federation.get_result(variant="chr1:120:A:G")
+    assert result["carrier_count"] == 1
+    check_promise(result["carrier_frequency"] == 0.5, result)

@@ -41,12 +41,3 @@ def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
     check_promise(result["verdict"] == "absent", result)
-
-
-@mark_known_bug("count-39: an uncalled line without an ALT overrides the same person's reference call")
-def test_reference_call_inside_an_uncalled_line(federation):
-    records = [format_snv(10), "chr1 118 . CCAT . . PASS . GT ./.", "chr1 120 . A . . PASS . GT 0/0"]
-    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(120)]), federation.write_vcf("B", "B", records))
-    result = federation.get_result(variant="chr1:120:A:G")
-    assert result["carrier_count"] == 1
-    check_promise(result["carrier_frequency"] == 0.5, result)

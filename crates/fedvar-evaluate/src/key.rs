@@ -55,7 +55,7 @@ impl<'a> RowKey<'a> {
         Variant { position: self.span.start, reference, alternate, end: self.span.end }
     }
 
-    /// Such a row has the people on a record with the ALT `.` or `*`, at whose position somebody has no call.
+    /// Such a row has the people on a record with the ALT `.`, at whose bases a line has an uncalled sample.
     #[inline]
     pub fn is_invariant(&self) -> bool {
         self.reference == self.alternate

@@ -13,6 +13,7 @@ mod error;
 mod genotypes;
 mod header;
 mod index;
+mod line_overlaps;
 #[cfg(target_arch = "x86_64")]
 mod mask;
 mod records;

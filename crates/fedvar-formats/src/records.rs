@@ -13,6 +13,7 @@ use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
+use crate::line_overlaps::{LineOverlaps, ReferenceCalls};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -50,6 +51,8 @@ pub struct Records {
     /// Those of the records in `outlines`.
     pub breakend_links: Vec<BreakendLink>,
     pub(crate) batches: Vec<RecordBatch>,
+    pub(crate) line_overlaps: LineOverlaps,
+    sample_count: u32,
     memory_size: usize,
 }
 
@@ -59,10 +62,12 @@ impl Records {
         batch: RecordBatch,
         outlines: Vec<RecordOutline>,
         breakend_links: Vec<BreakendLink>,
+        line_overlaps: LineOverlaps,
     ) -> Self {
+        let sample_count = batch.sample_count;
         let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*breakend_links);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
-        Self { statistics, outlines, breakend_links, batches, memory_size }
+        Self { statistics, outlines, breakend_links, batches, line_overlaps, sample_count, memory_size }
     }
 
     /// Returns the called spans, if the decoder `keeps_spans`.
@@ -88,6 +93,14 @@ impl Records {
         self.outlines.extend(next.outlines);
         self.breakend_links.extend(next.breakend_links);
         self.memory_size += next.memory_size;
+        self.sample_count = self.sample_count.max(next.sample_count);
+        let mut batch = RecordBatch::new(self.sample_count);
+        self.line_overlaps.append(next.line_overlaps, &mut batch);
+        self.line_overlaps.remove_inner_bases(statistics.last_position);
+        if !batch.alleles.is_empty() {
+            self.memory_size += batch.memory_size();
+            self.batches.push(batch);
+        }
         require_memory_limit(self.memory_size)
     }
 }
@@ -220,6 +233,15 @@ impl RecordBatch {
                 genotype_hashes: 0..0,
             });
         }
+    }
+
+    /// Sets the calls of the last allele.
+    pub fn store_reference_calls(&mut self, calls: &ReferenceCalls) {
+        let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
+        sets[CallClass::SinglyCalled as usize] = self.store_set(&calls.singly_called_bitmap);
+        let polyploid_calls = append_items(&mut self.polyploid_calls, &calls.polyploid_calls);
+        self.get_last_alleles(1)[0].calls =
+            Some(StoredCalls { sets, carriers: 0..0, polyploid_calls, evidence_columns: 0..0, genotype_hashes: 0..0 });
     }
 
     /// Finds the samples that carry several symbolic ALTs of one type among the last alleles, which are of one record.

@@ -23,6 +23,7 @@ use super::fields::{
     parse_symbolic_link, restore_brackets,
 };
 use crate::genotypes::{GenotypeError, Genotypes};
+use crate::line_overlaps::{LineOverlaps, ReferenceCalls};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
 
@@ -107,6 +108,7 @@ pub(super) struct RecordCollector<'a> {
     batch: RecordBatch,
     outlines: Vec<RecordOutline>,
     breakend_links: Vec<BreakendLink>,
+    line_overlaps: LineOverlaps,
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
@@ -137,6 +139,7 @@ impl<'a> RecordCollector<'a> {
             batch: RecordBatch::new(decoder.sample_count),
             outlines: Vec::new(),
             breakend_links: Vec::new(),
+            line_overlaps: LineOverlaps::default(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
@@ -279,11 +282,18 @@ impl<'a> RecordCollector<'a> {
     fn store_implied_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) {
         if let Some(variant) = self.invariant_allele.take() {
             if has_genotypes && self.genotypes.has_uncalled_sample() {
+                self.add_uncalled_bases(variant.span());
                 // FILTER does not turn a missing call into a reference call.
                 self.batch.push_allele(variant, VariantAttributes::default(), true);
                 // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
                 self.genotypes.carriers.clear();
                 self.batch.store_calls(&[2], self.genotypes);
+            } else if has_genotypes {
+                self.line_overlaps.remove_inner_bases(variant.position);
+                for (position, base) in (variant.position..).zip(variant.reference.bytes()) {
+                    let calls = ReferenceCalls::new(base, self.genotypes);
+                    self.line_overlaps.add_base((position, Some(calls)), &mut self.batch);
+                }
             }
             return;
         }
@@ -298,6 +308,12 @@ impl<'a> RecordCollector<'a> {
             self.selected_alleles = vec![1];
             self.store_unconfirmed_alleles();
         }
+    }
+
+    /// Registers `span`, a part of the current record's short REF, as that of a line with an uncalled sample.
+    fn add_uncalled_bases(&mut self, span: Interval) {
+        self.line_overlaps.remove_inner_bases(self.record.outline.span.start);
+        (span.start..=span.end).for_each(|position| self.line_overlaps.add_base((position, None), &mut self.batch));
     }
 
     /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
@@ -546,6 +562,16 @@ impl<'a> RecordCollector<'a> {
             if self.record.has_symbolic_allele && self.selected_alleles.len() > 1 {
                 self.batch.store_genotype_hashes(self.selected_alleles.len());
             }
+            let (record_span, end_index) = (self.record.outline.span, self.batch.alleles.len());
+            let is_small = !self.record.has_symbolic_allele && record_span.base_count() <= MIN_STRUCTURAL_LENGTH;
+            if is_small && self.genotypes.has_uncalled_sample() {
+                for index in end_index - self.selected_alleles.len()..end_index {
+                    // Only the bases in both spans are seen by every decoder whose intervals contain them.
+                    if let Some(span) = self.batch.alleles[index].variant.span().intersect(record_span) {
+                        self.add_uncalled_bases(span);
+                    }
+                }
+            }
         } else {
             let allele_counts = parse_allele_counts(site);
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
@@ -585,7 +611,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links)
+        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links, self.line_overlaps)
     }
 }
 

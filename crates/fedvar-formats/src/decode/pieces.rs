@@ -188,7 +188,8 @@ impl RangeAssembler {
 
     /// Removes the records decoded so far, which bounds the memory of a long scan.
     pub fn take_records(&mut self) -> Records {
-        let records = std::mem::take(&mut self.records);
+        let mut records = std::mem::take(&mut self.records);
+        self.records.line_overlaps = std::mem::take(&mut records.line_overlaps);
         self.records.statistics.last_position = records.statistics.last_position;
         records
     }

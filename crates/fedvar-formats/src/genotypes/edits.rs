@@ -25,7 +25,7 @@ impl Genotypes {
     }
 
     pub fn has_uncalled_sample(&self) -> bool {
-        (0..self.sample_count).any(|column| self.contains(CallClass::Uncalled, column))
+        self.get_bitmap(CallClass::Uncalled).iter().any(|&word| word != 0)
     }
 
     /// Leaves only the carriers of any ALT without a call, and makes every other sample reference.

@@ -56,7 +56,7 @@ pub(crate) struct Carrier {
 }
 
 /// A call with three or more called alleles.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PolyploidCall {
     pub column: u32,
     pub called_count: u8,

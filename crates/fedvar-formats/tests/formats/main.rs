@@ -3,6 +3,7 @@
 mod evaluation;
 mod fixture;
 mod invalid_input;
+mod line_overlaps;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 mod naive;
 mod people;

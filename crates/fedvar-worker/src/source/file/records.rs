@@ -174,9 +174,17 @@ pub(super) async fn read_part(
         _ => {
             let decodes = stream::iter(ranges).map(|range| decoder.decode_range(range));
             let records = decodes.buffer_unordered(MAX_CONCURRENT_RANGE_COUNT);
-            records.map_ok(|records| (part.file_number, records)).try_collect().await
+            records.try_collect().await.and_then(join_records).map(|records| vec![(part.file_number, records)])
         }
     };
     dataset.versions.record_outcome(id, start_time, &outcome);
     outcome.map_err(|error: FileError| error.into_task_error(&file.data.path))
+}
+
+/// Joins the ranges of one file, because overlapping lines can be in different ranges.
+fn join_records(mut parts: Vec<Records>) -> Result<Records, FileError> {
+    let mut records = Records::default();
+    parts.sort_by_key(|part| (part.statistics.first_position, part.statistics.last_position));
+    parts.into_iter().try_for_each(|part| records.append(part))?;
+    Ok(records)
 }
