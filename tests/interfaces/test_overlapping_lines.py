@@ -87,3 +87,19 @@ def test_reference_call_beside_an_uncalled_indel(federation):
     check_snv_verdicts(federation, records, {200: "absent", 301: "absent", 302: "inconclusive"})
     for request in ({"variant": "chr1:200:AC:A"}, {"region": "chr1:200-200"}):
         assert federation.get_result(**request)["verdict"] == "inconclusive"
+
+
+def test_uncalled_line_whose_allele_is_also_listed_without_genotype(federation):
+    records = [format_snv(100), format_snv(600, "./."), format_snv(700, "0/0"), format_line(700, "A C", "./.")]
+    other_records = [format_snv(100), *(f"chr1 {position} . A G . PASS . DP 30" for position in (600, 700))]
+    names = [federation.write_vcf("A", "A", records), federation.write_vcf("B", "B", other_records)]
+    federation.write_table("samples.tsv", "sample role", "A case", "B control")
+    cases = [(600, "case", "inconclusive"), (600, "control", "absent"), (600, None, "absent"), (700, "case", "absent")]
+    for source in write_sources(federation, names):
+        options = ["--samples", "samples.tsv", "--queryable-columns", "role"]
+        assert register_source(federation, source, *options).returncode == 0
+        for position, role, expected in cases:
+            region_request = {"region": f"chr1:{position}-{position}", "filter": {"alt": "T"}}
+            for request in ({"variant": f"chr1:{position}:A:T"}, region_request):
+                result = federation.get_result(**request, **({"people": {"role": [role]}} if role else {}))
+                assert result["verdict"] == expected, (source, role, request)

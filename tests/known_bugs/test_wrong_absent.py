@@ -86,15 +86,3 @@ def test_uncalled_segment_inside_a_called_segment(federation):
     ]
     federation.add_dataset(federation.write_vcf("P1", "P1", records))
     federation.check_not_absent(variant="chr1:45000:A:<DEL>")
-
-
-@mark_known_bug("absent-58: an uncalled line of another ALT is ignored if a line without GT also lists that ALT")
-def test_uncalled_line_whose_allele_is_also_listed_without_genotype(federation):
-    first_record = "chr1 100 . A G . PASS . GT 0/1"
-    names = [
-        federation.write_vcf("A", "A", [first_record, "chr1 600 . A G . PASS . GT ./."]),
-        federation.write_vcf("B", "B", [first_record, "chr1 600 . A G . PASS . DP 30"]),
-    ]
-    federation.write_table("samples.tsv", "sample role", "A case", "B control")
-    federation.add_dataset(*names, "--samples", "samples.tsv", "--queryable-columns", "role")
-    federation.check_not_absent(variant="chr1:600:A:T", people={"role": ["case"]})

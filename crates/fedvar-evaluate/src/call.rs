@@ -160,6 +160,12 @@ impl Call {
         self.iter_facts(pass_only).any(|fact| fact == LineFact::WithdrawnEvidence)
     }
 
+    /// Returns whether the person is on a line without GT, or has other uncounted evidence.
+    pub(crate) fn has_line_without_genotype(&self, pass_only: bool) -> bool {
+        self.get_genotype(pass_only).is_some_and(|genotype| genotype.is_uncounted_evidence)
+            || self.has_withdrawn_evidence(pass_only)
+    }
+
     /// Returns the call of a person who has both: the highest dosage, and the most called alleles.
     #[inline]
     pub fn merge(&self, other: &Self) -> Self {

@@ -155,10 +155,6 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let (mut rows, mut is_called, decoder) = (Vec::new(), None, &mut SetDecoder::default());
         for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
-            // A line without GT does not show that a call failed.
-            if row.has_uncounted_evidence(self.options.pass_only)? {
-                continue;
-            }
             let has_call = self.find_call(row, decoder)?;
             // A call of an earlier MNV does not overrule an uncalled line at the base itself.
             if row.key.span.start == key.span.start || has_call == Some(false) {
@@ -173,7 +169,9 @@ impl Evaluator<'_> {
         rows.sort_by_key(|row| row.key.span.start);
         let (mut base_result, mut base_details) = Default::default();
         self.count_matching_rows(lookup, key, blocks, &rows, &mut base_result, &mut base_details)?;
-        if !base_result.counts.has_genotypes() {
+        if !base_result.counts.has_genotypes()
+            && !self.has_person_without_failed_call(key.span, key.classify(), &rows)?
+        {
             details.has_uncalled_base = true;
             details.people = details.people.take().and(base_details.people);
         }

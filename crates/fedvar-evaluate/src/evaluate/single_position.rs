@@ -10,10 +10,12 @@ use super::{Evaluator, visit_rows};
 use crate::EvaluateError;
 use crate::answer::GenotypeEvidence;
 use crate::block::{Block, Row};
+use crate::call::Call;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::operation::Selection;
-use crate::sample_set::SetDecoder;
+use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+use crate::strata::Group;
 
 /// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for every kept small variant at the position.
 const POSITION_HASH: u64 = u64::MAX;
@@ -34,7 +36,6 @@ impl Evaluator<'_> {
             if row.key.is_invariant() {
                 rows.extend(self.find_call(&row, decoder)?.map(|_| row));
             } else if row.key.describes_base(base.start)
-                && !row.has_uncounted_evidence(self.options.pass_only)?
                 && let Some(is_called) = self.find_call(&row, decoder)?
                 && (row.key.span.start == base.start || !is_called)
             {
@@ -56,7 +57,46 @@ impl Evaluator<'_> {
         Ok(!has_call
             && !has_kept_call
             && !rows.is_empty()
-            && is_uncalled(self.sum_small_classes(blocks, base, types, &rows)?))
+            && is_uncalled(self.sum_small_classes(blocks, base, types, &rows)?)
+            && !self.has_person_without_failed_call(base, types.intersect(TypeSet::SMALL), &rows)?)
+    }
+
+    /// Returns whether somebody would be unlisted for a variant with `span` and `types`, and is in `rows` only through
+    /// lines without GT. Such a line does not show that a call failed.
+    pub(super) fn has_person_without_failed_call(
+        &self,
+        span: Interval,
+        types: TypeSet,
+        rows: &[Row<'_>],
+    ) -> Result<bool, EvaluateError> {
+        let (pass_only, decoder) = (self.options.pass_only, &mut SetDecoder::default());
+        let mut has_line_without_genotype = false;
+        for row in rows {
+            has_line_without_genotype |=
+                row.has_uncounted_evidence(pass_only)? || self.has_withdrawn_evidence(row, decoder)?;
+        }
+        if !has_line_without_genotype {
+            return Ok(false);
+        }
+        let (mut people, mut uncalled_people) = (SampleSet::default(), SampleSet::default());
+        for row in rows {
+            row.visit_people(self.strata, decoder, |PersonNumber(person), class| {
+                let class = self.remove_uncovered_call(&row.key, class, span, types);
+                if class.call.has_line_without_genotype(pass_only) {
+                    let (coverage, mut counts) =
+                        (self.coverage.cover_variant(class.stratum, span, types), VariantCounts::default());
+                    counts.add_people(1, (&Call::default(), class.callability), coverage, pass_only);
+                    if counts.unlisted_sample_count > 0 {
+                        people.insert(person);
+                    }
+                } else if class.call.get_genotype(pass_only).is_some() {
+                    uncalled_people.insert(person);
+                }
+            })?;
+        }
+        people.remove_all(&uncalled_people);
+        let has_people = |group: &Group| people.overlaps(&group.people);
+        Ok(self.groups.map_or(people.count_samples() > 0, |groups| groups.iter().any(has_people)))
     }
 
     /// Returns the summed counts of one variant at `base` for each small class in `types`, with `rows` as its lines.
