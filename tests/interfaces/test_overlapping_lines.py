@@ -103,3 +103,31 @@ def test_uncalled_line_whose_allele_is_also_listed_without_genotype(federation):
             for request in ({"variant": f"chr1:{position}:A:T"}, region_request):
                 result = federation.get_result(**request, **({"people": {"role": [role]}} if role else {}))
                 assert result["verdict"] == expected, (source, role, request)
+
+
+def format_segment(start, end, variant_type, calls, alternate="."):
+    return f"chr1 {start} . A {alternate} . PASS SVTYPE={variant_type};END={end} GT {calls}"
+
+
+def test_uncalled_segment_inside_a_called_segment(federation):
+    records = [
+        format_segment(10000, 30000, "INV", "0/1", "<INV>"),
+        format_segment(15000, 18000, "DEL", "./."),
+        format_segment(40000, 60000, "INV", "0/0"),
+        format_segment(45000, 48000, "DEL", "./."),
+        format_segment(46000, 47000, "DEL", "0/0"),
+        format_segment(55000, 58000, "DEL", "./."),
+    ]
+    other_records = [format_segment(54000, 59000, "DEL", "0/0"), format_segment(70000, 79000, "DEL", "./.")]
+    names = [federation.write_vcf("first", "P1", records), federation.write_vcf("second", "P1", other_records)]
+    expected = dict.fromkeys([15000, 45000, 47001, 48000], ("inconclusive", 0, 1)) | {19000: ("absent", 0, 0)}
+    expected |= dict.fromkeys([44999, 46000, 48001, 55000], ("absent", 1, 0))
+    for source in write_sources(federation, names):
+        assert register_source(federation, source).returncode == 0
+        for position, expected_result in expected.items():
+            result = federation.get_result(variant=f"chr1:{position}:A:<DEL>")
+            actual = result["verdict"], result["called_sample_count"], result["missing_sample_count"]
+            assert actual == expected_result, (source, position)
+        for region, verdict in {"chr1:45000-45999": "inconclusive", "chr1:45000-46000": "absent"}.items():
+            result = federation.get_result(region=region, filter={"variant_types": ["SV"]})
+            assert result["verdict"] == verdict, (source, region)

@@ -76,13 +76,3 @@ def test_empty_file_with_the_header_of_a_withdrawn_file(federation):
     assert federation.get_result(**request)["verdict"] == "inconclusive"
     federation.add_dataset("--summary", "summary", *options, whole_genome=False)
     federation.check_not_absent(**request)
-
-
-@mark_known_bug("absent-57: a called structural line without an ALT overrides an uncalled one inside it")
-def test_uncalled_segment_inside_a_called_segment(federation):
-    records = [
-        "chr1 40000 . A . . PASS SVTYPE=INV;END=60000 GT 0/0",
-        "chr1 45000 . A . . PASS SVTYPE=DEL;END=48000 GT ./.",
-    ]
-    federation.add_dataset(federation.write_vcf("P1", "P1", records))
-    federation.check_not_absent(variant="chr1:45000:A:<DEL>")

@@ -297,6 +297,10 @@ impl Callability {
         Self([self.0[0].max(other.0[0]), self.0[1].max(other.0[1])])
     }
 
+    pub fn remove_structural_level(self) -> Self {
+        Self([self.0[0], 0])
+    }
+
     /// Returns the ploidy of a block of one of the `kinds`, 0 for a called line, or `None` without any call.
     #[inline]
     pub(crate) fn get_block_ploidy(self, kinds: [bool; 2]) -> Option<u8> {

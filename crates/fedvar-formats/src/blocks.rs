@@ -12,6 +12,7 @@ use fedvar_genome::variant::Variant;
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls};
+use crate::uncalled_segments::UncalledSegments;
 
 /// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
 /// Insertion over up to this many lines sorts them, or at least lengthens the runs.
@@ -37,10 +38,9 @@ impl<'a> FileRecords<'a> {
 
     /// Appends the spans over which the file's people are called. It has some only if it has reference blocks.
     pub fn append_spans(self, spans: &mut Vec<PersonSpan>) {
-        for called in self.records.batches.iter().flat_map(|batch| &batch.spans) {
-            let person = self.file.numbering.get_person(called.column);
-            spans.push(PersonSpan::new(person, called.span, called.kind, called.ploidy, self.file.profile.content));
-        }
+        let mut segments = UncalledSegments::default();
+        self.records.iter_spans().for_each(|called| segments.add_span(0, called));
+        self.records.iter_spans().for_each(|called| segments.append_person_spans(0, self.file, called, spans));
     }
 }
 

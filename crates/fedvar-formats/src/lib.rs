@@ -19,6 +19,7 @@ mod mask;
 mod records;
 pub mod summary;
 pub mod tables;
+mod uncalled_segments;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use blocks::{FileRecords, RecordLine, SortedLines};
@@ -27,3 +28,4 @@ pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
 pub use records::{CalledSpan, RecordStatistics, Records};
+pub use uncalled_segments::UncalledSegments;

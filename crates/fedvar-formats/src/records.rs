@@ -152,7 +152,7 @@ pub struct CalledSpan {
     pub column: u32,
     pub span: Interval,
     pub kind: SpanKind,
-    /// The number of called alleles.
+    /// The number of called alleles. It is 0 only for an entry of [`crate::UncalledSegments`].
     pub ploidy: u8,
 }
 

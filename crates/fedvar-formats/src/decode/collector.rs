@@ -490,7 +490,7 @@ impl<'a> RecordCollector<'a> {
             }
         }
         if record.keeps_span {
-            self.store_spans(site, samples, span_kind);
+            self.store_spans(site, samples, span_kind, record.is_segment && has_genotypes);
         }
         self.store_alleles(site, has_genotypes)?;
         self.batch.store_evidence(&evidence);
@@ -522,8 +522,15 @@ impl<'a> RecordCollector<'a> {
         }
     }
 
-    /// Stores the span of the current record for each sample that it calls. It extends an adjacent, equal one.
-    fn store_spans(&mut self, site: &impl SiteFields, samples: &impl SampleFields, kind: SpanKind) {
+    /// Stores the span of the current record for each sample that it calls, or with `keeps_uncalled` for all.
+    /// It extends an adjacent, equal one, unless [`crate::UncalledSegments`] needs the start of either.
+    fn store_spans(
+        &mut self,
+        site: &impl SiteFields,
+        samples: &impl SampleFields,
+        kind: SpanKind,
+        keeps_uncalled: bool,
+    ) {
         let (sample_count, mut span) = (self.decoder.sample_count as usize, self.record.outline.span);
         self.called_counts.clear();
         self.called_counts.extend((0..sample_count).map(|column| self.genotypes.get_called_count(column)));
@@ -536,9 +543,15 @@ impl<'a> RecordCollector<'a> {
             samples.remove_unsupported_calls(&mut self.called_counts);
         }
         self.last_span_indexes.resize(sample_count, usize::MAX);
-        for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|(_, ploidy)| **ploidy > 0) {
+        let is_structural =
+            self.record.is_segment || kind == SpanKind::Line && span.base_count() > MIN_STRUCTURAL_LENGTH;
+        for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|entry| keeps_uncalled || *entry.1 > 0) {
             span.end = ends.get(column).copied().unwrap_or(span.end);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
+                _ if is_structural => {
+                    self.last_span_indexes[column] = usize::MAX;
+                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy });
+                }
                 Some(last) if (last.kind, last.ploidy) == (kind, ploidy) && span.start <= last.span.end + 1 => {
                     last.span.end = last.span.end.max(span.end);
                 }

@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, Callability, Detail, FileColumns, PersonSpan, Row, RowKey, Selection, SitesOnlyEvidence,
-    visit_rows,
+    Block, BlockBuilder, Detail, FileColumns, PersonSpan, Row, RowKey, Selection, SitesOnlyEvidence, visit_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
+use fedvar_formats::{CalledSpan, UncalledSegments};
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::coverage::push_cluster;
 use fedvar_genome::interval::Interval;
@@ -51,11 +51,15 @@ impl Part<'_> {
         let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
         let mut rows: Vec<SourceRow<'_>> =
             previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
+        let mut span_chunks = Vec::new();
         for (entry, content) in self.chunks.iter().zip(&contents) {
             match entry.chunk.has_spans {
-                true => self.decode_spans(entry, content, &mut spans).context(MALFORMED_RUN)?,
+                true => span_chunks.push((entry, content)),
                 false => self.decode_rows(entry, content, &mut rows).context(MALFORMED_RUN)?,
             }
+        }
+        for chunks in span_chunks.chunk_by(|left, right| left.0.run_index == right.0.run_index) {
+            self.decode_spans(chunks, &mut spans).context(MALFORMED_RUN)?;
         }
         let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
         order.sort_by_key(|&(position, _)| position);
@@ -103,14 +107,26 @@ impl Part<'_> {
         Some(())
     }
 
-    fn decode_spans(&self, entry: &RunChunk, mut input: &[u8], spans: &mut Vec<PersonSpan>) -> Option<()> {
-        let (mut position, files) = (entry.chunk.extent.start, &self.contig.files[entry.run_index]);
-        while !input.is_empty() && position <= self.interval.end {
-            let (file_number, called) = decode_span(&mut input, &mut position)?;
-            if let Some(Some(file)) = files.get(file_number as usize).filter(|_| called.span.overlaps(self.interval)) {
-                let person = file.numbering.get_person(called.column);
-                let span = PersonSpan::new(person, called.span, called.kind, called.ploidy, file.profile.content);
-                spans.extend((span.callability != Callability::NONE).then_some(span));
+    /// `chunks` are all chunks of spans of one run, each with its content.
+    fn decode_spans(&self, chunks: &[(&RunChunk, &Bytes)], spans: &mut Vec<PersonSpan>) -> Option<()> {
+        let (files, mut segments) = (&self.contig.files[chunks[0].0.run_index], UncalledSegments::default());
+        self.visit_spans(chunks, |file_number, called| segments.add_span(file_number, called))?;
+        self.visit_spans(chunks, |file_number, called| {
+            if let Some(Some(file)) = files.get(file_number as usize) {
+                segments.append_person_spans(file_number, file, called, spans);
+            }
+        })
+    }
+
+    /// Visits each span of `chunks` that overlaps the interval, after its file number.
+    fn visit_spans(&self, chunks: &[(&RunChunk, &Bytes)], mut visit: impl FnMut(u32, &CalledSpan)) -> Option<()> {
+        for (entry, content) in chunks {
+            let (mut position, mut input) = (entry.chunk.extent.start, &content[..]);
+            while !input.is_empty() && position <= self.interval.end {
+                let (file_number, called) = decode_span(&mut input, &mut position)?;
+                if called.span.overlaps(self.interval) {
+                    visit(file_number, &called);
+                }
             }
         }
         Some(())
