@@ -131,3 +131,17 @@ def test_uncalled_segment_inside_a_called_segment(federation):
         for region, verdict in {"chr1:45000-45999": "inconclusive", "chr1:45000-46000": "absent"}.items():
             result = federation.get_result(region=region, filter={"variant_types": ["SV"]})
             assert result["verdict"] == verdict, (source, region)
+
+
+def test_reference_blocks_with_a_spelled_reference(federation):
+    records = [
+        f"chr1 {start} . {'A' * length} <*> 0 . END={start + length - 1} GT:GQ:DP:MIN_DP 0/0:99:{depth}:{depth}"
+        for start, length, depth in [(100, 200, 30), (300, 100, 0), (400, 10, 30)]
+    ]
+    expected = dict.fromkeys([100, 299, 409], ("absent", 1, 0)) | dict.fromkeys([300, 410], ("inconclusive", 0, 1))
+    for source in write_sources(federation, [federation.write_vcf("A", "A", records)]):
+        assert register_source(federation, source).returncode == 0
+        for position, expected_result in expected.items():
+            result = federation.get_result(variant=f"chr1:{position}:A:T")
+            actual = result["verdict"], result["called_sample_count"], result["missing_sample_count"]
+            assert actual == expected_result, (source, position)

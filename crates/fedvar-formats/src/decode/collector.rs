@@ -192,7 +192,11 @@ impl<'a> RecordCollector<'a> {
                     record.is_isolated_base = previous != Some((statistics.record_count, position));
                 }
                 None if has_type || site.parse_end().is_some() || reference.len() as u64 > MIN_STRUCTURAL_LENGTH => {
-                    record.outline.kinds.insert(NO_CALLER_KIND)
+                    record.outline.kinds.insert(NO_CALLER_KIND);
+                    // FreeBayes can spell the whole block in REF. `read_samples` checks its FORMAT keys.
+                    record.is_reference_block = !has_type
+                        && has_only_unspecified_alleles(site)
+                        && site.parse_end() == Some(record.outline.span.end - self.position_offset);
                 }
                 None => record.outline.kinds.insert(RecordKinds::SMALL),
             }
@@ -411,6 +415,9 @@ impl<'a> RecordCollector<'a> {
         if self.last_base_line.is_some_and(|(record_count, _)| record_count == self.statistics.record_count) {
             self.record.is_isolated_base |=
                 !samples.has_key(FieldKey::Genotype) && !samples.has_key(FieldKey::LocalGenotype);
+        }
+        if self.record.is_reference_block && site.reference().len() > 1 {
+            self.record.is_reference_block = samples.has_key(FieldKey::Genotype) && samples.has_key(FieldKey::MinDepth);
         }
         self.record.is_segment = self.record.is_reference_block && is_segment_without_copy_number(site, samples);
         let record = self.record;
