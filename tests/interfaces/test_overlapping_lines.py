@@ -145,3 +145,14 @@ def test_reference_blocks_with_a_spelled_reference(federation):
             result = federation.get_result(variant=f"chr1:{position}:A:T")
             actual = result["verdict"], result["called_sample_count"], result["missing_sample_count"]
             assert actual == expected_result, (source, position)
+
+
+def test_uncalled_line_with_a_spanning_deletion_allele(federation):
+    records = [format_line(200, "A *"), format_line(300, "A *", "0/1 ./."), format_line(400, "A *", "1/1 0/1")]
+    check_snv_verdicts(federation, records, {200: "inconclusive", 201: "absent", 300: "absent", 400: "absent"})
+    for kind in ("exists", "count", "records"):
+        for region, expected in {"chr1:150-450": "absent", "chr1:200-200": "inconclusive"}.items():
+            assert federation.get_result(kind=kind, region=region)["verdict"] == expected, (kind, region)
+    assert register_source(federation, ["cohort.vcf.gz"], "--variant-types", "INDEL").returncode == 0
+    for region in ("chr1:150-450", "chr1:300-300"):
+        assert federation.get_result(region=region, filter={"variant_types": ["SNV"]})["verdict"] == "inconclusive"

@@ -19,12 +19,6 @@ def test_missing_call_of_a_withdrawn_person(federation):
     check_promise(counts[0] == counts[1], counts)
 
 
-@mark_known_bug("absent-55: the uncalled people on a line with only the ALT `*` are reference")
-def test_uncalled_line_with_a_spanning_deletion_allele(federation):
-    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 200 . A * . PASS . GT ./."]))
-    federation.check_not_absent(variant="chr1:200:A:T")
-
-
 @mark_known_bug("count-39: an uncalled line without an ALT overrides the person's reference call in another file")
 def test_reference_call_in_another_file_than_an_uncalled_line(federation):
     names = [federation.write_vcf("A", "A", [format_snv(120)])]

@@ -61,6 +61,12 @@ impl<'a> RowKey<'a> {
         self.reference == self.alternate
     }
 
+    /// Such a row has the people on a record with only the ALT `*` and an uncalled sample. It has no carrier.
+    #[inline]
+    pub fn is_spanning_deletion(&self) -> bool {
+        self.alternate == "*"
+    }
+
     /// Returns whether it is a small variant that starts at `position`, or a substitution whose REF contains it.
     #[inline]
     pub fn describes_base(&self, position: u64) -> bool {

@@ -113,6 +113,8 @@ impl VariantClass {
             }
             AlleleKind::Sequence => select_by_length(Self::ShortComplex, Self::LongComplex),
             AlleleKind::Breakend => Self::Breakend,
+            // No variant has this ALT. Its row only shows who has no call at one base.
+            AlleleKind::Placeholder if alternate == "*" => Self::Snv,
             AlleleKind::Symbolic | AlleleKind::Placeholder => {
                 Self::from_symbolic_id(get_symbolic_id(alternate).unwrap_or_default(), attributes.get_declared_class())
             }

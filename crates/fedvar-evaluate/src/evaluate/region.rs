@@ -307,7 +307,9 @@ impl Evaluator<'_> {
                     self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
                 }
             };
-            if is_listed || counts.exists() {
+            // A hot block needs the row of an ALT `*` only to find an uncalled base.
+            let is_redundant = row.key.is_spanning_deletion() && counts.called_sample_count > 0;
+            if is_listed && !is_redundant || counts.exists() {
                 answer.rows.push_row(&row.key, counts);
             }
             answer.has_carrier |= counts.carrier_count > 0;
@@ -406,7 +408,7 @@ impl Evaluator<'_> {
         visit_rows(blocks, selection, |row| {
             let (key, mut is_called) = (&row.key, false);
             // The reference calls on a junction's line only mark who lacks its breakend.
-            if !self.options.keeps_variant(key) || is_junction(key.alternate) {
+            if !self.options.keeps_variant(key) || is_junction(key.alternate) || key.is_spanning_deletion() {
                 return Ok(ControlFlow::Continue(()));
             }
             for group in self.list_groups() {

@@ -32,6 +32,7 @@ impl Evaluator<'_> {
     ) -> Result<bool, EvaluateError> {
         let (mut rows, mut has_call, mut has_kept_call) = (Vec::new(), false, false);
         let decoder = &mut SetDecoder::default();
+        let is_kept = |key: &RowKey<'_>| self.options.keeps_variant(key) && !key.is_spanning_deletion();
         visit_rows(blocks, Selection::overlapping(base), |row| {
             if row.key.is_invariant() {
                 rows.extend(self.find_call(&row, decoder)?.map(|_| row));
@@ -40,7 +41,7 @@ impl Evaluator<'_> {
                 && (row.key.span.start == base.start || !is_called)
             {
                 has_call |= is_called;
-                has_kept_call |= is_called && self.options.keeps_variant(&row.key) && !self.may_lack_reads(&row)?;
+                has_kept_call |= is_called && is_kept(&row.key) && !self.may_lack_reads(&row)?;
                 rows.extend((!is_called).then_some(row));
             }
             Ok(ControlFlow::Continue(()))
@@ -48,7 +49,7 @@ impl Evaluator<'_> {
         let is_uncalled = |counts: VariantCounts| counts.missing_sample_count > 0 && !counts.has_genotypes();
         if !has_kept_call && rows.iter().any(|row| row.key.is_invariant()) {
             let mut kept_rows = rows.clone();
-            kept_rows.retain(|row| row.key.is_invariant() || self.options.keeps_variant(&row.key));
+            kept_rows.retain(|row| row.key.is_invariant() || is_kept(&row.key));
             let counts = self.sum_small_classes(blocks, base, types, &kept_rows)?;
             has_kept_call = counts.called_sample_count > 0;
             evidence.uncalled_variants.extend(is_uncalled(counts).then_some(POSITION_HASH));

@@ -117,6 +117,7 @@ pub(super) struct RecordCollector<'a> {
     /// The junctions of the current record that overlap the decoder's intervals.
     junctions: Vec<Variant>,
     /// The current record's REF as both alleles, if it has no ALT, is no block and overlaps those intervals.
+    /// With only the ALT `*`, it is the key of [`fedvar_evaluate::RowKey::is_spanning_deletion`].
     invariant_allele: Option<Variant>,
     /// The distance from the file's positions to those of the variants.
     position_offset: u64,
@@ -220,10 +221,14 @@ impl<'a> RecordCollector<'a> {
             && decoder.has_people
             && span.base_count() < MIN_STRUCTURAL_LENGTH
             && overlaps_any(decoder.intervals, span)
-            && site.alternates().all(|allele| allele == b".")
+            && site.alternates().all(|allele| matches!(allele, b"." | b"*"))
             && parse_block_end(site).is_none();
         self.invariant_allele = is_invariant.then(|| {
             let reference = reference.to_ascii_uppercase();
+            if site.alternates().any(|allele| allele == b"*") {
+                let reference = reference.chars().take(1).collect();
+                return Variant { position, reference, alternate: "*".into(), end: position };
+            }
             Variant { position, alternate: reference.as_str().into(), reference: reference.into(), end: span.end }
         });
         if decoder.measures_spans {
@@ -292,7 +297,7 @@ impl<'a> RecordCollector<'a> {
                 // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
                 self.genotypes.carriers.clear();
                 self.batch.store_calls(&[2], self.genotypes);
-            } else if has_genotypes {
+            } else if has_genotypes && variant.alternate == variant.reference {
                 self.line_overlaps.remove_inner_bases(variant.position);
                 for (position, base) in (variant.position..).zip(variant.reference.bytes()) {
                     let calls = ReferenceCalls::new(base, self.genotypes);
