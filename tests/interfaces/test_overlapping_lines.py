@@ -156,3 +156,10 @@ def test_uncalled_line_with_a_spanning_deletion_allele(federation):
     assert register_source(federation, ["cohort.vcf.gz"], "--variant-types", "INDEL").returncode == 0
     for region in ("chr1:150-450", "chr1:300-300"):
         assert federation.get_result(region=region, filter={"variant_types": ["SNV"]})["verdict"] == "inconclusive"
+
+
+def test_snv_inside_an_uncalled_deletion(federation):
+    records = [format_line(200, "CAAAA C"), format_line(202, "A .", "0/0 0/0"), format_line(203, "A G", "0/0 ./.")]
+    records.append(format_line(300, "CAA C", "0/0 ./."))
+    expected = dict.fromkeys([201, 204], "inconclusive") | dict.fromkeys([202, 203, 205, 301], "absent")
+    check_snv_verdicts(federation, records, expected)

@@ -3,13 +3,6 @@
 from .harness import check_promise, format_snv, mark_known_bug
 
 
-@mark_known_bug("absent-55: the later bases of an uncalled deletion are reference if they have no line of their own")
-def test_snv_inside_an_uncalled_deletion(federation):
-    federation.add_dataset(federation.write_vcf("A", "A", [format_snv(100), "chr1 200 . CAA C . PASS . GT:DP ./.:0"]))
-    assert federation.get_result(variant="chr1:200:C:T")["verdict"] == "inconclusive"
-    federation.check_not_absent(variant="chr1:201:A:T")
-
-
 @mark_known_bug("count-38: a withdrawn person's missing call on a line without an ALT changes the others' counts")
 def test_missing_call_of_a_withdrawn_person(federation):
     records = [format_snv(100, "0/1 0/0"), "chr1 200 . A . . PASS . GT 0/0 0/0", "chr1 300 . A . . PASS . GT 0/0 ./."]

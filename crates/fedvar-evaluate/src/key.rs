@@ -67,11 +67,10 @@ impl<'a> RowKey<'a> {
         self.alternate == "*"
     }
 
-    /// Returns whether it is a small variant that starts at `position`, or a substitution whose REF contains it.
+    /// Returns whether it is a small variant whose REF contains `position`.
     #[inline]
     pub fn describes_base(&self, position: u64) -> bool {
-        let last_position = if self.reference.len() == self.alternate.len() { self.span.end } else { self.span.start };
-        (self.span.start..=last_position).contains(&position)
+        (self.span.start..=self.span.end).contains(&position)
             && !self.is_invariant()
             && TypeSet::SMALL.contains(self.classify())
     }

@@ -143,7 +143,7 @@ impl Evaluator<'_> {
     }
 
     /// Sets [`LookupDetails::has_uncalled_base`] if nobody has a genotype for the small variant `key` once the other
-    /// small variants at its position, and the uncalled MNVs across it, count as its lines.
+    /// small variants at its position, and the uncalled ones across it, count as its lines.
     fn mark_uncalled_base(
         &self,
         lookup: &Lookup,
@@ -156,7 +156,7 @@ impl Evaluator<'_> {
         let (mut rows, mut is_called, decoder) = (Vec::new(), None, &mut SetDecoder::default());
         for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
             let has_call = self.find_call(row, decoder)?;
-            // A call of an earlier MNV does not overrule an uncalled line at the base itself.
+            // A call of an earlier variant does not overrule an uncalled line at the base itself.
             if row.key.span.start == key.span.start || has_call == Some(false) {
                 is_called = is_called.max(has_call);
                 rows.push(*row);

@@ -159,13 +159,13 @@ impl Evaluator<'_> {
     }
 
     /// Returns `class`, of the row `key`, as it counts for a variant with `span` and `types`. On a line without an ALT,
-    /// only a file that covers that variant has a call of it. After the first base of that line or of an MNV, to which
-    /// the callability of `class` belongs, the people with blocks keep their baseline.
+    /// only a file that covers that variant has a call of it. After the first base of that line or of another small variant,
+    /// to which the callability of `class` belongs, the people with blocks keep their baseline.
     #[inline]
     fn remove_uncovered_call(&self, key: &RowKey<'_>, class: CallClass, span: Interval, types: TypeSet) -> CallClass {
-        let is_earlier_mnv =
+        let is_earlier_variant =
             key.span.start < span.start && TypeSet::SMALL.contains(types) && key.describes_base(span.start);
-        if !key.is_invariant() && !is_earlier_mnv {
+        if !key.is_invariant() && !is_earlier_variant {
             return class;
         }
         if key.span.start != span.start
@@ -174,7 +174,7 @@ impl Evaluator<'_> {
             return CallClass { call: Call::default(), ..class };
         }
         let is_covering = |index| self.coverage.is_covered_by_profile(class.stratum, index, span, types);
-        if is_earlier_mnv || class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
+        if is_earlier_variant || class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
             return class;
         }
         CallClass { call: class.call.remove_genotype(), ..class }
