@@ -4,14 +4,14 @@
 
 **Cause.** The decoder kept no row for a line whose only ALT is `*`. The rule of absent-35 compared only the first bases of two variants.
 
-**Fix.** An uncalled MNV counts at each of its bases.
+**Fix.** An uncalled MNV or deletion counts at each of its bases, unless a called line has a row there, as it does since count-39. A line with only the ALT `*` and an uncalled sample
+has the row of an SNV without a carrier. Its calls are no evidence for a type that the file does not cover.
 
-**Cost.** Resident keys and hot blocks leave a lookup inside such an MNV to the blocks.
+**Options.** Reading `*` like `.` would make every variant beside such a line of a split joint file need the sets of people.
+
+**Cost.** Resident keys and hot blocks leave a lookup at those bases to the blocks. A summary from before this fix has no row for `*`. Such a summary, a deletion that left-aligns before its line,
+or a reference call in another file can make a called base inside a wholly uncalled deletion inconclusive. The people are still unlisted in the counts.
 
 **No bug.** With `pass_only`, an uncalled variant line that fails FILTER is excluded and still counts as coverage, as documented, so its variant is "absent".
 
-**Open.** The ALT `*`, which the decoder could read like `.`: `test_uncalled_line_with_a_spanning_deletion_allele` in `tests/known_bugs`.
-The later bases of an uncalled deletion are reference if they have no line of their own: `test_snv_inside_an_uncalled_deletion` in `tests/known_bugs`.
-No fix was attempted. The rule for MNVs would overrule the called lines that most all-sites files have at those bases, which have no rows. Storing them would depend on where a decoded range starts.
-
-**Test.** `test_later_bases_of_an_uncalled_mnv_are_inconclusive` in `test_overlapping_lines.py`.
+**Tests.** `test_later_bases_of_an_uncalled_mnv_are_inconclusive`, `test_uncalled_line_with_a_spanning_deletion_allele` and `test_snv_inside_an_uncalled_deletion` in `test_overlapping_lines.py`.

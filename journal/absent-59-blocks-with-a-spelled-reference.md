@@ -1,6 +1,6 @@
 # Reference blocks with a spelled REF covered nothing
 
-**Found by** a review of absent-48, as a regression of it. A file of only blocks like `AAAA <*> END=... GT:GQ:DP:MIN_DP`, written by hand after the output of FreeBayes, was inconclusive for every SNV.
+**Found by** a developer; a regression of absent-48. A file of only blocks like `AAAA <*> END=... GT:GQ:DP:MIN_DP`, written by hand after the output of FreeBayes, was inconclusive for every SNV.
 
 **Cause.** A line with END and a REF of several bases counted as a repeat genotyper's.
 

@@ -21,3 +21,10 @@ def test_reference_call_in_another_file_than_an_uncalled_line(federation):
     result = federation.get_result(variant="chr1:120:A:G")
     assert result["carrier_count"] == 1
     check_promise(result["carrier_frequency"] == 0.5, result)
+
+
+@mark_known_bug("absent-58: a person's line without GT hides their own uncalled line of the same ALT")
+def test_uncalled_line_beside_the_same_persons_line_without_genotype(federation):
+    records = [format_snv(100), format_snv(600, "./."), "chr1 600 . A G . PASS . DP 30"]
+    federation.add_dataset(federation.write_vcf("A", "A", records))
+    federation.check_not_absent(variant="chr1:600:A:T")
