@@ -10,5 +10,7 @@
 
 **Options.** With its calls, the part on X would be "present", but a count of all Y would have the deletion twice.
 
+**Cost.** A deletion across a pseudoautosomal boundary is inconclusive on X even if it has carriers, and a summary with moved records needs an assembly with a standard name.
+
 **Tests.** `test_deletion_across_a_pseudoautosomal_boundary_counts_once` and `test_file_of_y_covers_only_the_pseudoautosomal_region_of_x` in `test_coverage.py`;
 `summary_with_moved_records_needs_an_assembly_that_moves_them` in `file_coverage`.

@@ -12,4 +12,6 @@ records are not at many more loci than the targets. The parser takes the blocks 
 
 **Limits.** With under ten records, or with a few targets beside an exome's records, right and wrong targets look the same.
 
+**Cost.** A sample of positions for each contig of a file, whose size and time were not measured. Correct targets are refused too if they meet all three conditions.
+
 **Tests.** The tests of targets in `test_coverage.py`.

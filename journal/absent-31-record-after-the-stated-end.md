@@ -6,4 +6,6 @@
 
 **Fix.** It is widened afterwards.
 
+**Cost.** A structural query with END reads 100 more bases.
+
 **Test.** `test_record_after_the_stated_end_is_related` in `test_structural_calls.py`.

@@ -12,7 +12,7 @@ query's people may carry it, the reason is `related_variants`.
 **Options.** Removing `BND` from the coverage of the mate's contig would have made whole chromosomes inconclusive, and another dataset could still have answered "absent".
 A line at the mate's position would need a second pass in `summarize`, and no index could find it.
 
-**Cost.** About 300 bytes of memory for each such breakend, in a coordinator and in a worker, up to the limit of outage-34; a new field of protocol 3 and of a summary's description; and one read for each mate in a target without a hit.
+**Cost.** About 300 bytes of memory for each such breakend, in a coordinator and in a worker, up to the limit of outage-36; a new field of protocol 3 and of a summary's description; and one read for each mate in a target without a hit.
 A dataset has no hot block at a carried mate. Earlier summaries and scans, and unverified files, have no links.
 
 **Tests.** `test_mate_without_a_record_is_inconclusive` and the three after it in `test_structural_calls.py`.

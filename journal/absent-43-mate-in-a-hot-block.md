@@ -6,4 +6,6 @@
 
 **Fix.** The condition tests the task's own `people` and filter.
 
+**Cost.** An unfiltered `records` task of a dataset with withdrawals also searches its links beside a hit. The time was not measured.
+
 **Test.** `test_hot_block_keeps_a_mate_after_a_withdrawal` in `test_structural_calls.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** They set `RecordKinds::REFERENCE_REPEAT`, which turns that default off.
 
+**Cost.** One bit of `RecordKinds`. It is set when a file is read, so an existing summary keeps its coverage until then.
+
 **Test.** `test_repeat_genotyper_with_only_reference_calls_covers_no_snv` in `test_structural_calls.py`.

@@ -8,5 +8,7 @@
 | `variant_count` of an interim dataset was 0 | Only the end of the row merge sets it. | It is omitted. |
 | Beacon's `carrierCount` came from another catalog than its rows | One of its two queries was planned again. | It is omitted unless both have one `catalog_version`. |
 
+**Cost.** A region's `exists` with only uncounted evidence reads the whole region; the time was not measured. The three fields are omitted in more answers.
+
 **Tests.** The rule case `uncounted-evidence-beside-carrier`, which fails with the binary of 0.2, `interim_dataset_has_no_variant_count`, and
 `counts_of_another_catalog_are_omitted`.

@@ -6,4 +6,6 @@
 
 **Fix.** Such a field goes to the text scan.
 
+**Cost.** One copy of each BCF record's LGT values. The time was not measured.
+
 **Test.** `test_bcf_with_local_genotypes`.

@@ -6,4 +6,6 @@
 
 **Fix.** LA is used where a record has no LAA.
 
+**Cost.** The decoder recognizes one more key. An existing summary of such a file stays sites-only until it is written again.
+
 **Test.** The rule case `local-genotypes-of-hail`.

@@ -6,4 +6,6 @@
 
 **Fix.** After the line's first base, people whose files have blocks keep their baseline, which is missing unless a block or a line calls them.
 
+**Cost.** One more lookup of coverage for each class of a line without an ALT that starts before the variant. The time was not measured.
+
 **Test.** `test_block_that_starts_inside_a_line_without_alternate_allele` in `test_implied_lines.py`.

@@ -8,4 +8,6 @@ and to every region but the first of a list. A list of regions inside one such l
 
 **Fix.** It keeps the lines without an ALT that overlap the selection. They are on the pages that it reads anyway.
 
+**Cost.** No further read. A task merges the earlier lines without an ALT too; the time was not measured.
+
 **Tests.** `test_row_inside_an_uncalled_line_across_the_start_of_a_hot_block` and `test_uncalled_line_that_starts_in_an_earlier_region` in `test_region_start.py`.

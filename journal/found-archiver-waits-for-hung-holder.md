@@ -7,4 +7,6 @@ Releases and erasures of that segment waited for the archival.
 
 **Fix.** Holders whose disks respond come first.
 
+**Cost.** One more sort of a segment's holders, and no further request.
+
 **Test.** `segments_are_archived_while_the_ledger_disk_of_a_holder_hangs`.

@@ -12,4 +12,6 @@ region that moves whole, and are refused if they could apply to parts on both co
 
 **Options.** Querying only the one base would have lost insertions that are asked without their anchor.
 
+**Cost.** A pattern without a type is inconclusive beside a symbolic allele. A filter that no variant can meet, or whose limits could apply to both X and Y, gets an error in place of an answer.
+
 **Tests.** The rule cases `beacon-allele-patterns` and `position-limits-on-y`, which fail with the binary of 0.2.

@@ -9,4 +9,6 @@ of sample lists differed. A setting of the first one to end also looked like a c
 
 **Limit.** A request that continues in the background gets 409 if a possibly later one is already active or validating, because its own result is not known yet.
 
+**Cost.** One keyed hash for each person when the rest of the two registrations is equal. The time was not measured.
+
 **Test.** `equal_first_registrations_both_succeed_unless_their_people_differ`.

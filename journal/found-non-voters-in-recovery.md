@@ -10,4 +10,6 @@ Found by the tester of the operator's tools.
 
 **Limit.** A directory does not store its address, so a non-voter's is accepted at a new RPC address. That is the way to use it as the last survivor.
 
+**Cost.** A non-voter that is the last survivor needs a new `--rpc-address`, and `declare-lost` at an empty coordinator gives 503 for a mistyped address too.
+
 **Tests.** The last two of `tests/interfaces/test_administration.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** It also compares `ungenotyped_people`, so the former name is refused as for any other file.
 
+**Cost.** Each update of a summary builds a map of its previous people. The time was not measured.
+
 **Test.** `test_renamed_ungenotyped_person_stays_withdrawn`.

@@ -10,3 +10,5 @@ bits, as suggested, would have locked a group out of a public file. Existing sum
 Test: `test_summary_has_the_group_of_its_file`.
 
 The tester of this fix found that it took the web server's group from a summary in a setgid directory. Such a directory's group now stays.
+
+Cost: if the steward cannot assign the file's group, a web server that reads through that group cannot read the summary until its group is changed.

@@ -6,4 +6,6 @@
 
 **Fix.** It is 6, so all files are read again once.
 
+**Cost.** The next `summarize` of an existing summary reads every file again.
+
 **Test.** `test_summary_whose_state_has_no_links_is_updated` in `test_structural_calls.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** Under a limit below 50, such an allele is no hit, unless its SVLEN is within the limit. One that can still be that short makes the region inconclusive.
 
+**Cost.** Under a `max_length` below 50, a symbolic allele that is that short but states no length is no hit.
+
 **Test.** `test_short_maximum_length_counts_no_symbolic_allele_of_unknown_length` in `test_coverage.py`.

@@ -9,4 +9,6 @@ not sync the file either.
 
 **Fix.** They and `summarize` share `fedvar_process::replace_file` and `sync_parent_directory`. A backup follows a link.
 
+**Cost.** One more `fsync` for each written file, and two for `--output`. The time was not measured.
+
 **Test.** `test_commands_sync_the_directory_last`.

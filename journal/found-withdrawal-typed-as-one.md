@@ -8,4 +8,6 @@
 
 A withdrawal whose name has a spreadsheet's apostrophe or another Unicode form was already refused as unknown.
 
+**Cost.** A sheet with an unknown sample that is really named `P2 1` is refused if the dataset has `P2`.
+
 **Test.** `row_that_may_be_a_withdrawal_is_applied_or_refused`.

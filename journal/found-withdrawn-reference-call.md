@@ -6,4 +6,6 @@
 
 **Fix.** It leaves out the withdrawn ones.
 
+**Cost.** The classes of a row that covers nobody are counted a second time, for the withdrawn people. The time was not measured.
+
 **Test.** `test_reference_call_of_a_withdrawn_person_puts_no_indel_on_target` in `test_denominators.py`.

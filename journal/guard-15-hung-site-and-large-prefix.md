@@ -10,3 +10,5 @@ A worker of 0.2 takes a permit as before. Test: `site_moves_while_its_only_permi
 **The prefix** with 600,000 other objects was listed again and again, because its paths exceeded one message, and that counted as the worker's failure.
 The worker now returns only variant files and their siblings. If those exceed 63 MiB, it refuses with the remedy. Streaming would only admit
 datasets of hundreds of thousands of files, which need a summary anyway. Test: `test_prefix_with_many_objects_is_registered_or_refused_with_its_cause`.
+
+**Cost.** A field of protocol 3, `CheckSite::is_reserved`. A prefix whose variant files have over 63 MiB of paths is refused.

@@ -6,4 +6,6 @@ Found by the tester of the operator's tools. A second `coordinator remove` or `r
 
 **Fix.** The removal of an address that has ever been a member succeeds.
 
+**Cost.** The removal of a mistyped address succeeds without an effect if that address was once a member.
+
 **Test.** `test_removal_of_coordinator_can_be_repeated`.

@@ -12,3 +12,5 @@ The tester of answers found that a table with rows silently omitted the hits of 
 count, which includes that dataset, and the first fix covered only an empty table. The card now always names `uncounted_datasets`, and
 shows every other note of the record list that the count lacks. The command line, the exports and Python's result already had them.
 The same test shows it.
+
+Cost: none, because the notes come from the two results that the page already has.

@@ -10,4 +10,6 @@ counted. No list of words recognizes every withdrawal, and wrong counts are wors
 
 Decision: the refusal is the intended behavior. Its message names the column and the accepted titles, and a note can be a `#` line.
 
+Cost: none, because no code change remains.
+
 Tests: `note_hides_no_moved_cell_or_withdrawal` and `test_manifest_with_notes_is_refused_with_the_column`.

@@ -8,4 +8,6 @@ twice, and Parquet aborted.
 **Fix.** Each entry holds its own records, so the table has one row for each entry and record, and no page is read (`needs_pages`).
 Exporting only the records would have lost the verdicts of the other entries. The table has six more columns.
 
+**Cost.** A program that reads this export must accept the six further columns, and several rows for one entry.
+
 **Test.** `test_records_of_a_list_have_one_layout`.

@@ -25,21 +25,4 @@ A site that hangs on its files but answers 404 was no longer silent; see [outage
 
 Tests: `stalls` in `fedvar-storage`. The reported cases have 0 of 40 and 0 of 2 partial answers, with 14 and 10 hung requests in place of 34 and 32.
 
-## Two hung files paced a healthy one
-
-Found by the tester of the core: at a cap of 40, a healthy file was partial for up to 44 s, from 34 s after two others began to hang. Their requests
-had become the losses of two files, which paced the whole site. Two files that `stalls.rs` already paces no longer do.
-
-In a model with 12 seeds, the runs with more than one late read of the healthy file fell from 9 to 1. On real processes the gain is not
-established: the healthy file was partial at 5 of 15 sites without this rule, and at 5 of 23 with it, for up to 47 s.
-
-Test: `losses_of_two_hung_files_do_not_pace_a_healthy_file`, with the first 10 of those seeds.
-
-## What remains (outage-32)
-
-Below a cap of 20, a read and its hedge leave only the last quarter of a reader's permits, which is spread over 90 s so that a hung site recovers in the
-promised time. A burst has the same effect for one turn at any cap. Probing out of turn would break that promise. The expected failure is
-`hung_file_leaves_other_files_readable_at_a_cap_of_ten`.
-
-At a cap of 40, two hung files can still delay a healthy one, and three delay most of its reads, because the site then counts as hung. The expected
-failure is `two_hung_files_leave_other_files_readable_under_every_load`.
+For small caps and several hung files, see [outage-32](outage-32-healthy-file-beside-hung-files.md).

@@ -6,3 +6,5 @@
 The first guess was the new left margin of count-33, which would have failed every run.
 
 **Fix.** The test has one worker. Its bounds and its data are unchanged.
+
+**Cost.** None in the product. The test no longer spreads its scan over several workers.

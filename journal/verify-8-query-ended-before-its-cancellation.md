@@ -5,3 +5,5 @@
 **Probable cause**, from the code. The page sets no `timeout_s`, so its query ends after 10 s, or as soon as the paused site counts as silent. An earlier test pauses the same site.
 
 **Fix.** Both tests add `timeout_s` to the page's requests. Their assertions are unchanged.
+
+**Cost.** None in the product. The two tests no longer run with the page's default timeout.
