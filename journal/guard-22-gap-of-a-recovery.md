@@ -11,4 +11,5 @@ its `submitted_at` had neither its record nor a gap.
 
 **Cost.** A gap can cover 12 s of which no record is lost.
 
-**Test.** `lagging_survivor_continues_at_a_new_address_with_all_that_it_holds`.
+**Tests.** `gap_of_a_restore_includes_the_queries_that_ran_during_the_backup` and `gap_of_a_forced_cluster_starts_before_the_last_logged_time`.
+The first test of the fix also passed without it, because its cluster had not yet logged a time.

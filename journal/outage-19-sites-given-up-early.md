@@ -106,6 +106,7 @@ user's answer partial, even after its slow site had recovered, and was still ref
 of version 0.2 revokes none.
 
 **Tests.** `blocked_first_run_leaves_its_quota_to_another_query`, `blocked_first_run_leaves_its_quota_to_a_new_submission`,
-`blocked_first_run_keeps_rows_that_cannot_lift_a_refusal`,
+`blocked_first_run_keeps_rows_that_cannot_lift_a_refusal`, `first_run_that_is_no_longer_blocked_keeps_its_rows`,
+`fewest_leases_that_lift_a_refusal_are_revoked`, `fallback_run_is_repeated_if_a_first_run_without_a_lease_had_its_quota`,
 `fallback_run_that_reaches_the_quota_keeps_the_healthy_site` and `leased_rows_are_released_for_a_submission_at_any_coordinator`.
 The first case of `result_that_fits_the_quota_once_is_stored_beside_a_blocking_site` had stored no row in its first run, and now asserts that it does.

@@ -22,7 +22,7 @@ Counting only open requests interrupted the silence for up to 37 s between paced
 Cost: if two files hang and no other file is being read, the site counts as silent although its other files work. The next query of such a file
 is partial unless one of its reads ends within 0.35 s. A reader in that state gets fewer tasks until its hung requests end, within 30 s.
 
-Test: `site_that_answers_only_the_probe_is_silent_until_a_file_answers` in `fedvar-storage`.
+Tests: `site_that_answers_only_the_probe_is_silent_until_a_file_answers` and `first_response_of_any_file_gives_each_hung_file_a_retry` in `fedvar-storage`.
 
 ## A site whose only requested file hung
 
@@ -39,7 +39,8 @@ retry, a hang of 1 s was reported for 30 s. Queries of such a site now take 0.4 
 The test's control also failed: with 90 permits and a read every second, the reads of one hung file took every turn from the probe, and a healthy
 site counted as silent. They now wait for the probe from three unanswered requests on, not from a quarter of the permits.
 
-Tests: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too` and `site_whose_only_file_hangs_is_silent`.
+Tests: `site_whose_only_requested_file_hangs_is_silent_if_an_earlier_file_hangs_too`, `site_whose_only_file_hangs_is_silent`,
+`short_hang_of_the_only_file_is_no_silence` and `file_of_a_removed_dataset_is_not_probed`.
 
 ## What remains
 

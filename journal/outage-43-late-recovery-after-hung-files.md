@@ -24,7 +24,8 @@ Counting those requests in `is_saving_from_hedges` missed the hedges that wait f
 hung files had no effect with three files, and raised the longest recovery with two from 17 to 21 s in a model. One retry for each 404, in place of one for each
 file, was dropped because it can go to a file that nobody reads.
 
-Test: `site_that_answers_only_the_probe_is_read_within_two_turns_of_its_recovery` in `fedvar-storage`.
+Tests: `site_that_answers_only_the_probe_is_read_within_two_turns_of_its_recovery`, `no_read_is_hedged_while_hung_files_hold_half_of_the_permits` and
+`answered_probe_does_not_free_the_last_quarter_of_the_permits_beside_three_hung_files` in `fedvar-storage`.
 
 ## What remains
 

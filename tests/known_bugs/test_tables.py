@@ -16,9 +16,18 @@ def test_undeclared_depth_of_zero(federation, first, second):
 
 
 @mark_known_bug("input-28: a change under an unknown title is not compared with the row's rsID")
-def test_change_under_an_unknown_title(federation, tmp_path):
+@pytest.mark.parametrize(
+    "text",
+    [
+        "rsID,Finding\nrs11,\nrs11,\nrs11,\nrs11,NM_000001.2:c.8C>T\n",
+        "rsID,Finding\nrs11,\nrs11,\nrs11,\nrs11,chr17:g.101A>C\n",
+        "rs11\t\tSmith\nrs11\t\tSmith\nrs11\tNM_000001.2:c.8C>T\tSmith\n",
+    ],
+    ids=["transcript", "genomic", "untitled"],
+)
+def test_change_under_an_unknown_title(federation, tmp_path, text):
     path = tmp_path / "list.csv"
-    path.write_text("rsID,Finding\nrs11,\nrs11,\nrs11,\nrs11,NM_000001.2:c.8C>T\n")
+    path.write_text(text)
     with fedvar.Client(federation.service.urls, federation.service.token) as client:
         entries = client.read_variants(path, assembly="GRCh38")
     assert entries[0] == "rs11"

@@ -443,3 +443,18 @@ fn expired_entries_are_bounded_and_end_with_a_new_process_at_their_address() {
     fixture.run_planner();
     assert!(fixture.table.expired_workers.keys().copied().eq(1..64));
 }
+
+#[test]
+fn readers_that_report_no_current_need_yield_only_under_a_byte_rate() {
+    for (max_bytes_per_second, expected) in [(None, [90, 90, 90]), (Some(1_000), [268, 1, 1])] {
+        let mut fixture = Fixture::new(0, 300, 3);
+        fixture.put_site(Site { max_bytes_per_second, ..build_site(0, 300) });
+        fixture.run_planner();
+        for worker in [1, 2] {
+            fixture.set_usage(worker, PermitUsage { is_idle: true, ..Default::default() });
+        }
+        fixture.run_planner();
+        let grants = &fixture.table.pools[&PoolKey::for_site(&fixture.catalog.sites["s0"])].grants;
+        assert_eq!([0, 1, 2].map(|worker| grants[&worker].permit_count), expected);
+    }
+}

@@ -1,9 +1,10 @@
 //! A new cluster from one survivor.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use fedvar_ledger::{Ledger, LedgerConfig, LedgerError, MemberRole};
-use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_ledger::{Ledger, LedgerConfig, LedgerError, MemberRole, WallClock};
+use fedvar_protocol::catalog::{BackupIdentity, CatalogChange, Site};
 
 use crate::cluster::*;
 
@@ -46,6 +47,33 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
     }
     cluster.stop_node(3).await;
     cluster.assert_records(&kept).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn gap_of_a_restore_includes_the_queries_that_ran_during_the_backup() {
+    let cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let audit_end_unix_ms = cluster[0].get_unix_time_ms();
+    let backup = BackupIdentity { digest: Default::default(), ledger_time_ms: 0, audit_end_unix_ms };
+    cluster[0].begin_restore(backup).await.unwrap();
+    let page = cluster[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+    let start_times = Vec::from_iter(page.gaps.iter().map(|gap| gap.times_unix_ms.unwrap().0));
+    assert_eq!(start_times, [audit_end_unix_ms - 12_000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gap_of_a_forced_cluster_starts_before_the_last_logged_time() {
+    const TIME_UNIX_MS: u64 = 1_700_000_000_000;
+    let config = LedgerConfig { wall_clock: WallClock(Arc::new(|| TIME_UNIX_MS)), ..LedgerConfig::default() };
+    let mut cluster = Cluster::start(1, config).await;
+    commit_query(&cluster[0]).await;
+    // Until the leader has logged a time, every gap starts at 0.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.stop_all().await;
+    Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0)).await.unwrap();
+    cluster.start_all().await;
+    let page = cluster[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+    let start_times = Vec::from_iter(page.gaps.iter().map(|gap| gap.times_unix_ms.unwrap().0));
+    assert_eq!(start_times, [TIME_UNIX_MS - 12_000]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -191,3 +191,45 @@ async fn blocked_first_run_keeps_rows_that_cannot_lift_a_refusal() {
     assert!(matches!(result, Err(LedgerError::QuotaExceeded { .. })), "{result:?}");
     assert_eq!(cluster.get_document(&id, Duration::from_secs(5)).await["state"], "running");
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_run_that_is_no_longer_blocked_keeps_its_rows() {
+    let cluster = start_cluster_with_hung_site(40, Duration::ZERO).await;
+    let start_time = Instant::now();
+    // The fallback run starts after 100 s. The second delay is less than half of the remaining time.
+    cluster.set_reaction(move |_, site, task| {
+        let end_time_s = match (site, task.operation.get_selection()) {
+            ("s0", Some(selection)) if selection.interval.end >= 4_000_000 => 150,
+            ("s0", Some(selection)) if selection.interval.end >= 3_000_000 => 120,
+            _ => 0,
+        };
+        Reaction::AnswerAfter(Duration::from_secs(end_time_s).saturating_sub(start_time.elapsed()))
+    });
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 200})).await;
+    sleep(Duration::from_secs(125)).await;
+    let writer = fill_quota(&cluster).await;
+    let result = cluster.results.request_admission("alice").await;
+    assert!(matches!(result, Err(LedgerError::QuotaExceeded { .. })), "{result:?}");
+    writer.release_chunks().await;
+    assert_eq!(cluster.get_document(&id, Duration::ZERO).await["state"], "running");
+    assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fallback_run_is_repeated_if_a_first_run_without_a_lease_had_its_quota() {
+    let cluster = start_cluster_with_hung_site(10, Duration::ZERO).await;
+    let start_time = Instant::now();
+    let answer_at =
+        move |time_s| Reaction::AnswerAfter(Duration::from_secs(time_s).saturating_sub(start_time.elapsed()));
+    // The fallback run starts after 100 s, and gets its rows just after the first run has advanced.
+    cluster.set_reaction(move |_, site, task| match (site, task.operation.get_selection()) {
+        ("s0", Some(selection)) if selection.interval.end >= 4_000_000 => HANG,
+        ("s0", Some(selection)) if selection.interval.end >= 3_000_000 => answer_at(105),
+        ("s1", _) if start_time.elapsed().as_secs() > 50 => answer_at(110),
+        _ => ANSWER,
+    });
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "limit": 1, "timeout_s": 200})).await;
+    sleep(Duration::from_secs(120)).await;
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"variant_count": INSERTION_COUNT}}));
+}

@@ -492,3 +492,29 @@ async fn leased_rows_are_released_for_a_submission_at_any_coordinator() {
         assert_eq!(results.request_admission("alice").await, Ok(()), "node {node_index}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fewest_leases_that_lift_a_refusal_are_revoked() {
+    // The leases hold 1, 3 and 2 MiB, which count twice for their owner.
+    for (query_quota_mib, expected) in [(11, [false, true, false]), (8, [false, true, false]), (5, [false, true, true])]
+    {
+        let cluster = start_small_cluster(1, LedgerConfig { query_quota_mib, ..LedgerConfig::default() }).await;
+        let results = &cluster[0].results;
+        let mut holders = Vec::new();
+        for size_mib in [1, 3, 2] {
+            let mut writer = results.create_chunk_writer("alice", Default::default(), Clone::clone);
+            writer.append_chunk(vec![7; (size_mib << 20) + 1].into()).await.unwrap();
+            let rows = fedvar_results::LeasedRows::default();
+            rows.set_writer(Some(&writer));
+            let mut lease = results.create_row_lease(rows);
+            holders.push(tokio::spawn(async move {
+                lease.wait_for_revocation().await;
+                writer.release_chunks().await;
+            }));
+        }
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(results.request_admission("alice").await, Ok(()), "query_quota_mib is {query_quota_mib}");
+        let revocations = Vec::from_iter(holders.iter().map(|holder| holder.is_finished()));
+        assert_eq!(revocations, expected, "query_quota_mib is {query_quota_mib}");
+    }
+}

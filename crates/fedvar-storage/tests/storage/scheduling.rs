@@ -125,3 +125,15 @@ async fn moving_shares_do_not_exceed_max_bytes_per_second() {
     let rate = model.0.lock().byte_count as f64 / start_time.elapsed().as_secs_f64();
     assert!((2.7e6..3.03e6).contains(&rate), "rate is {rate}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn reader_is_idle_half_a_second_after_its_last_read() {
+    let storage = create_storage(&StorageTuning::default(), ModelSite::with_latency(10));
+    let reader = grant_permits(&storage, &build_model_site(30), 10, 99 * SECOND);
+    let get_usage = || storage.get_usage().pop_first().unwrap().1;
+    time_read(reader, 1, INTERACTIVE).await.unwrap();
+    sleep(SECOND * 4 / 10).await;
+    assert!(!get_usage().is_idle);
+    sleep(SECOND * 3 / 10).await;
+    assert!(get_usage().is_idle && get_usage().demand > 0);
+}

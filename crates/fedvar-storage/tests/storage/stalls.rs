@@ -326,3 +326,75 @@ async fn silence_of_two_hung_files_does_not_lapse_between_retries() {
         assert!(silence_ms >= 11_000, "outage-34: {silence_ms} at {second} s");
     }
 }
+
+/// Returns a reader with 12 permits whose probe was answered after two files left `read_count` reads each unanswered.
+async fn open_reader_with_two_hung_files(read_count: u32) -> (ModelSite, Storage, SiteReader) {
+    let (site, storage, reader) = open_warm_reader(12, HANG).await;
+    sleep(SECOND).await;
+    for index in 0..2 * read_count {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", index % 2), 1, INTERACTIVE));
+    }
+    sleep(5 * SECOND).await;
+    assert_eq!(count_open_requests(&storage), 2 * read_count);
+    (site, storage, reader)
+}
+
+fn count_open_requests(storage: &Storage) -> u32 {
+    storage.get_usage().values().map(|usage| usage.in_flight_count).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_is_hedged_while_hung_files_hold_half_of_the_permits() {
+    let (_site, storage, reader) = open_reader_with_two_hung_files(3).await;
+    tokio::spawn(time_path_read(reader, "faulty2".into(), 1, INTERACTIVE));
+    sleep(SECOND / 2).await;
+    assert_eq!(count_open_requests(&storage), 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn answered_probe_does_not_free_the_last_quarter_of_the_permits_beside_three_hung_files() {
+    let (_site, storage, reader) = open_reader_with_two_hung_files(4).await;
+    for index in 2..5 {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{index}"), 1, INTERACTIVE));
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(count_open_requests(&storage), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_response_of_any_file_gives_each_hung_file_a_retry() {
+    let (site, _storage, reader) = open_reader_with_two_hung_files(3).await;
+    let read_hung_files =
+        || join_all(["faulty0", "faulty1"].map(|path| time_path_read(reader.clone(), path.into(), 1, INTERACTIVE)));
+    // These use the retries that follow the probe's response.
+    tokio::spawn(read_hung_files());
+    sleep(5 * SECOND).await;
+    site.0.lock().faulty_path_action = None;
+    time_read(reader.clone(), 1, INTERACTIVE).await.unwrap();
+    let results = read_hung_files().await;
+    assert!(results.iter().all(|result| result.as_ref().is_ok_and(|&time| time < SECOND)), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_a_removed_dataset_is_not_probed() {
+    let (_site, storage, reader) = open_warm_reader(90, HANG).await;
+    sleep(SECOND).await;
+    storage.clear_invalid_objects("site");
+    let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
+    assert!(silence_ms >= 11_000, "{silence_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_hang_of_the_only_file_is_no_silence() {
+    let (site, storage, reader) = open_warm_reader(90, HANG).await;
+    sleep(SECOND).await;
+    storage.clear_invalid_objects("site");
+    tokio::spawn(time_path_read(reader.clone(), "faulty0".into(), 1, INTERACTIVE));
+    sleep(2 * SECOND).await;
+    site.0.lock().faulty_path_action = None;
+    for _ in 0..1000 {
+        sleep(SECOND / 100).await;
+        let silence_ms = measure_silence_ms(&storage, &reader, 1, 0).await;
+        assert!(silence_ms < 3000, "{silence_ms}");
+    }
+}
