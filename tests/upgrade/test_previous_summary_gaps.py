@@ -159,6 +159,26 @@ def test_large_summary_is_sampled(federation):
     assert byte_count < 7 << 20
 
 
+def test_sample_of_a_large_summary_leaves_no_false_gap(federation):
+    """Most pages have no row of a given genome. G0 is truncated."""
+    generator = random.Random(1)
+    calls = [" ".join(generator.choices(["0/0", "0/1", "1/1", "./."], k=500)) for _ in range(3)]
+    records = [format_snv(position, generator.choice(calls)) for position in range(101, CONTIG_LENGTH, 400)]
+    paths = [federation.write_vcf("cohort", " ".join(f"P{index}" for index in range(500)), records, (), 1)]
+    for index in range(4):
+        # Each genome has too many clusters for version 0.2 to store them.
+        starts = range(100 + 2 * index, END.start if index == 0 else CONTIG_LENGTH, 12_000)
+        positions = [start + offset for start in starts for offset in range(0, 1500, 10)]
+        paths.append(federation.write_vcf(f"G{index}", f"G{index}", map(format_snv, positions), (), 1))
+    command = [PREVIOUS_BINARY, "summarize", "--manifest", federation.write_table("files.tsv", *paths)]
+    subprocess.run([*command, "--output", "genomes"], cwd=federation.directory, check=True)
+    positions = range(100_003, CONTIG_LENGTH - 100_000, 40_000)
+    federation.add_dataset("--summary", "genomes")
+    results = federation.get_result(variants=[f"chr1:{position}:A:T" for position in positions])["variants"]
+    federation.run_command("dataset", "remove", "lab")
+    assert [result["sample_count"] for result in results] == [504 - (position in END) for position in positions]
+
+
 def test_unread_mates_of_another_shard_leave_the_site_complete(federation):
     records = {key: [f"{key} 100 . A <DEL> . PASS END=900 GT 0/1"] for key in ("chr1", "chr2")}
     paths = [federation.write_vcf(key, "A", records[key]) for key in records]

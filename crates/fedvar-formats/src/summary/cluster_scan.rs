@@ -1,6 +1,6 @@
 //! Recovers the clusters that a dataset's summary of version 3 omits, from the people on the rows of its Calls pages.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -24,7 +24,11 @@ use crate::Result;
 const MAX_ROUND_SIZE: u64 = 2 << 20;
 /// A sample has at most this many runs of consecutive pages, each of which is one request.
 const MAX_RUN_COUNT: u64 = 64;
-const MAX_ROUND_COUNT: u32 = 2;
+const MAX_ROUND_COUNT: u32 = 12;
+/// The edge of a gap lies before the read pages without a row that span this many mean distances between records.
+const EDGE_DISTANCE_RATIO: u64 = 50;
+/// Those pages also span this many bases, because the records of a file without stored clusters are uneven.
+const MIN_EDGE_LENGTH: u64 = 100_000;
 
 /// Without a record of one type in this many of its mean distances, a file of that type is missing.
 const MIN_TYPE_GAP_DISTANCE_RATIO: u64 = 50;
@@ -54,6 +58,8 @@ pub struct ClusterScan {
     /// By round and representative. Within a round, the rows are in ascending order.
     rounds: Vec<HashMap<Option<u32>, RowDistributions>>,
     unread_pages: Vec<Page>,
+    /// The merged intervals of the other pages.
+    read_intervals: Vec<Interval>,
 }
 
 impl ClusterScan {
@@ -90,6 +96,7 @@ impl ClusterScan {
             people_by_stratum: (0..contig.strata.person_counts().len() as u32).map(select_people).collect(),
             people,
             unread_pages: contig.index.iter_pages(Section::Calls, 0).collect(),
+            read_intervals: Vec::new(),
             small_file_groups: groups.into_values().collect(),
             rounds: Vec::new(),
             key: key.clone(),
@@ -101,19 +108,48 @@ impl ClusterScan {
 
     /// Returns the next pages to read, in ascending order. After the first round, they overlap a gap.
     pub fn plan_round(&mut self) -> Vec<Page> {
-        let intervals = match self.rounds.len() as u32 {
+        let pages = match self.rounds.len() as u32 {
             _ if self.unread_pages.is_empty() => return Vec::new(),
             MAX_ROUND_COUNT => return Vec::new(),
-            0 => vec![Interval::WHOLE_CONTIG],
+            0 => extract_sample(&mut self.unread_pages, &[Interval::WHOLE_CONTIG], true),
+            1 => {
+                let gaps = merge_intervals(self.list_gaps().into_keys().collect());
+                extract_sample(&mut self.unread_pages, &gaps, false)
+            }
             _ => {
-                let coverage = self.resolve_coverage();
-                let indexes = self.representatives.keys().filter(|&&index| !self.state.files[index].has_targets());
-                let gaps = indexes.flat_map(|&index| &coverage.get_gaps(index, Some(&self.key)).untargeted);
-                merge_intervals(gaps.copied().collect())
+                let gaps = self.list_gaps().into_iter();
+                let parts =
+                    gaps.flat_map(|(gap, distance)| list_unconfirmed_parts(gap, distance, &self.read_intervals));
+                extract_midpoints(&mut self.unread_pages, &merge_intervals(parts.collect()))
             }
         };
         self.rounds.push(HashMap::new());
-        extract_sample(&mut self.unread_pages, &intervals, self.rounds.len() == 1)
+        let intervals = self.read_intervals.iter().copied().chain(pages.iter().map(|page| page.interval));
+        self.read_intervals = merge_intervals(intervals.collect());
+        pages
+    }
+
+    /// Returns the gaps that an unread row can shorten, each with the largest mean distance between its files' records.
+    fn list_gaps(&self) -> HashMap<Interval, u64> {
+        let count_records = |&index: &usize| self.state.files[index].count_records(&self.key);
+        let indexes = self.representatives.keys().filter(|&&index| !self.state.files[index].has_targets());
+        let mut record_counts: HashMap<_, _> = indexes.map(|index| (*index, count_records(index))).collect();
+        // `find_split_files` can give the rows of the rarer type to any file of a group.
+        for indexes in &self.small_file_groups {
+            if indexes.iter().any(|index| self.representatives.contains_key(index)) {
+                let min_count = indexes.iter().map(count_records).min().unwrap_or(0);
+                record_counts.extend(indexes.iter().map(|&index| (index, min_count)));
+            }
+        }
+        let (coverage, mut gaps) = (self.resolve_coverage(), HashMap::<_, u64>::new());
+        let base_count = self.contig.extent.map_or(0, |extent| extent.base_count());
+        for (index, record_count) in record_counts {
+            for &gap in &coverage.get_gaps(index, Some(&self.key)).untargeted {
+                let distance = gaps.entry(gap).or_insert(1);
+                *distance = (base_count / record_count.max(MIN_GAP_RECORD_COUNT)).max(*distance);
+            }
+        }
+        gaps
     }
 
     /// Adds the verified `content` of the next page of the round, which has `interval`.
@@ -285,6 +321,48 @@ fn extract_sample(pages: &mut Vec<Page>, intervals: &[Interval], is_first_round:
         let sample = starts.flat_map(|start| &candidates[start..start + run_length]);
         selection = merge_intervals(sample.map(|page| page.interval).collect());
     }
+    pages.extract_if(.., |page| overlaps_any(&selection, page.interval)).collect()
+}
+
+/// Returns the unread parts of `gap` that can hold one of its edges, or the records between two gaps.
+fn list_unconfirmed_parts(gap: Interval, mean_distance: u64, read_intervals: &[Interval]) -> Vec<Interval> {
+    let read_parts = intersect_intervals(&[gap], read_intervals);
+    let read_length: u64 = read_parts.iter().map(|part| part.base_count()).sum();
+    let mut unread_parts = intersect_intervals(&[gap], &complement(&read_parts));
+    let (mut read_parts, mut preceding_length) = (read_parts.iter().peekable(), 0);
+    unread_parts.retain(|part| {
+        while let Some(read_part) = read_parts.next_if(|read_part| read_part.start < part.start) {
+            preceding_length += read_part.base_count();
+        }
+        preceding_length.min(read_length - preceding_length) < MIN_EDGE_LENGTH.max(EDGE_DISTANCE_RATIO * mean_distance)
+            || part.base_count() > MIN_GAP_RECORD_COUNT * mean_distance
+    });
+    unread_parts
+}
+
+/// Removes and returns the `pages` that repeatedly bisect the longest run of pages in one of the sorted, disjoint
+/// `intervals`, up to [`MAX_ROUND_SIZE`] and twice [`MAX_RUN_COUNT`] requests.
+fn extract_midpoints(pages: &mut Vec<Page>, intervals: &[Interval]) -> Vec<Page> {
+    let create_run = |start: usize, end: usize| {
+        (start < end).then(|| (pages[start].interval.enclose(pages[end - 1].interval).base_count(), start, end))
+    };
+    let find_run = |interval: &Interval| {
+        let start = pages.partition_point(|page| page.interval.end < interval.start);
+        create_run(start, pages.partition_point(|page| page.interval.start <= interval.end))
+    };
+    let mut runs = BinaryHeap::from_iter(intervals.iter().filter_map(find_run));
+    let (mut selection, mut size) = (Vec::new(), 0);
+    let get_size = |page: &Page| page.location.range.end - page.location.range.start;
+    for _ in 0..2 * MAX_RUN_COUNT {
+        let Some((_, start, end)) = runs.pop().filter(|_| size < MAX_ROUND_SIZE) else { break };
+        let middle = start.midpoint(end);
+        let is_small = (end - start) as u64 * get_size(&pages[middle]) <= MAX_ROUND_SIZE / MAX_RUN_COUNT;
+        let range = if is_small { start..end } else { middle..middle + 1 };
+        size += pages[range.clone()].iter().map(get_size).sum::<u64>();
+        selection.extend(pages[range.clone()].iter().map(|page| page.interval));
+        runs.extend(create_run(start, range.start).into_iter().chain(create_run(range.end, end)));
+    }
+    let selection = merge_intervals(selection);
     pages.extract_if(.., |page| overlaps_any(&selection, page.interval)).collect()
 }
 
