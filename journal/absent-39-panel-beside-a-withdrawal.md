@@ -26,4 +26,17 @@ and a person with fewer columns in as many files gives no mark. Neither do the s
 
 **Tests.** `test_rewritten_file_of_an_old_summary_is_checked`, `test_erased_column_can_make_a_file_of_an_old_summary_sparse` and `test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets`.
 
-**Open.** A summary in a new directory has no predecessor, and so no marks: `test_rewritten_file_in_a_new_directory_is_checked` in `tests/known_bugs`.
+## The new summary has another directory
+
+It has no predecessor, and so no marks. A panel that replaced a genome equals one that 0.2 accepted.
+
+**Fix.** The withdrawal is accepted, and the dataset is unverified until it has targets, `whole_genome` or no such file. `fedvar dataset add` says so.
+
+**Options.** A refusal keeps the withdrawn person counted. The catalog has no gaps for single files of a summary.
+
+**Cost.** Until then, no query that consults the dataset is "absent" on its contigs, and the reason's text says that it was not read whole.
+
+**Test.** `test_panel_that_replaces_an_old_summary_in_a_new_directory_is_unverified`.
+
+**Open.** An update in the same directory that erases a column can still turn a genome into a panel: `test_file_that_loses_a_column_and_becomes_a_panel` in `tests/known_bugs`.
+An erasure alone can make a genome as sparse, so the same fix would leave ordinary datasets unverified.

@@ -35,6 +35,44 @@ def test_declared_depths_that_are_all_zero_are_refused(federation, lines):
     assert process.returncode != 0 and "every depth is 0" in process.stderr
 
 
+@pytest.mark.parametrize("has_summary", [False, True])
+@pytest.mark.parametrize("has_file_targets", [False, True])
+@pytest.mark.parametrize("last_columns", ["A 0.00", "NO_COVERAGE"])
+def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
+    federation, tmp_path, has_summary, has_file_targets, last_columns
+):
+    name, positions = tmp_path.name, range(100, 2000, 50)
+    paths = [federation.write_vcf(f"{name}-{person}", person, map(format_snv, positions)) for person in "ABC"]
+    rows = ["path targets_path", *(f"{path} depths.bed" for path in paths)] if has_file_targets else paths
+    federation.write_table("files.tsv", *rows)
+    options = ["--samples", "samples.tsv", *([] if has_file_targets else ["--targets", "depths.bed"])]
+
+    def register_withdrawals(people):
+        federation.write_table("samples.tsv", "sample withdrawn", "C no", *(f"{person} yes" for person in people))
+        source = ["--manifest", "files.tsv"]
+        if has_summary:
+            process = federation.run_command("summarize", *source, "--output", name, *options[:2], check=False)
+            if process.returncode != 0:
+                return process
+            source = ["--summary", name]
+        return federation.add_dataset(*source, *options, dataset_id="depths", whole_genome=False, check=False)
+
+    federation.write_table("depths.bed", "chr1 0 2000")
+    assert register_withdrawals("").returncode == 0
+    try:
+        federation.write_table("depths.bed", f"chr1 0 2000 {last_columns}")
+        process = register_withdrawals("")
+        assert process.returncode != 0 and "depths.bed" in process.stderr
+        for people in ("A", "AB"):
+            process = register_withdrawals(people)
+            assert process.returncode == 0, process.stderr
+            for target in ({"variant": "chr1-100-A-G"}, {"region": "chr1:90-110"}):
+                assert federation.get_result(**target, datasets=["depths"])["carrier_count"] == 3 - len(people)
+            assert federation.get_result(variant="chr1-120-A-G", datasets=["depths"])["verdict"] == "inconclusive"
+    finally:
+        federation.run_command("dataset", "remove", "depths")
+
+
 @pytest.mark.parametrize("other_lines", [[], ["chr1 5000 5100 1", "chr1 5100 5200 0"]])
 def test_zero_of_a_mask_is_not_covered(federation, other_lines):
     register_targets(federation, ["chr1 0 200 1", "chr1 200 3000 0", *other_lines])

@@ -124,6 +124,22 @@ def test_rewritten_file_of_an_old_summary_is_checked(federation):
         assert (process.returncode != 0, "--whole-genome" in process.stderr) == (is_refused, is_refused)
 
 
+@pytest.mark.parametrize(("write_file", "expected"), [(write_panel, "inconclusive"), (write_genome, "absent")])
+def test_panel_that_replaces_an_old_summary_in_a_new_directory_is_unverified(federation, write_file, expected):
+    shutil.copytree(Path(__file__).with_name("summaries-0.2") / "two-genomes", federation.directory / "old")
+    federation.add_dataset("--summary", "old", whole_genome=False)
+    names = [write_genome(federation, "A"), write_file(federation, "B"), write_genome(federation, "C")]
+    federation.run_command("summarize", "--manifest", federation.write_table("files.tsv", *names), "--output", "new")
+    for people in ("A", "AC"):
+        federation.write_table("samples.tsv", "sample withdrawn", *(f"{person} yes" for person in people))
+        process = federation.add_dataset("--summary", "new", *SHEET_OPTIONS, whole_genome=False)
+        assert count_carriers(federation) == 3 - len(people)
+        assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == expected
+        assert ("--whole-genome" in process.stdout + process.stderr) == (expected == "inconclusive")
+    federation.add_dataset("--summary", "new")
+    assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == "absent"
+
+
 @NEEDS_PREVIOUS_RELEASE
 def test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets(federation):
     federation.write_table("panel.bed", "chr1 0 1000")

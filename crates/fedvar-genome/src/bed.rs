@@ -12,6 +12,11 @@ pub struct BedError {
     pub cause: &'static str,
 }
 
+impl BedError {
+    pub const ONLY_ZERO_DEPTHS: Self =
+        Self { line_number: 1, cause: "every depth is 0; if the last column holds no depths, remove it" };
+}
+
 /// The names that GATK's CallableLoci and mosdepth give to bases at which no variant can be called.
 const UNCALLABLE_NAMES: [&str; 5] =
     ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N"];
@@ -69,8 +74,7 @@ pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
         && intervals.included.is_empty()
         && !intervals.excluded.is_empty()
     {
-        let cause = "every depth is 0; if the last column holds no depths, remove it";
-        return Err(BedError { line_number: 1, cause });
+        return Err(BedError::ONLY_ZERO_DEPTHS);
     }
     Ok(intervals)
 }

@@ -169,7 +169,7 @@ impl PositionSamples {
         self.0.entry(key.clone()).or_default().merge(sample);
     }
 
-    /// Returns false if the records, which are no whole genome's, lie elsewhere than `targets`.
+    /// Returns false if the records, which are no whole genome's, lie elsewhere than `targets` that are not empty.
     pub fn fits_targets(&self, targets: &Targets) -> bool {
         let extend_targets = |intervals: &[Interval], length| {
             merge_intervals(intervals.iter().map(|target| target.extend_left(length).extend_right(length)).collect())
@@ -195,6 +195,7 @@ impl PositionSamples {
             && u128::from(inside_counts[0]) * flank_length
                 >= u128::from(MIN_ENRICHMENT * (flank_count + 1)) * lengths[0];
         record_count < MIN_SAMPLED_RECORD_COUNT
+            || targets.is_empty()
             || MAX_ON_TARGET_PERIOD * inside_counts[0] >= record_count
             || is_enriched
             || locus_count > MIN_SUPERSET_RATIO * target_locus_count

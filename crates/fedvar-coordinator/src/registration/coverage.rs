@@ -31,6 +31,8 @@ pub struct CoverageFault {
     message: String,
     /// The fault of the files that the active dataset lacks, or has with other content or targets.
     new_files_message: Option<String>,
+    /// The other files are known only by their paths, so each can have replaced a genome.
+    has_unknown_history: bool,
 }
 
 pub struct CoverageChecker {
@@ -89,7 +91,11 @@ impl DatasetDraft {
                     && !affected_paths.contains(&file.data.path)
             })
         };
-        Some(CoverageFault { message, new_files_message: self.check_file_coverage(coverage, is_new).err() })
+        Some(CoverageFault {
+            message,
+            new_files_message: self.check_file_coverage(coverage, is_new).err(),
+            has_unknown_history: false,
+        })
     }
 
     /// Returns the active dataset's paths whose people lose a file, or its content or targets. A fault is that of all their files.
@@ -142,13 +148,21 @@ impl DatasetDraft {
         description.survey.contigs.values().for_each(|contig| samples.add_sample(&contig.key, &contig.survey.sample));
         let message = self.check_summary_coverage(description, &samples).err()?;
         let Some(record) = &self.previous_record else {
-            return Some(CoverageFault { new_files_message: Some(message.clone()), message });
+            return Some(CoverageFault {
+                new_files_message: Some(message.clone()),
+                message,
+                has_unknown_history: false,
+            });
         };
         let paths: HashSet<_> = record.paths.iter().collect();
         let is_known_path = |hash: &NameHash| paths.contains(&record.create_pseudonym(hash));
         let Some(faulty_files) = &description.faulty_files else {
             let has_new_file = !description.file_hashes.iter().all(is_known_path);
-            return Some(CoverageFault { new_files_message: has_new_file.then(|| message.clone()), message });
+            return Some(CoverageFault {
+                new_files_message: has_new_file.then(|| message.clone()),
+                message,
+                has_unknown_history: false,
+            });
         };
         let identities: Option<HashSet<_>> = record.file_identities.as_ref().map(|list| list.iter().collect());
         let is_known_identity =
@@ -186,7 +200,12 @@ impl DatasetDraft {
         };
         let findings = (0..3).filter_map(find_fault).map(|file| (file.manifest_index, file.faults)).collect();
         let new_files_message = self.check_findings(&findings, &samples, describe_manifest_file).err();
-        Some(CoverageFault { message, new_files_message })
+        let lacks_predecessor = identities.is_none() && description.version_3_record_counts.is_empty();
+        let has_unknown_history = self
+            .previous
+            .as_ref()
+            .is_some_and(|(dataset, files)| files.summary.is_some() && (lacks_predecessor || !dataset.is_verified));
+        Some(CoverageFault { message, new_files_message, has_unknown_history })
     }
 
     /// Leaves out the `files` that have the people of a whole genome after the sheet's withdrawals.
@@ -243,9 +262,12 @@ impl DatasetDraft {
     }
 
     /// Fails with `coverage_fault` unless `whole_genome` is set. The files of the active dataset are exempt if
-    /// `whole_genome` was set for them, or if somebody is withdrawn.
+    /// `whole_genome` was set for them, or if somebody is withdrawn. If only the latter exempts files with an unknown
+    /// history, the dataset is unverified.
     pub fn check_coverage_fault(&mut self) -> ApiResult<()> {
-        let Some(CoverageFault { message, new_files_message }) = self.coverage_fault.take() else { return Ok(()) };
+        let Some(CoverageFault { message, new_files_message, has_unknown_history }) = self.coverage_fault.take() else {
+            return Ok(());
+        };
         let is_declared = self.coverage_checker.is_whole_genome || self.has_previous_fault(DECLARED_FAULT);
         let constant = if is_declared { DECLARED_FAULT } else { INHERITED_FAULT };
         self.record.coverage_fault_digest = Some(self.record.hash_with_key(constant));
@@ -253,11 +275,14 @@ impl DatasetDraft {
             return Ok(());
         }
         let has_same_scope = self.previous.as_ref().is_some_and(|(dataset, _)| {
-            (&dataset.assembly, &dataset.targets) == (&self.dataset.assembly, &self.dataset.targets)
+            dataset.assembly == self.dataset.assembly
+                && (dataset.targets == self.dataset.targets
+                    || self.dataset.targets.as_ref().is_some_and(Targets::is_empty))
         });
         if !has_same_scope || !(is_declared || self.withdraws_somebody()) {
             return Err(reject_dataset(message));
         }
+        self.dataset.is_verified &= is_declared || !has_unknown_history;
         let note = match self.previous.as_ref().and_then(|(dataset, _)| dataset.summary_version_path.as_ref()) {
             _ if !self.withdraws_somebody() => String::new(),
             Some(path) => format!(

@@ -26,6 +26,8 @@ pub struct DatasetDraft {
     pub sheet: Option<SampleSheet>,
     pub coverage_checker: CoverageChecker,
     pub coverage_fault: Option<CoverageFault>,
+    /// Refuses the registration unless it withdraws somebody. The targets that it names then cover nothing.
+    pub empty_targets_error: Option<ApiError>,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
     pub previous_record: Option<RegistrationRecord>,
     /// The people whom `fedvar summarize --samples` has withdrawn.
@@ -58,6 +60,7 @@ impl DatasetDraft {
             sheet,
             coverage_checker,
             coverage_fault: None,
+            empty_targets_error: None,
             previous,
             previous_record,
             summary_withdrawals: Vec::new(),
@@ -66,13 +69,26 @@ impl DatasetDraft {
         }
     }
 
+    /// Sets `empty_targets_error`, or fails with `error` if the registration can withdraw nobody.
+    pub fn defer_empty_targets_error(&mut self, error: Option<ApiError>) -> ApiResult<()> {
+        let Some(error) = error else { return Ok(()) };
+        if self.previous.is_none() {
+            return Err(error);
+        }
+        self.empty_targets_error.get_or_insert(error);
+        Ok(())
+    }
+
     /// Sets the gaps and the ignored contigs, once the dataset has its contigs with records.
     /// `is_surveyed` is true for a contig if `survey` describes all of its records.
     pub fn apply_survey(&mut self, survey: &DatasetSurvey, is_surveyed: impl Fn(&ContigKey) -> bool) -> ApiResult<()> {
         let dataset = &mut self.dataset;
         dataset.ignored_contigs = survey.ignored_contigs.iter().cloned().collect();
         if let Some((targets, path)) = dataset.targets.as_ref().zip(dataset.targets_path.as_ref()) {
-            if !dataset.contigs.is_empty() && !dataset.contigs.keys().any(|key| targets.contains_key(key)) {
+            if !dataset.contigs.is_empty()
+                && !targets.is_empty()
+                && !dataset.contigs.keys().any(|key| targets.contains_key(key))
+            {
                 let cause = "no interval is on a contig where the dataset has a record";
                 return Err(reject_dataset(format!("targets_path {path:?}: {cause}")));
             }
@@ -197,6 +213,9 @@ impl DatasetDraft {
                 && self.sources.has_only_identities_of(record, files);
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
+        if let Some(error) = self.empty_targets_error.take().filter(|_| !self.withdraws_somebody()) {
+            return Err(error);
+        }
         self.check_coverage_fault()?;
         self.record.header_hashes =
             self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();

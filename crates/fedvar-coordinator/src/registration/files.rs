@@ -100,7 +100,8 @@ async fn read_file_targets(
     };
     let mut reads = stream::iter(paths).map(read_path).buffer_unordered(CONCURRENT_TARGETS_READ_COUNT);
     let (mut digests, mut total_count) = (HashMap::new(), 0);
-    while let Some((path, targets)) = reads.try_next().await? {
+    while let Some((path, (targets, empty_targets_error))) = reads.try_next().await? {
+        draft.defer_empty_targets_error(empty_targets_error)?;
         let (set_count, target_count) = (draft.files.targets.len(), targets.values().map(Vec::len).sum::<usize>());
         digests.insert(path, insert_targets(draft, targets));
         total_count += target_count * (draft.files.targets.len() - set_count);

@@ -75,18 +75,24 @@ pub async fn list_files(readers: &SiteReaders<'_>, prefix: String) -> ApiResult<
     spawn_blocking(select_files).await?
 }
 
-pub async fn read_targets(readers: &SiteReaders<'_>, assembly: &Arc<Assembly>, path: &str) -> ApiResult<Targets> {
+/// A file that includes no locus gives empty targets, and a [`super::draft::DatasetDraft::empty_targets_error`].
+pub async fn read_targets(
+    readers: &SiteReaders<'_>,
+    assembly: &Arc<Assembly>,
+    path: &str,
+) -> ApiResult<(Targets, Option<ApiError>)> {
     let assembly = assembly.clone();
     let parse = move |bytes: Bytes| {
         let resolve_key = |name: &str| assembly.resolve_alias(fedvar_genome::contig::ContigKey::new(name));
-        let targets = parse_targets(&bytes, resolve_key, HumanAssembly::from_name(&assembly.id));
-        let targets = targets.map_err(|error| error.to_string())?;
-        match targets.keys().any(|key| assembly.can_have_contig(key)) {
-            true => Ok(targets),
-            false => Err(format!("no interval is on a contig of the reference of assembly {}", assembly.id)),
+        match parse_targets(&bytes, resolve_key, HumanAssembly::from_name(&assembly.id)) {
+            Ok(targets) if targets.keys().any(|key| assembly.can_have_contig(key)) => Ok((targets, None)),
+            Ok(_) => Err(format!("no interval is on a contig of the reference of assembly {}", assembly.id)),
+            Err(error) if error.is_empty_targets() => Ok((Targets::new(), Some(error))),
+            Err(error) => Err(error.to_string()),
         }
     };
-    read_file(readers, "targets_path", path, parse).await
+    let (targets, error) = read_file(readers, "targets_path", path, parse).await?;
+    Ok((targets, error.map(|cause| reject_file("targets_path", path, cause))))
 }
 
 #[cfg(test)]

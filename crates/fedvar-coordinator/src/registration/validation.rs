@@ -46,8 +46,10 @@ impl Validator<'_> {
         definition: Definition,
     ) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let Definition { mut dataset, source, is_whole_genome, limits_removals, .. } = definition;
+        let mut empty_targets_error = None;
         if let Some(path) = &dataset.targets_path {
-            dataset.targets = Some(sources::read_targets(&self.readers, &self.assembly, path).await?);
+            let (targets, error) = sources::read_targets(&self.readers, &self.assembly, path).await?;
+            (dataset.targets, empty_targets_error) = (Some(targets), error);
         }
         let sheet = match &dataset.samples_path {
             Some(path) => Some(SampleSheet::read(&self.readers, path, dataset.queryable_columns.clone()).await?),
@@ -55,8 +57,9 @@ impl Validator<'_> {
         };
         let coverage_checker = self.create_coverage_checker(is_whole_genome).await?;
         let (catalog, assembly) = (self.catalog.clone(), self.assembly.clone());
-        let draft =
+        let mut draft =
             spawn_blocking(move || DatasetDraft::new(&catalog, assembly, dataset, sheet, coverage_checker)).await?;
+        draft.defer_empty_targets_error(empty_targets_error)?;
         let draft = match source {
             FileSource::Summary(path) => summary::add_summary(self, draft, path).await?,
             FileSource::List(files) => files::add_files(self, draft, files).await?,

@@ -34,6 +34,13 @@ pub enum TableError {
     Line { line_number: u64, cause: String },
 }
 
+impl TableError {
+    /// Returns whether the table is a well-formed targets file that includes no locus.
+    pub fn is_empty_targets(&self) -> bool {
+        matches!(self, Self::TargetCount(0) | Self::Bed(fedvar_genome::bed::BedError::ONLY_ZERO_DEPTHS))
+    }
+}
+
 /// Decodes text that can be gzip. It is UTF-8, UTF-16 with a byte order mark, or else Windows-1252.
 pub fn decode_text(bytes: &[u8]) -> Result<String, TableError> {
     let (mut bytes, mut inflated) = (bytes, Vec::new());

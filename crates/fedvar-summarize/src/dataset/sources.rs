@@ -1,5 +1,6 @@
 //! The files that a manifest names.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -7,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_formats::summary::TargetSets;
-use fedvar_formats::tables::{TableError, parse_manifest, parse_targets};
+use fedvar_formats::tables::{TableError, parse_manifest, parse_new_sheet, parse_targets};
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::FileDefinition;
 use fedvar_reference::Reference;
@@ -75,9 +76,19 @@ impl Sources {
             bail!("{manifest} names {path:?} twice");
         }
         let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());
+        let has_withdrawal = LazyCell::new(|| {
+            let sheet = options.samples_path.and_then(|path| read_table(path, parse_new_sheet).ok());
+            sheet.is_some_and(|sheet| sheet.rows.iter().any(|row| row.is_withdrawn))
+        });
         for path in definitions.iter().filter_map(|definition| definition.targets_path.as_ref()).unique() {
-            let parse =
-                |bytes: &[u8]| parse_targets(bytes, |name| assembly.resolve_key(name), assembly.find_human_assembly());
+            let parse = |bytes: &[u8]| match parse_targets(
+                bytes,
+                |name| assembly.resolve_key(name),
+                assembly.find_human_assembly(),
+            ) {
+                Err(error) if error.is_empty_targets() && *has_withdrawal => Ok(Default::default()),
+                outcome => outcome,
+            };
             let intervals = read_table(&options.root_directory.join(path), parse)?;
             let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
             digests.insert(path.clone(), digest);
