@@ -5,6 +5,12 @@ inconclusive from the files. It occurs if a person has no indel file, or lacks a
 
 **Cause,** by reading. Version 3 stores no type for a file. `ClusterScan::find_split_files` infers a split only if a person's rows are all indels, or if one type has its own gap.
 
-**Open.** No fix was attempted. Registering the files, or summarizing them again, avoids it.
+**Fix.** The scan also runs on a contig on which two files of the same people overlap, and follows one person of each set of people. They cover no indel on a contig with 1,000
+of their substitutions and no indel. With overlapping files, they also cover none in a run of at least 200 substitutions in which 50 indels are expected.
 
-**Test.** `test_indel_region_without_an_indel_file` in `tests/known_bugs`, an expected failure.
+**Cost.** The [scan](count-42-false-gaps-of-a-large-old-summary.md) of those contigs. A missing shard is noticed only if the first sample has that many of the person's rows.
+
+**Test.** `test_missing_indel_file_or_shard_is_not_covered` in `tests/upgrade`. `test_large_summary_is_sampled` had counted a cohort without any indel as covering indels, and now compares with the files.
+
+**Open.** No scan runs if all files have stored clusters and nobody has overlapping ones: `test_indel_region_without_an_indel_file` in `tests/known_bugs`.
+Scanning every contig made that test pass. It was undone, because each worker would then read the update state and up to 2 MiB for each contig of every ordinary summary of genomes during an upgrade.

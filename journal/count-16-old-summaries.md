@@ -25,8 +25,7 @@ and the sparse files that kept their clusters got gaps from only each other. Sto
 
 **Options.** Uncovering every such file would have made all structural variants of an ordinary dataset inconclusive. Dosages pages are smaller, but have no types or reference calls.
 
-**Cost.** For each worker, registration and contig with such a file without targets: the update state again, and about 4 MiB of Calls pages at most.
-The sample of a large contig gives wider gaps than the files have, so until the summary is written again, fewer people are covered and more answers are inconclusive.
+**Cost.** For each worker, registration and contig with such a file without targets: the update state again, and [a sample of the Calls pages](count-42-false-gaps-of-a-large-old-summary.md).
 
 **Failed attempt.** Four rounds of 32 MiB read 105 MB of a summary of 113 MB. The tester of summaries got partial answers for a carried SNV at 20 Mbit/s.
 

@@ -1,9 +1,10 @@
 """Wrong answers and excess reads from the summaries that version 0.2 wrote."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
-import pytest
+from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 from .harness import check_promise, format_snv, mark_known_bug
 
@@ -23,16 +24,19 @@ def test_withdrawal_removes_ungenotyped_variant(federation):
     check_promise(verdict != "present", verdict)
 
 
-@mark_known_bug("absent-39: beside a withdrawal, a summary in a new directory can turn a genome of 0.2 into a panel")
-def test_rewritten_file_in_a_new_directory_is_checked(federation):
-    """The summary has the genomes `A.vcf.gz` and `B.vcf.gz`, with an SNV in every 100 bases up to 200,000."""
-    shutil.copytree(Path(__file__).parents[1] / "interfaces/summaries-0.2/two-genomes", federation.directory / "old")
-    federation.add_dataset("--summary", "old", whole_genome=False)
-    federation.write_table("files.tsv", *(federation.write_vcf(name, name, [format_snv(100)]) for name in "AB"))
+@NEEDS_PREVIOUS_RELEASE
+@mark_known_bug("absent-39: an update that erases a column can turn a genome in a summary of 0.2 into a panel")
+def test_file_that_loses_a_column_and_becomes_a_panel(federation):
+    records = [format_snv(position, "0/1 0/1") for position in range(100, 200_000, 100)]
+    federation.write_table("files.tsv", federation.write_vcf("joint", "A B", records))
+    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
+    subprocess.run([PREVIOUS_BINARY, *arguments], cwd=federation.directory, check=True)
+    federation.add_dataset("--summary", "summary", whole_genome=False)
+    federation.write_vcf("joint", "B", [format_snv(100)])
     federation.write_table("samples.tsv", "sample withdrawn", "A yes")
-    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
-    arguments = ["--summary", "summary", "--samples", "samples.tsv"]
-    check_promise(federation.is_refused(*arguments, whole_genome=False), "an accepted panel")
+    federation.run_command(*arguments)
+    federation.add_dataset("--summary", "summary", "--samples", "samples.tsv", whole_genome=False)
+    federation.check_not_absent(variant="chr1:100050:A:G")
 
 
 @mark_known_bug("absent-12: a summary of 0.2 holds a call without reads as reference")
@@ -44,21 +48,29 @@ def test_call_without_reads_beside_a_carrier_is_missing(federation):
     federation.check_not_absent(variant="chr1:100:A:G")
 
 
-@mark_known_bug("absent-53: a summary of 0.2 hides a missing indel file or shard of files that were split by type")
-@pytest.mark.parametrize(
-    ("summary_name", "indel_shards"),
-    [("missing-indel-file", []), ("missing-indel-shard", [range(150, 80_000, 500), range(120_150, 200_000, 500)])],
-)
-def test_indel_region_without_an_indel_file(federation, summary_name, indel_shards):
-    """Version 0.2 summarized the files that this test writes."""
+@mark_known_bug("absent-53: a summary of 0.2 can hide that all of its files of indels are missing")
+def test_indel_region_without_an_indel_file(federation):
+    """Version 0.2 summarized the file that this test writes."""
     names = [federation.write_vcf("A0", "A", map(format_snv, range(100, 200_001, 100)))]
-    for index, positions in enumerate(indel_shards, 1):
-        records = [f"chr1 {position} . AC A . PASS . GT 0/1" for position in positions]
-        names.append(federation.write_vcf(f"A{index}", "A", records))
     request = {"region": "chr1:100001-100011", "filter": {"variant_types": ["INDEL"]}}
     federation.add_dataset(*names)
     assert federation.get_result(**request)["verdict"] == "inconclusive"
     federation.run_command("dataset", "remove", "lab")
-    copy_summary(federation, summary_name)
+    copy_summary(federation, "missing-indel-file")
     federation.add_dataset("--summary", "summary")
     federation.check_not_absent(**request)
+
+
+@NEEDS_PREVIOUS_RELEASE
+@mark_known_bug("outage-44: the first region without a hit waits for a read of each shard's summary of 0.2")
+def test_first_region_without_a_hit_does_not_read_every_shard(federation):
+    keys = [f"chr{number}" for number in range(1, 11)]
+    paths = [federation.write_vcf(key, "A", [f"{key} 100 . A <DEL> . PASS END=900 GT 0/1"]) for key in keys]
+    for path in paths:
+        subprocess.run([PREVIOUS_BINARY, "summarize", path], cwd=federation.directory, check=True)
+    federation.write_table("files.tsv", "path summary_path", *(f"{path} {path}.fvs" for path in paths))
+    federation.add_dataset("--manifest", "files.tsv")
+    initial_read_count = federation.get_counters()["read_count"]
+    assert federation.get_result(region="chr1:2000-3000", filter={"variant_types": ["SV"]})["verdict"] == "absent"
+    read_count = federation.get_counters()["read_count"] - initial_read_count
+    check_promise(read_count < len(paths), read_count)

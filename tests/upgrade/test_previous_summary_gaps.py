@@ -93,6 +93,27 @@ def test_summary_has_the_gaps_of_its_files(federation, name):
     assert actual == expected
 
 
+def test_missing_indel_file_or_shard_is_not_covered(federation):
+    """B has no file of indels, C lacks one shard, and D has both types in one file."""
+    snvs, indels = range(100, 200_001, 100), range(150, 200_000, 500)
+    shards = {"A": [indels], "B": [], "C": [indels[:160], indels[240:]]}
+    records = sorted([(position, format_snv) for position in snvs] + [(position, format_indel) for position in indels])
+    paths = [federation.write_vcf("D", "D", [format_record(position, "0/1") for position, format_record in records])]
+    for name in shards:
+        paths.append(federation.write_vcf(name, name, map(format_snv, snvs)))
+        for index, shard in enumerate(shards[name]):
+            paths.append(federation.write_vcf(f"{name}{index}", name, [format_indel(start, "0/1") for start in shard]))
+    command = [PREVIOUS_BINARY, "summarize", "--manifest", federation.write_table("files.tsv", *paths)]
+    subprocess.run([*command, "--output", "types"], cwd=federation.directory, check=True)
+    expected = {"chr1:50001:A:AT": 3, "chr1:100001:A:AT": 2, "chr1:150001:A:AT": 3, "chr1:100001:A:T": 4}
+    for source in (paths, ["--summary", "types"]):
+        for withdrawn_count, sheet in enumerate(["none", "samples.tsv"]):
+            federation.add_dataset(*source, "--samples", sheet)
+            actual = {variant: federation.get_result(variant=variant)["sample_count"] for variant in expected}
+            federation.run_command("dataset", "remove", "lab")
+            assert actual == {variant: count - withdrawn_count for variant, count in expected.items()}
+
+
 def test_truncated_genome_does_not_multiply_reads(federation):
     generator, samples = random.Random(1), " ".join(f"P{index}" for index in range(1000))
     calls = [" ".join(generator.choices(["0/0", "0/1"], k=1000)) for _ in range(50)]
@@ -135,7 +156,7 @@ def test_rows_beside_a_truncated_genome_equal_those_of_the_files(federation):
 
 
 def test_large_summary_is_sampled(federation):
-    """The SNVs of B are too dense for the sample, and the indel file of C is truncated."""
+    """The SNVs of B are too dense for the sample, the indel file of C is truncated, and the cohort has none."""
     generator = random.Random(1)
     calls = [" ".join(generator.choices(["0/0", "0/1", "1/1", "./."], k=500)) for _ in range(3)]
     records = [format_snv(position, generator.choice(calls)) for position in range(101, CONTIG_LENGTH, 400)]
@@ -152,10 +173,12 @@ def test_large_summary_is_sampled(federation):
     byte_count = federation.get_counters()["byte_count"]
     assert federation.get_result(variant="chr1:501:A:G")["verdict"] == "present"
     byte_count = federation.get_counters()["byte_count"] - byte_count
-    expected = {"chr1:5000003:A:T": 502, "chr1:5000003:A:AT": 502, "chr1:15000003:A:T": 502, "chr1:15000003:A:AT": 501}
-    actual = {variant: federation.get_result(variant=variant)["sample_count"] for variant in expected}
-    federation.run_command("dataset", "remove", "lab")
-    assert actual == expected
+    expected = {"chr1:5000003:A:T": 502, "chr1:5000003:A:AT": 2, "chr1:15000003:A:T": 502, "chr1:15000003:A:AT": 1}
+    for source in (["--summary", "large"], paths):
+        federation.add_dataset(*source)
+        actual = {variant: federation.get_result(variant=variant)["sample_count"] for variant in expected}
+        federation.run_command("dataset", "remove", "lab")
+        assert actual == expected
     assert byte_count < 7 << 20
 
 

@@ -10,6 +10,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{
     MIN_GAP_RECORD_COUNT, MIN_STRUCTURAL_CALLER_LENGTH, RecordDistribution, RecordKinds, join_clusters,
 };
+use fedvar_genome::gaps::{FileGaps, SmallType};
 use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file_coverage::{MIN_INDEL_FILE_RECORD_COUNT, ResolvedCoverage};
@@ -33,6 +34,11 @@ const MIN_EDGE_LENGTH: u64 = 100_000;
 /// Without a record of one type in this many of its mean distances, a file of that type is missing.
 const MIN_TYPE_GAP_DISTANCE_RATIO: u64 = 50;
 
+/// Consecutive substitutions can show a missing file of indels if there are this many.
+const MIN_SUBSTITUTION_RUN_LENGTH: u64 = 200;
+/// Each distinct list of gaps makes a stratum, so more lists of missing indel shards are replaced by their union.
+const MAX_INDEL_GAP_LIST_COUNT: usize = 16;
+
 /// The rows of one person: substitutions, indels, longer spelled variants, and those of only a structural caller.
 type RowDistributions = [Option<RecordDistribution>; 4];
 /// Ranges of indexes into [`RowDistributions`].
@@ -50,13 +56,18 @@ pub struct ClusterScan {
     contig: PagedContig,
     /// By the index of each file without clusters, the person whose rows stand for it. `None` for a sites-only file.
     representatives: BTreeMap<usize, Option<u32>>,
-    /// The values of `representatives`.
+    /// For each of `small_file_groups`, the person whose rows stand for it.
+    group_people: Vec<Option<u32>>,
+    /// The people of `representatives` and `group_people`.
     people: SampleSet,
     people_by_stratum: Vec<SampleSet>,
     /// The indexes of the files of small variants that have records on the contig, no targets, and the same people.
     small_file_groups: Vec<Vec<usize>>,
     /// By round and representative. Within a round, the rows are in ascending order.
     rounds: Vec<HashMap<Option<u32>, RowDistributions>>,
+    /// By person, the intervals between the indels of the first round, each with its number of substitutions.
+    /// All but the last have [`MIN_SUBSTITUTION_RUN_LENGTH`].
+    substitution_runs: HashMap<Option<u32>, Vec<(Interval, u64)>>,
     unread_pages: Vec<Page>,
     /// The merged intervals of the other pages.
     read_intervals: Vec<Interval>,
@@ -73,13 +84,8 @@ impl ClusterScan {
         let state = Version3State::decode(summary, metadata, Some(key), get_length)?;
         let state = state.ok_or_else(|| describe_invalid_summary("it is the summary of one file"))?;
         let mut record_counts = vec![0u64; summary.number_count as usize];
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (index, file) in state.files.iter().enumerate() {
-            let (record_count, content) = (file.count_records(key), file.profile.content);
-            if record_count > 0 && content.covers_small && !content.has_reference_blocks && !file.has_targets() {
-                let people = BTreeSet::from_iter(file.iter_people().map(|person| person.0));
-                groups.entry(people).or_default().push(index);
-            }
+        for file in &state.files {
+            let record_count = file.count_records(key);
             file.iter_people().for_each(|person| record_counts[person.0 as usize] += record_count);
         }
         // A row does not name its file, so the person with the fewest records in other files is the most exact.
@@ -90,14 +96,18 @@ impl ClusterScan {
         };
         let representatives = BTreeMap::from_iter(state.iter_files_without_clusters(key).map(select_person));
         let contig = summary.contigs[key].clone();
-        let people: SampleSet = representatives.values().flatten().copied().collect();
+        let small_file_groups = state.list_small_file_groups(key);
+        let group_people = Vec::from_iter(small_file_groups.iter().map(|indexes| select_person(indexes[0]).1));
+        let people: SampleSet = representatives.values().chain(&group_people).flatten().copied().collect();
         let select_people = |stratum| contig.strata.select_people(|other| other == stratum).intersect(&people);
         Ok(Self {
             people_by_stratum: (0..contig.strata.person_counts().len() as u32).map(select_people).collect(),
             people,
             unread_pages: contig.index.iter_pages(Section::Calls, 0).collect(),
             read_intervals: Vec::new(),
-            small_file_groups: groups.into_values().collect(),
+            small_file_groups,
+            group_people,
+            substitution_runs: HashMap::new(),
             rounds: Vec::new(),
             key: key.clone(),
             state,
@@ -149,6 +159,11 @@ impl ClusterScan {
                 *distance = (base_count / record_count.max(MIN_GAP_RECORD_COUNT)).max(*distance);
             }
         }
+        for (group_index, intervals) in self.find_missing_indels() {
+            let record_count = self.small_file_groups[group_index].iter().map(count_records).min().unwrap_or(0);
+            let gaps_with_edges = intervals.into_iter().filter(|&gap| gap != Interval::WHOLE_CONTIG);
+            gaps.extend(gaps_with_edges.map(|gap| (gap, (base_count / record_count.max(MIN_GAP_RECORD_COUNT)).max(1))));
+        }
         gaps
     }
 
@@ -158,6 +173,7 @@ impl ClusterScan {
     }
 
     fn add_block(&mut self, block: &Block) -> Result<(), EvaluateError> {
+        let is_first_round = self.rounds.len() == 1;
         let distributions = self.rounds.last_mut().expect("a round was planned");
         let (mut rows, mut decoder) = (block.read_rows()?, SetDecoder::default());
         let (number_count, mut listed_people) = (self.contig.strata.number_count(), Vec::new());
@@ -169,6 +185,10 @@ impl ClusterScan {
             let mut push_row = |person| {
                 let distribution = &mut distributions.entry(person).or_default()[kind_index];
                 RecordDistribution::push_record(distribution, span.start, span);
+                if is_first_round && SMALL_ROWS.contains(&kind_index) {
+                    let runs = self.substitution_runs.entry(person).or_default();
+                    extend_runs(runs, span, SUBSTITUTIONS.contains(&kind_index));
+                }
             };
             if row.sites_only_evidence != SitesOnlyEvidence::default() {
                 push_row(None);
@@ -189,9 +209,48 @@ impl ClusterScan {
 
     /// Returns the contig with the gaps and the Files page that follow from the recovered clusters.
     pub fn finish(self) -> PagedContig {
-        let (coverage, mut contig) = (self.resolve_coverage(), self.contig);
+        let (mut coverage, mut lists) = (self.resolve_coverage(), self.find_missing_indels());
+        let mut shard_lists = Vec::from_iter(lists.values_mut().filter(|list| **list != [Interval::WHOLE_CONTIG]));
+        if BTreeSet::from_iter(&shard_lists).len() > MAX_INDEL_GAP_LIST_COUNT {
+            let union = merge_intervals(shard_lists.iter().flat_map(|list| list.iter().copied()).collect());
+            shard_lists.iter_mut().for_each(|list| list.clone_from(&union));
+        }
+        for (group_index, list) in lists {
+            let substitution_gaps = FileGaps::NONE.restrict_type(SmallType::Substitution);
+            let added_gaps = substitution_gaps.intersect(&FileGaps::new(list, Vec::new()));
+            for &index in &self.small_file_groups[group_index] {
+                let gaps = coverage.get_gaps(index, Some(&self.key)).union(&added_gaps);
+                coverage.gaps.entry(index).or_default().insert(self.key.clone(), gaps);
+            }
+        }
+        let mut contig = self.contig;
         self.state.apply_coverage(&coverage, &self.key, &mut contig);
         contig
+    }
+
+    /// Returns, by index into `small_file_groups`, the intervals with so many substitutions and no indel that a file
+    /// of indels is missing.
+    fn find_missing_indels(&self) -> BTreeMap<usize, Vec<Interval>> {
+        let find_gaps = |(group_index, (indexes, &person)): (usize, (&Vec<usize>, _))| {
+            let runs = self.substitution_runs.get(&person)?;
+            let snv_count = self.sum_rows(person, SUBSTITUTIONS)?.record_count;
+            let record_count: u64 = indexes.iter().map(|&index| self.state.files[index].count_records(&self.key)).sum();
+            let Some(indels) = self.sum_rows(person, INDELS) else {
+                let is_split = snv_count.min(record_count) >= MIN_GAP_RECORD_COUNT;
+                return is_split.then(|| (group_index, vec![Interval::WHOLE_CONTIG]));
+            };
+            let is_long = |&&(_, row_count): &&(Interval, u64)| {
+                row_count
+                    >= MIN_SUBSTITUTION_RUN_LENGTH.max(MIN_TYPE_GAP_DISTANCE_RATIO * snv_count / indels.record_count)
+            };
+            let runs = merge_intervals(runs.iter().filter(is_long).map(|&(interval, _)| interval).collect());
+            let indel_count = indels.record_count.saturating_mul(record_count) / (snv_count + indels.record_count);
+            let min_length = MIN_TYPE_GAP_DISTANCE_RATIO * indels.positions.base_count() / indel_count.max(1);
+            let mut gaps = intersect_intervals(&runs, &complement(&indels.clusters));
+            gaps.retain(|gap| gap.base_count() > min_length);
+            (!gaps.is_empty() && self.state.can_be_split(indexes, &self.key)).then_some((group_index, gaps))
+        };
+        self.small_file_groups.iter().zip(&self.group_people).enumerate().filter_map(find_gaps).collect()
     }
 
     fn resolve_coverage(&self) -> ResolvedCoverage {
@@ -300,6 +359,19 @@ fn classify_row(Row { key, .. }: &Row<'_>) -> usize {
         false if class.is_spelled() && length < MIN_STRUCTURAL_CALLER_LENGTH => STRUCTURAL_ROWS.start,
         false => STRUCTURAL_CALLER_ROWS.start,
     }
+}
+
+/// Adds a person's next small row, which has `span`, to their [`ClusterScan::substitution_runs`].
+fn extend_runs(runs: &mut Vec<(Interval, u64)>, span: Interval, is_substitution: bool) {
+    let (interval, row_count) = runs.pop().unwrap_or((Interval::WHOLE_CONTIG, 0));
+    if is_substitution {
+        return runs.push((interval, row_count + 1));
+    }
+    let position = span.start.clamp(interval.start, interval.end);
+    runs.extend(
+        (row_count >= MIN_SUBSTITUTION_RUN_LENGTH).then(|| (Interval::new(interval.start, position), row_count)),
+    );
+    runs.push((Interval::new(position, interval.end), 0));
 }
 
 /// Removes and returns an even sample of the `pages` that overlap the sorted, disjoint `intervals`. That of the first

@@ -1,6 +1,6 @@
 //! Derives the coverage of each file, which a dataset's summary of version 3 lacks, from its update state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{MIN_GAP_RECORD_COUNT, RecordDistribution};
+use fedvar_genome::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution};
 use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec;
@@ -200,6 +200,37 @@ impl Version3State {
         })
     }
 
+    /// Returns the indexes of the files of small variants that have records on contig `key`, no targets, no reference
+    /// blocks, and the same people, unless all of those are excluded.
+    pub fn list_small_file_groups(&self, key: &ContigKey) -> Vec<Vec<usize>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (index, file) in self.files.iter().enumerate() {
+            let content = file.profile.content;
+            if content.covers_small
+                && !content.has_reference_blocks
+                && !file.has_targets()
+                && file.count_records(key) > 0
+            {
+                let people = BTreeSet::from_iter(file.iter_people().map(|person| person.0));
+                if people.is_empty() || !people.iter().all(|&person| self.excluded_people.contains(person)) {
+                    groups.entry(people).or_default().push(index);
+                }
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// Returns whether the files at `indexes` have enough records on contig `key` for gaps, and two of them can overlap.
+    pub fn can_be_split(&self, indexes: &[usize], key: &ContigKey) -> bool {
+        let files = indexes.iter().map(|&index| &self.files[index]);
+        let get_extent =
+            |file: &Version3File| file.iter_clusters(key).reduce(Interval::enclose).unwrap_or(Interval::WHOLE_CONTIG);
+        let mut extents = Vec::from_iter(files.clone().map(get_extent));
+        extents.sort_by_key(|extent| extent.start);
+        files.map(|file| file.count_records(key)).sum::<u64>() >= MIN_GAP_RECORD_COUNT
+            && extents.windows(2).any(|pair| pair[1].start + MIN_GAP_LENGTH <= pair[0].end)
+    }
+
     /// `correct_outline` receives each file's index.
     pub fn resolve_coverage(&self, correct_outline: impl Fn(usize, &mut FileOutline)) -> ResolvedCoverage {
         let mut resolver = CoverageResolver::for_summary();
@@ -307,7 +338,8 @@ impl PagedSummary {
             state.apply_coverage(&coverage, key, contig);
             contig.needs_cluster_scan =
                 state.iter_files_without_clusters(key).any(|index| !state.files[index].has_targets())
-                    && state.files.iter().map(|file| file.count_records(key)).sum::<u64>() >= MIN_GAP_RECORD_COUNT;
+                    && state.files.iter().map(|file| file.count_records(key)).sum::<u64>() >= MIN_GAP_RECORD_COUNT
+                    || state.list_small_file_groups(key).iter().any(|indexes| state.can_be_split(indexes, key));
         }
         state.replace_gaps(&coverage, None, Arc::make_mut(&mut self.other_strata));
         Ok(())

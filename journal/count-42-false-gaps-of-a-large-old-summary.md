@@ -1,0 +1,19 @@
+# A large summary of 0.2 got false gaps
+
+**Found by** the tester of summaries; a regression of [count-16](count-16-old-summaries.md). Of 40 covered people, 27 to 39 were in `sample_count`.
+
+**Cause.** `ClusterScan` read two even samples of 64 runs of pages. Any distance between a person's sampled rows that exceeded 1,000 mean distances was a gap, although its pages were unread.
+
+**Fix.** Up to ten more rounds bisect the unread parts of each gap, longest first. An edge is confirmed by read pages without a row over 50 mean distances and 100 kb.
+Inside a confirmed gap, one page in every 1,000 mean distances is read.
+
+**Options.** Covering the unread parts would have made a missing shard "absent". Reading whole gaps had already failed for its cost.
+
+**Failed attempt.** Without the 100 kb, the ordinary distance between two clusters confirmed a false edge.
+
+**Cost.** For each worker, registration and contig with unconfirmed gaps: up to about 24 MiB and 1,400 requests, where it was 4 MiB and 127. The first query waits for them,
+so it can be partial at a slow site. They continue for the next one.
+
+**Limit.** A gap that is unconfirmed after twelve rounds stays. By calculation, that happens to over 500,000 records of a file on one contig, or to sparse files with as many together.
+
+**Test.** `test_sample_of_a_large_summary_leaves_no_false_gap` in `tests/upgrade`.
