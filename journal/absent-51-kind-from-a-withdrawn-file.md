@@ -7,12 +7,19 @@ registration's sheet withdrew. An SNV was "absent" from the dataset's summary, a
 
 **Fix.** If the sheet withdraws everybody in the summary's small files, workers remove the small-variant coverage of the empty files of people with structural coverage.
 
-**Options.** Inferring every kind again needs the files' headers, which only the summary's update state has. Workers do not read that.
-
 **Cost.** In that case an empty file whose header shows a caller of small variants covers nothing either, until `summarize` runs with the sheet.
-While other small files remain, an empty file keeps the kind of a withdrawn person's file with an equal header, which the same caller wrote.
 
 **Test.** `test_empty_file_takes_no_kind_from_a_withdrawn_person` in `test_file_kinds.py`.
 
-**Open.** In that last case, the summary gives "absent" for the empty file's person, and the files give "inconclusive":
-`test_empty_file_with_the_header_of_a_withdrawn_file` in `tests/known_bugs`.
+## Other small files remained
+
+An empty file then kept the kind of a withdrawn person's file with an equal header.
+
+**Fix.** After a withdrawal in only the sheet, a worker reads the update state of a summary with an empty file, and infers the kinds again without the withdrawn files.
+An empty file that would cover less then covers nothing.
+
+**Cost.** One read of the update state for each worker and such registration. The person of an empty file that becomes a gVCF is uncovered, where the files make them missing.
+
+**Limit.** The first query waits for that read, so an update state above 8 MiB, which is that of about 800 genomes, is not read. Only the first fix applies to it.
+
+**Test.** `test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header` in `test_withdrawal_coverage.py`.

@@ -169,6 +169,25 @@ def test_erased_column_can_make_a_file_of_an_old_summary_sparse(federation):
     assert count_carriers(federation) == 2
 
 
+@pytest.mark.parametrize(("person", "expected"), [("W", "inconclusive"), ("A", "absent")])
+def test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header(federation, register_rows, person, expected):
+    """Only the small file of W has the header of the empty file of B."""
+    header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
+    names = [
+        federation.write_vcf("A", "A", [format_snv(100), format_snv(100, contig="chr2")]),
+        federation.write_vcf("B", "B", [], header),
+        federation.write_vcf("C", "C", ["chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"], header[:1]),
+        federation.write_vcf("D", "D", []),
+        federation.write_vcf("W", "W", [format_snv(100)], header),
+    ]
+    federation.write_table("panel.bed", "chr1 0 100000", "chr2 0 100000")
+    federation.write_table("samples.tsv", "sample role withdrawn", "B case no", f"{person} other yes")
+    assert "error" not in register_rows(names, "--targets", "panel.bed", *SHEET_OPTIONS, "--queryable-columns", "role")
+    for variant in ("chr1:600:A:G", "chr2:600:A:G"):
+        assert federation.get_result(variant=variant, people={"role": ["case"]})["verdict"] == expected
+        assert federation.get_result(variant=variant)["unlisted_sample_count"] == 2 + (expected == "absent")
+
+
 def collect_counts(federation):
     """Returns what each kind of query counts inside and outside the gap from 100,000 to 900,000."""
     fields = ("verdict", "sample_count", "called_sample_count", "carrier_count", "allele_number", "records")

@@ -52,27 +52,3 @@ def test_declared_types_of_two_callers_with_separate_people(federation, has_file
 def test_declared_deletions_of_a_copy_number_caller(federation):
     federation.add_dataset(federation.write_vcf("cnv", "A", [DELETION]), "--variant-types", "DEL,DUP")
     federation.check_not_absent(target="chr1:500:AC:A")
-
-
-@mark_known_bug("absent-51: beside other small files, an empty file of a summary keeps the kind of a withdrawn file")
-def test_empty_file_with_the_header_of_a_withdrawn_file(federation):
-    """Only the small file of W, who is withdrawn, has the header of the empty file of B."""
-    header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
-    names = [
-        federation.write_vcf("A", "A", [format_snv(100)]),
-        federation.write_vcf("B", "B", [], header),
-        federation.write_vcf("C", "C", [DELETION], header[:1]),
-        federation.write_vcf("W", "W", [format_snv(100)], header),
-    ]
-    federation.write_table("files.tsv", *names)
-    federation.write_table("panel.bed", "chr1 0 100000")
-    federation.write_table(
-        "samples.tsv", "sample role withdrawn", "A other no", "B case no", "C other no", "W other yes"
-    )
-    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
-    options = ["--replace", "--targets", "panel.bed", "--samples", "samples.tsv", "--queryable-columns", "role"]
-    request = {"variant": "chr1:600:A:G", "people": {"role": ["case"]}}
-    federation.add_dataset(*names, *options, whole_genome=False)
-    assert federation.get_result(**request)["verdict"] == "inconclusive"
-    federation.add_dataset("--summary", "summary", *options, whole_genome=False)
-    federation.check_not_absent(**request)

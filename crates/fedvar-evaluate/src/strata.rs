@@ -183,7 +183,7 @@ impl Strata {
         &self.definition.profiles[stratum as usize]
     }
 
-    pub(crate) fn sites_only_profiles(&self) -> &[FileProfile] {
+    pub fn sites_only_profiles(&self) -> &[FileProfile] {
         &self.definition.sites_only_profiles
     }
 

@@ -40,7 +40,7 @@ impl ContigFile {
 }
 
 /// Returns whether `numbering` gives each of `column_count` columns a number below `number_count`.
-pub(super) fn has_known_people(numbering: &SampleNumbering, column_count: u32, number_count: u32) -> bool {
+pub fn has_known_people(numbering: &SampleNumbering, column_count: u32, number_count: u32) -> bool {
     match numbering {
         SampleNumbering::Consecutive { first_number } => first_number.saturating_add(column_count) <= number_count,
         SampleNumbering::Explicit(numbers) => {

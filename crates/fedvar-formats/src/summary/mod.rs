@@ -23,7 +23,7 @@ mod writer;
 
 pub use self::answer::PlanOutcome;
 pub use self::cluster_scan::ClusterScan;
-pub use self::contig_files::{ContigFile, FilesPage, derive_remaining_strata, encode_files_page};
+pub use self::contig_files::{ContigFile, FilesPage, derive_remaining_strata, encode_files_page, has_known_people};
 pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{
     FIRST_PAGED_VERSION, FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets,

@@ -172,6 +172,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
         CacheKey::Index { .. }
         | CacheKey::SummaryHead { .. }
         | CacheKey::Breakends { .. }
+        | CacheKey::EmptyFileGaps
         | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet => worker
             .cache

@@ -61,6 +61,7 @@ pub(crate) enum CacheKey {
     RemainingStrata {
         contig_number: u32,
     },
+    EmptyFileGaps,
     Sheet,
     Window(CellKey, Detail),
     ShardTotals {

@@ -85,9 +85,13 @@ impl ContigPeople {
         contig: &ContigKey,
         summary: &PagedSummary,
         remaining_strata: Option<Strata>,
+        empty_file_gaps: Option<&Strata>,
     ) -> Self {
         let stored_strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata);
         let mut strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        if let Some(gaps) = empty_file_gaps {
+            Arc::make_mut(&mut strata).add_gaps(gaps);
+        }
         // An empty file beside a structural one can have taken its kind from the files of the withdrawn people.
         let all_strata = summary.contigs.values().map(|contig| &*contig.strata);
         if !files.withdrawn.is_empty()
