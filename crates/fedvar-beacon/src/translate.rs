@@ -8,7 +8,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::target::parse_variant;
-use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantType};
 
 use crate::request::{ResultSets, VariantParameters};
 use crate::{BeaconError, BeaconRequest, Granularity};
@@ -106,6 +106,16 @@ fn translate_variant_type(name: &str) -> &str {
     }
 }
 
+/// Returns whether an allele that is `N` or empty is the placeholder of a structural variant, instead of a pattern.
+fn allows_placeholder_alleles(parameters: &VariantParameters) -> bool {
+    let Some(type_name) = parameters.variant_type.as_deref().map(translate_variant_type) else { return false };
+    let is_small_type = matches!(type_name.parse(), Ok(VariantType::Snv | VariantType::Mnv | VariantType::Indel));
+    let alleles = [&parameters.reference_bases, &parameters.alternate_bases].map(Option::as_deref);
+    let is_trimmed_indel = matches!(alleles, [Some("-"), Some(_)] | [Some(_), Some("-")]);
+    let is_range_or_gene = parameters.end.len() == 1 || parameters.gene_id.is_some();
+    parameters.end.len() == 2 || is_range_or_gene && !is_small_type && !is_trimmed_indel
+}
+
 fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, BeaconError> {
     let VariantParameters { start, end, .. } = parameters;
     if let Some(position) = start.iter().chain(end).find(|&&position| position >= MAX_POSITION) {
@@ -163,11 +173,6 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
             request.region = Some(format!("{contig}:{}-{start_limit}", min_start + 1));
             (filter.min_position, filter.max_position) = (Some(min_start + 1), Some(start_limit));
             (filter.min_end, filter.max_end) = (Some(min_end), Some(end_limit - 1));
-            // Beside a type, these are the placeholders of a structural variant.
-            if filter.variant_types.is_some() && matches!(filter.alternate.as_deref(), None | Some("" | "N")) {
-                filter.reference.take_if(|bases| matches!(bases.as_str(), "" | "N"));
-                filter.alternate.take_if(|_| filter.reference.is_none());
-            }
         }
         _ => {
             return Err(BeaconError::invalid(
@@ -175,6 +180,10 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
                  with one start and one end, or with two of each",
             ));
         }
+    }
+    if allows_placeholder_alleles(parameters) && matches!(filter.alternate.as_deref(), None | Some("" | "N")) {
+        filter.reference.take_if(|bases| matches!(bases.as_str(), "" | "N"));
+        filter.alternate.take_if(|_| filter.reference.is_none());
     }
     // `DEL` includes short deletions. A copy-number loss is structural, unless REF, a length or a bracket says otherwise.
     if parameters.variant_type.as_deref().is_some_and(is_copy_number_loss)
