@@ -124,8 +124,13 @@ impl<'a> VariantMatcher<'a> {
         if !is_on_contig {
             return None;
         }
-        let is_same_event = StructuralEvent::from_variant(variant, class, attributes, self.sequence)
-            .is_some_and(|event| self.is_same_event(variant, event, mate_position));
+        let is_same_event = match StructuralEvent::from_variant(variant, class, attributes, self.sequence) {
+            Some(event) => self.is_same_event(variant, event, mate_position),
+            None => self.event.filter(|_| !self.class.is_spelled()).is_some_and(|event| {
+                let repeat_span = compute_repeat_span(variant, class, self.sequence);
+                Self::is_same_small_variant(variant, class, repeat_span, self.query, event)
+            }),
+        };
         let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
         if variant.span().overlaps(self.query.span()) {
             return relation.max(self.relate_overlapping(variant, class));
@@ -182,7 +187,7 @@ impl<'a> VariantMatcher<'a> {
     /// `mate_position` is that of a queried breakend whose mate is on its own contig.
     fn is_same_event(&self, variant: &Variant, record: StructuralEvent, mate_position: Option<u64>) -> bool {
         let Some(query) = self.event else {
-            return self.is_same_small_variant(variant, record);
+            return Self::is_same_small_variant(self.query, self.class, self.repeat_span, variant, record);
         };
         // Either can be written anywhere in its repeat, so each is also compared where a breakpoint is nearest.
         let pairs = [
@@ -194,26 +199,32 @@ impl<'a> VariantMatcher<'a> {
     }
 
     /// An imprecise call of a small variant can be longer than the true one, or symbolic.
-    fn is_same_small_variant(&self, variant: &Variant, record: StructuralEvent) -> bool {
-        let length = self.query.reference.len().abs_diff(self.query.alternate.len()) as u64;
-        let event_type = match (self.class, record.event_type) {
+    fn is_same_small_variant(
+        small: &Variant,
+        class: VariantClass,
+        repeat_span: Interval,
+        structural: &Variant,
+        event: StructuralEvent,
+    ) -> bool {
+        let length = small.reference.len().abs_diff(small.alternate.len()) as u64;
+        let event_type = match (class, event.event_type) {
             (VariantClass::Mnv, EventType::Inversion) => {
-                return record.length.is_some() && has_reciprocal_overlap(self.query.span(), record.span);
+                return event.length.is_some() && has_reciprocal_overlap(small.span(), event.span);
             }
             (VariantClass::ShortInsertion, EventType::Insertion) => {
-                return classify_allele(&variant.alternate) == AlleleKind::Symbolic
-                    && record.length.is_some_and(|inserted_length| inserted_length <= 2 * length)
-                    && record.span.overlaps(self.repeat_span);
+                return classify_allele(&structural.alternate) == AlleleKind::Symbolic
+                    && event.length.is_some_and(|inserted_length| inserted_length <= 2 * length)
+                    && event.span.overlaps(repeat_span);
             }
             (VariantClass::ShortDeletion, _) => EventType::Deletion,
             (VariantClass::ShortInsertion, _) => EventType::Duplication,
             _ => return false,
         };
-        let max_start = self.repeat_span.end.saturating_sub(length).max(self.query.position);
-        let start = record.span.start.clamp(self.query.position, max_start);
-        [event_type, EventType::CopyNumber, EventType::Other].contains(&record.event_type)
-            && record.length.is_some()
-            && has_reciprocal_overlap(Interval::new(start, start + length), record.span)
+        let max_start = repeat_span.end.saturating_sub(length).max(small.position);
+        let start = event.span.start.clamp(small.position, max_start);
+        [event_type, EventType::CopyNumber, EventType::Other].contains(&event.event_type)
+            && event.length.is_some()
+            && has_reciprocal_overlap(Interval::new(start, start + length), event.span)
     }
 
     fn is_same_placed_event(
