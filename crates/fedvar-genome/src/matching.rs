@@ -76,11 +76,16 @@ impl<'a> VariantMatcher<'a> {
     fn compute_left_margin(&self, sequence: &dyn ContigSequence) -> u64 {
         let measure_repeat = |period| (period, count_periodic_bases(sequence, self.query.position, period));
         let add_lengths = |(period, base_count)| period + base_count + 1;
-        let short_periods = (1..MIN_STRUCTURAL_LENGTH).take_while(|_| self.class.is_complex());
+        let short_periods = (1..MIN_STRUCTURAL_LENGTH).take_while(|_| self.class.is_complex() || self.is_short_mnv());
         let is_unaligned_event = self.event.is_some() && (self.class.is_complex() || !self.class.is_spelled());
         let mut long_repeats = (1..=MAX_REPEAT_PERIOD).take_while(|_| is_unaligned_event).map(measure_repeat);
         let long_repeat = long_repeats.find(|&(_, base_count)| base_count >= MIN_STRUCTURAL_LENGTH);
         short_periods.map(measure_repeat).chain(long_repeat).map(add_lengths).max().unwrap_or(0)
+    }
+
+    /// Such a query can be written as an insertion and a deletion. A longer one would contain unrelated pairs of them.
+    fn is_short_mnv(&self) -> bool {
+        self.class == VariantClass::Mnv && (self.query.reference.len() as u64) < MIN_STRUCTURAL_LENGTH
     }
 
     /// Returns the locus of the breakends that are related through the mate of a queried breakend.
@@ -132,6 +137,10 @@ impl<'a> VariantMatcher<'a> {
             }),
         };
         let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
+        let is_indel_component = self.is_short_mnv()
+            && matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion)
+            && compute_repeat_span(variant, class, self.sequence).overlaps(self.query.span());
+        let relation = relation.max(is_indel_component.then_some(Relation::Component));
         if variant.span().overlaps(self.query.span()) {
             return relation.max(self.relate_overlapping(variant, class));
         }
@@ -170,7 +179,7 @@ impl<'a> VariantMatcher<'a> {
         if contains_substitution(variant, query) {
             return Some(Relation::Related);
         }
-        contains_substitution(query, variant).then_some(Relation::Component)
+        (variant.span() != query.span() && has_equal_shared_bases(query, variant)).then_some(Relation::Component)
     }
 
     /// Returns whether both alleles are A, C, G and T, apart from letters over ambiguous bases of the reference.
@@ -262,14 +271,29 @@ impl<'a> VariantMatcher<'a> {
 }
 
 /// Returns which of `components`, all of which exist and are a [`Relation::Component`] of `query`, are related:
-/// all if together they make every change of `query`, and otherwise none.
+/// the substitutions if together they make every change of `query`, and each pair that meets [`is_balanced_pair`].
 pub fn select_components(query: &Variant, components: &[&Variant]) -> Vec<bool> {
-    let spans = crate::interval::merge_intervals(components.iter().map(|component| component.span()).collect());
+    let substitutions = components.iter().filter(|component| compute_length_change(component) == 0);
+    let spans = crate::interval::merge_intervals(substitutions.map(|component| component.span()).collect());
     let mut bases = query.reference.bytes().zip(query.alternate.bytes()).zip(query.position..);
     let is_complete = bases.all(|((reference, alternate), position)| {
         reference == alternate || crate::interval::overlaps_any(&spans, Interval::new(position, position))
     });
-    vec![is_complete; components.len()]
+    let is_selected = |component: &&Variant| match compute_length_change(component) {
+        0 => is_complete,
+        _ => components.iter().any(|other| is_balanced_pair(component, other)),
+    };
+    components.iter().map(is_selected).collect()
+}
+
+fn compute_length_change(variant: &Variant) -> isize {
+    variant.alternate.len().cast_signed() - variant.reference.len().cast_signed()
+}
+
+/// Returns whether two indels together keep the length and change the bases. The gain and the loss of one repeat unit cancel.
+fn is_balanced_pair(left: &Variant, right: &Variant) -> bool {
+    compute_length_change(left) == -compute_length_change(right)
+        && (left.position, &left.reference, &left.alternate) != (right.position, &right.alternate, &right.reference)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -371,6 +395,14 @@ fn contains_substitution(outer: &Variant, inner: &Variant) -> bool {
     let bases = offset.and_then(|offset| outer.alternate.as_bytes().get(offset as usize..));
     outer.alternate.len() > inner.alternate.len()
         && bases.is_some_and(|bases| bases.starts_with(inner.alternate.as_bytes()))
+}
+
+/// Returns whether two overlapping substitutions have the same ALT base at each shared position.
+fn has_equal_shared_bases(left: &Variant, right: &Variant) -> bool {
+    let start = left.position.max(right.position);
+    let [left_bases, right_bases] =
+        [left, right].map(|variant| variant.alternate.bytes().skip((start - variant.position) as usize));
+    left_bases.zip(right_bases).all(|(left_base, right_base)| left_base == right_base)
 }
 
 fn can_insert_copy(insertion: StructuralEvent, duplication: StructuralEvent) -> bool {
