@@ -8,6 +8,7 @@ use crate::breakend::Breakend;
 use crate::contig::ContigKey;
 use crate::interval::Interval;
 use crate::normalize::{get_symbolic_id, normalize_snv};
+use crate::tandem_copy::list_duplication_spans;
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{
     MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, VariantType, compute_variant_length, is_mobile_element,
@@ -101,6 +102,7 @@ impl VariantFilter {
                 may_be(&[class], length, Some(variant.span()))
                     || !get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element)
                         && may_be(&[Duplication], length, length.map(|length| variant.span().extend_right(length)))
+                    || list_duplication_spans(variant, attributes).any(|span| self.keeps_duplication(span))
             }
             SymbolicDeletion | Inversion => may_be(&[class], length, known_span),
             Duplication => may_be(&[class, SymbolicInsertion], length, known_span),
@@ -184,6 +186,14 @@ impl VariantFilter {
 
     pub fn has_pattern(&self) -> bool {
         self.reference.is_some() || self.alternate.is_some()
+    }
+
+    /// Returns whether a duplication of `span` meets every condition. Its alleles are unknown, so it meets no pattern.
+    pub fn keeps_duplication(&self, span: Interval) -> bool {
+        self.keeps_class(VariantClass::Duplication)
+            && self.keeps_size(Some(span.end - span.start), Some(span))
+            && self.positions.contains(&span.start)
+            && !self.has_pattern()
     }
 
     fn keeps_class(&self, class: VariantClass) -> bool {

@@ -19,6 +19,7 @@ pub mod pseudoautosomal;
 pub mod record_statistics;
 pub mod strand;
 pub mod survey;
+pub mod tandem_copy;
 pub mod target;
 pub mod text;
 pub mod transcript;

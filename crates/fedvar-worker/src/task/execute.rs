@@ -27,6 +27,7 @@ use crate::task::early_rows::list_rows_by_position;
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
+use crate::task::tandem_copies::has_tandem_copy;
 use crate::worker::Worker;
 
 /// A row must fit into a stored chunk of 32 MiB.
@@ -269,7 +270,8 @@ impl Execution<'_> {
             let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;
             if needs_junctions
                 && !answer.genotypes.has_related_variant()
-                && Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
+                && (Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
+                    || Box::pin(has_tandem_copy(&context, selection)).await?)
             {
                 answer.genotypes.add_related_variant();
             }

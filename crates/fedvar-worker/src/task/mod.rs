@@ -10,3 +10,4 @@ mod groups;
 mod preemption;
 pub(crate) mod service;
 mod split;
+mod tandem_copies;
