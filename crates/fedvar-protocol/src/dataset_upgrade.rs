@@ -1,4 +1,4 @@
-//! Applies today's rules to the catalog entry of a dataset that an earlier release registered.
+//! Applies today's rules to the catalog entry of a dataset that an earlier release registered or backed up.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_GAP_LENGTH, RecordKinds};
-use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::variant_type::VariantType;
 use serde::Deserialize;
@@ -22,7 +22,10 @@ use crate::task::MIN_RIGHT_MARGIN;
 use crate::version::run_with_version;
 use crate::{Digest, codec};
 
-/// The first fields of a registration record of version 2.
+const JUNCTION_TYPES: [Option<VariantType>; 3] =
+    [Some(VariantType::Del), Some(VariantType::Dup), Some(VariantType::Inv)];
+
+/// The first fields of a registration record of version 2 or 3.
 #[derive(Deserialize)]
 struct RecordPrefix {
     _key: Digest,
@@ -46,6 +49,24 @@ pub(crate) fn upgrade_dataset(dataset: &mut Dataset, files: &mut Arc<DatasetFile
         add_unknown_links(dataset, Arc::make_mut(files), &measurements);
         restrict_coverage(dataset, Arc::make_mut(files), assembly, measurements);
     }
+    // Version 0.2 keeps the record in a backup, and drops `arrival` together with all links.
+    if let [3, record @ ..] = &*files.registration_record
+        && files.arrival.is_none()
+        && files.iter_breakend_links().next().is_none()
+        && let Ok(RecordPrefix { measurements, .. }) = run_with_version(3, || codec::decode_prefix(record))
+        && (files.summary.is_some()
+            || measurements.iter().flatten().any(|file| file.survey.kinds.shows_structural_caller()))
+    {
+        Arc::make_mut(files).summary_links = dataset.contigs.keys().flat_map(create_substitute_links).collect();
+    }
+}
+
+/// Returns ranges that contain every mate and junction on contig `key`. Unlike [`BreakendLink::for_whole_contig`],
+/// they apply to every query to which a dropped link did.
+fn create_substitute_links(key: &ContigKey) -> [(ContigKey, BreakendLink); 3] {
+    JUNCTION_TYPES.map(|junction_type| {
+        (key.clone(), BreakendLink::for_range(key.clone(), Interval::new(1, MAX_POSITION), junction_type))
+    })
 }
 
 /// Version 0.2 did not record the breakends of a structural caller's file, so without a summary of that file, a mate
@@ -60,7 +81,7 @@ fn add_unknown_links(dataset: &Dataset, files: &mut DatasetFiles, measurements: 
     }
     let list_links = |key: &ContigKey| {
         let junction_types: &[_] = match structural_keys.contains(key) {
-            true => &[Some(VariantType::Del), Some(VariantType::Dup), Some(VariantType::Inv)],
+            true => &JUNCTION_TYPES,
             false => &[None],
         };
         let link = BreakendLink::for_whole_contig(key.clone());
@@ -194,7 +215,7 @@ mod tests {
     use super::*;
     use crate::catalog::CatalogChange;
 
-    const TRAILING_GAP: Interval = Interval::new(299_826, fedvar_genome::interval::MAX_POSITION);
+    const TRAILING_GAP: Interval = Interval::new(299_826, MAX_POSITION);
 
     #[derive(Deserialize)]
     struct Backup {

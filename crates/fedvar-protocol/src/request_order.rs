@@ -21,6 +21,9 @@ pub struct RequestArrival {
 }
 
 impl RequestArrival {
+    /// Stands for a request that a coordinator of version 0.2 received. [`Self::is_before`] is false for it.
+    pub const UNKNOWN: Self = Self { catalog_version: u64::MAX, ledger_time_ms: 0, executor: 0, number: u64::MAX };
+
     /// Returns false if the order is unknown.
     pub fn is_before(&self, other: &Self) -> bool {
         if self.executor == other.executor {

@@ -132,6 +132,10 @@ impl RegistrationRecord {
 
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.
     pub fn take_inspections<'a>(&mut self, files: &'a DatasetFiles) -> HashMap<&'a str, InspectedFile> {
+        // Version 0.2 dropped the links of these entries, and `summary_links` are only their substitutes.
+        if files.arrival.is_none() && !files.summary_links.is_empty() {
+            return HashMap::new();
+        }
         let mut inspections = HashMap::new();
         for (entry, measurements) in files.files.iter().zip(std::mem::take(&mut self.measurements)) {
             if let Some(measurements) = measurements {

@@ -125,6 +125,7 @@ fn describe_dataset(dataset: &Dataset, caller: &Caller) -> DatasetDocument {
         true => Some(caller.arrival),
         false => caller.catalog.dataset_files.get(&dataset.id).and_then(|files| files.arrival),
     };
+    let arrival = arrival.filter(|&arrival| arrival != RequestArrival::UNKNOWN);
     DatasetDocument {
         id: dataset.id.to_string(),
         state: DatasetState::Active,
