@@ -41,3 +41,16 @@ def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
     check_promise(result["verdict"] == "absent", result)
+
+
+@mark_known_bug("count-46: a withdrawn column returns if one release renames it, moves it and adds a person")
+def test_withdrawn_column_that_moves_in_a_growing_cohort(federation):
+    federation.write_table("files.tsv", "cohort.vcf.gz")
+    federation.write_table("samples.tsv", "sample withdrawn", "K yes")
+    summarize = ["summarize", "--manifest", "files.tsv", "--output", "summary", "--samples", "samples.tsv"]
+    for samples, calls in [("K A", "0/1 0/0"), ("A B X", "0/0 0/0 0/1")]:
+        federation.write_vcf("cohort", samples, [format_snv(500, calls)])
+        federation.run_command(*summarize, check=False)
+        federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
+    carrier_count = federation.get_result(variant="chr1:500:A:G")["carrier_count"]
+    check_promise(carrier_count == 0, carrier_count)

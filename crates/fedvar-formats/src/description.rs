@@ -17,7 +17,7 @@ use crate::{FormatError, Result};
 const TARGETED_MARKER: u8 = 2;
 
 pub const RENAMED_WITHDRAWAL: &str = "the file of a withdrawn sample now has another person, sample_prefix or sample name; \
-    replace the former name in the sample sheet by the new one, or delete its line if the file is another person's";
+    replace the former name in the sample sheet by the new one, or delete its line if no file has that person any more";
 
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]

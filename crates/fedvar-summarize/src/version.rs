@@ -25,7 +25,10 @@ pub struct Version {
     file: File,
     pub head: PagedSummary,
     pub description: DatasetDescription,
+    /// Empty if the summary has another [`crate::state::STATE_VERSION`].
     pub files: Vec<FileState>,
+    /// Empty in version 4.
+    pub version_3_files: Vec<Version3File>,
 }
 
 fn read_head_bytes(file: &File) -> Result<Bytes> {
@@ -58,6 +61,7 @@ impl Version {
             bail!("it is the summary of one file");
         };
         let state = read_page(&file, &head.update_state)?;
+        let mut version_3_files = Vec::new();
         if head.is_version_3 {
             // Version 3 shows a withdrawal only as an excluded person who has a file.
             let files = decode_version_3_files(&state, head.number_count)?;
@@ -66,9 +70,10 @@ impl Version {
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
             let metadata = read_range(&file, head.get_metadata_range())?;
             head.count_version_3_records(&metadata, &mut description)?;
+            version_3_files = files;
         }
         let files = decode_files(&state)?;
-        Ok(Self { path: path.into(), file, head, description, files })
+        Ok(Self { path: path.into(), file, head, description, files, version_3_files })
     }
 
     /// Returns [`DatasetDescription::earlier_head_digests`] for the next version, which knows `person_count` people.
@@ -166,6 +171,20 @@ impl VersionDirectory<'_> {
             self.0.join(name.trim()) == version_path,
             "the file `latest` does not name the newest version {}; run `fedvar summarize` again",
             version_path.display(),
+        );
+        Ok(())
+    }
+
+    /// Fails if `latest` names a deleted version that is newer than all others, and so can have had more withdrawals.
+    pub fn require_pointer_target(self) -> Result<()> {
+        let name = fs::read_to_string(self.0.join("latest")).unwrap_or_default();
+        let latest_number = name.trim().strip_suffix(".fvs").and_then(|stem| stem.parse::<u64>().ok());
+        let numbers = self.list_numbers().with_context(|| format!("cannot read {}", self.0.display()))?;
+        ensure!(
+            latest_number <= numbers.last().copied(),
+            "the previous version {} is missing, so its withdrawals are unknown; pass --samples, or delete the file \
+             `latest` if nobody has withdrawn",
+            self.0.join(name.trim()).display(),
         );
         Ok(())
     }

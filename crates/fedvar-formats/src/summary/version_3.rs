@@ -44,7 +44,7 @@ pub struct Version3File {
     pub(super) profile: FileProfile,
     column_count: u32,
     numbering: SampleNumbering,
-    _ungenotyped_people: Vec<NameHash>,
+    pub ungenotyped_people: Vec<NameHash>,
     _has_sites_only_evidence: bool,
     /// Sorted by key.
     contigs: Vec<ContigRecords>,

@@ -19,9 +19,7 @@ use fedvar_reference::Reference;
 use itertools::Itertools;
 
 use self::batches::BatchReader;
-use self::people::{
-    People, Withdrawals, collect_people, iter_run_files, list_renamed_people, select_kept_data, select_withdrawn,
-};
+use self::people::{People, Withdrawals, collect_people, iter_run_files, select_kept_data, select_withdrawn};
 use self::sources::{Sources, read_table, require_no_faults};
 use crate::assembly::Assembly;
 use crate::merge::{KeptData, Merge, RowClusters};
@@ -104,6 +102,9 @@ pub fn summarize_dataset(
     fs::create_dir_all(directory.0).with_context(describe_write_error)?;
     let _lock = directory.lock()?;
     directory.create_work_directory().with_context(describe_write_error)?;
+    if sheet.is_none() {
+        directory.require_pointer_target()?;
+    }
     // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
     let previous = match pool.install(|| directory.open_newest()) {
         Err(_) if options.rebuilds && sheet.is_some() => directory.open_newest_readable(),
@@ -130,7 +131,7 @@ pub fn summarize_dataset(
     let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
     people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
     let files = kept_files().chain(iter_run_files(&runs)).collect_vec();
-    let renamed_people = previous.as_ref().map_or(Vec::new(), |version| list_renamed_people(version, &files));
+    let renamed_people = previous.as_ref().map_or(Vec::new(), |version| people.list_renamed_people(version, &files));
     ensure!(!renamed_people.iter().any(|&person| withdrawn_people.contains(person)), RENAMED_WITHDRAWAL);
     let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
     included_people.remove_all(&withdrawn_people);

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
-use fedvar_evaluate::{SampleNumbering, SampleSet};
+use fedvar_evaluate::{PersonNumber, SampleNumbering, SampleSet};
 use fedvar_formats::tables::Sheet;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::survey::ContigSurvey;
@@ -94,10 +94,87 @@ impl People {
         let ambiguous_rows = sheet.rows.iter().filter(move |row| row.is_ambiguous(has_person));
         let numbers = sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| {
             self.numbers.get(&hash_person_name(&row.sample)).copied().with_context(|| {
-                format!("line {} of the sample sheet withdraws a sample that was never in the dataset", row.line_number)
+                format!(
+                    "line {} of the sample sheet withdraws a sample that was never in the dataset under that name; spell it as \
+                     the files do, with any sample_prefix or as their person, or delete the line if its files were removed",
+                    row.line_number
+                )
             })
         });
         ambiguous_rows.map(|row| Err(row.describe_wrong_delimiter()).context("invalid sample sheet")).chain(numbers)
+    }
+
+    /// Returns the numbers of the `genotyped_people` and the `ungenotyped_people` of a file, in column order.
+    fn list_columns(
+        &self,
+        genotyped_people: impl Iterator<Item = PersonNumber>,
+        ungenotyped_people: &[NameHash],
+    ) -> Vec<u32> {
+        let ungenotyped_numbers = ungenotyped_people.iter().filter_map(|name| self.numbers.get(name).copied());
+        genotyped_people.map(|person| person.0).chain(ungenotyped_numbers).collect()
+    }
+
+    /// Returns the sorted numbers of the people without any file who can be in one of `files` under another name.
+    pub fn list_renamed_people(&self, previous: &Version, files: &[&FileState]) -> Vec<u32> {
+        let list_columns = |file: &FileState| self.list_columns(file.iter_people(), &file.ungenotyped_people);
+        let columns_by_path: HashMap<_, _> = files.iter().map(|file| (file.path_hash, list_columns(file))).collect();
+        let mut former_people = previous.description.renamed_people.clone();
+        for file in &previous.files {
+            let Some(columns) = columns_by_path.get(&file.path_hash) else { continue };
+            former_people.extend(match file.column_count {
+                0 | 1 => list_columns(file),
+                _ => list_renamed_columns(&list_columns(file), columns),
+            });
+        }
+        let people: SampleSet = columns_by_path.values().flatten().copied().collect();
+        if previous.files.is_empty() {
+            former_people.extend(self.infer_renamed_people(previous, &columns_by_path, &people));
+        }
+        former_people.into_iter().filter(|&person| !people.contains(person)).sorted().dedup().collect()
+    }
+
+    /// Returns a superset of the renamed people of a `previous` version that does not store which file has which path.
+    /// `people` are those of `columns_by_path`.
+    fn infer_renamed_people(
+        &self,
+        previous: &Version,
+        columns_by_path: &HashMap<NameHash, Vec<u32>>,
+        people: &SampleSet,
+    ) -> Vec<u32> {
+        let former_files = previous.version_3_files.iter();
+        let former_files: HashSet<_> =
+            former_files.map(|file| self.list_columns(file.iter_people(), &file.ungenotyped_people)).collect();
+        let former_people: HashSet<u32> = match previous.head.is_version_3 {
+            true => former_files.iter().flatten().copied().collect(),
+            false => (0..previous.description.people.len() as u32).collect(),
+        };
+        let former_paths = &previous.description.file_hashes;
+        let remaining_files = former_paths.iter().filter_map(|path| columns_by_path.get(path));
+        let has_all_paths = remaining_files.clone().count() == former_paths.len();
+        let has_new_name = |columns: &&Vec<u32>| columns.iter().any(|person| !former_people.contains(person));
+        let changed_files = remaining_files.filter(has_new_name).unique().collect_vec();
+        if !previous.head.is_version_3 && !changed_files.is_empty() {
+            return former_people.into_iter().collect();
+        }
+        let column_counts: HashSet<_> = changed_files.iter().map(|columns| columns.len()).collect();
+        let has_changed_cohort = column_counts.iter().any(|&count| count > 1);
+        let list_indexes =
+            |(index, columns): (usize, &&Vec<u32>)| columns.iter().map(|&person| (person, index)).collect_vec();
+        let indexes_by_person = changed_files.iter().enumerate().flat_map(list_indexes).into_group_map();
+        let mut renamed_people = Vec::new();
+        for columns in former_files {
+            let has_lost_all_people = !columns.iter().any(|&person| people.contains(person));
+            if column_counts.contains(&columns.len())
+                || has_lost_all_people && (has_all_paths || columns.len() > 1 && has_changed_cohort)
+            {
+                renamed_people.extend(columns);
+                continue;
+            }
+            for &index in columns.iter().filter_map(|person| indexes_by_person.get(person)).flatten().unique() {
+                renamed_people.extend(list_renamed_columns(&columns, changed_files[index]));
+            }
+        }
+        renamed_people
     }
 
     /// Fails if one of `files` is read as sites-only, and only some of its samples are withdrawn.
@@ -144,21 +221,30 @@ impl People {
     }
 }
 
-/// Returns the sorted numbers of the people without any file whose former file is among `files` under another name.
-pub fn list_renamed_people(previous: &Version, files: &[&FileState]) -> Vec<u32> {
-    // A rewritten file of one person has a new header; one of a cohort can have other people.
-    let identify = |file: &FileState| (file.path_hash, (file.column_count > 1).then(|| file.identity.clone()));
-    let identities: HashSet<_> = files.iter().copied().map(identify).collect();
-    let numbers: HashMap<_, u32> = previous.description.people.iter().zip(0..).collect();
-    let list_people = |file: &FileState| {
-        let ungenotyped_people = file.ungenotyped_people.iter().filter_map(|name| numbers.get(name).copied());
-        file.iter_people().map(|person| person.0).chain(ungenotyped_people).collect_vec()
+/// Returns the people of `former_columns` who can have another name in `columns`, a later release of the same file.
+///
+/// A person was erased if the number of columns changed, the remaining people kept their order, and no new name lies
+/// between the person's remaining neighbors.
+fn list_renamed_columns(former_columns: &[u32], columns: &[u32]) -> Vec<u32> {
+    // Returns the people who are also in `other_columns`, and each other person with the number of those before it.
+    let partition_columns = |columns: &[u32], other_columns: &[u32]| {
+        let other_people: HashSet<_> = other_columns.iter().collect();
+        let (mut shared_people, mut differing_people) = (Vec::new(), Vec::new());
+        for &person in columns {
+            match other_people.contains(&person) {
+                true => shared_people.push(person),
+                false => differing_people.push((person, shared_people.len())),
+            }
+        }
+        (shared_people, differing_people)
     };
-    let people: SampleSet = files.iter().copied().flat_map(list_people).collect();
-    let remaining_files = previous.files.iter().filter(|file| identities.contains(&identify(file)));
-    let former_people = remaining_files.flat_map(list_people);
-    let former_people = former_people.chain(previous.description.renamed_people.iter().copied());
-    former_people.filter(|&person| !people.contains(person)).sorted().dedup().collect()
+    let (former_order, removed_people) = partition_columns(former_columns, columns);
+    let (order, added_people) = partition_columns(columns, former_columns);
+    let added_indexes: HashSet<_> = added_people.into_iter().map(|(_, index)| index).collect();
+    let can_have_moved = former_columns.len() == columns.len() || former_order != order && !added_indexes.is_empty();
+    let renamed_people =
+        removed_people.into_iter().filter(|(_, index)| can_have_moved || added_indexes.contains(index));
+    renamed_people.map(|(person, _)| person).collect()
 }
 
 pub fn select_withdrawn(version: &Version) -> SampleSet {

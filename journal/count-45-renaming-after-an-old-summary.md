@@ -1,0 +1,14 @@
+# A withdrawn person returned under a new prefix in the first update after 0.2
+
+**Found by** the tester of the operator's tools. The update refuses default sample names and asks for a `sample_prefix`. With one, the sheet's former name was accepted, and its person was counted.
+
+**Cause.** `list_renamed_people` compared the previous version's files, of which a summary with another state version supplies none.
+
+**Fix.** Version 3 has its paths and the people of each file, but not which belong together. A former file is matched with the files at former paths that gained a name: by shared people,
+by an equal number of columns, or because both have several columns and none of its people is left. A file that lost all its people is also renamed if no path is gone.
+For an unreleased state version, every vanished person is renamed if such a file gained a name.
+
+**Cost.** That one update can refuse the line of a withdrawn person whose file was removed, if another file is renamed in it. The message says to delete the line.
+The update keeps the file states of version 3 in memory.
+
+**Tests.** `tests/upgrade/test_previous_summary_withdrawals.py`.
