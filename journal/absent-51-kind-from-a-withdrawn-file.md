@@ -20,6 +20,7 @@ An empty file that would cover less then covers nothing.
 
 **Cost.** One read of the update state for each worker and such registration. The person of an empty file that becomes a gVCF is uncovered, where the files make them missing.
 
-**Limit.** The first query waits for that read, so an update state above 8 MiB, which is that of about 800 genomes, is not read. Only the first fix applies to it.
+**Limit.** The first query waits for that read, so an update state above 8 MiB, which is that of about 800 genomes, is not read. Only the first fix applies to it:
+`test_empty_file_in_a_summary_with_a_large_update_state` in `tests/known_bugs`.
 
 **Test.** `test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header` in `test_withdrawal_coverage.py`.

@@ -10,3 +10,5 @@ Ignoring indels would restore a wrong "absent" where the indel's line is the onl
 **Cost.** As for count-39. The answer is still inconclusive if the reference call is in another file, or if the indel left-aligns before its own line.
 
 **Test.** `test_reference_call_beside_an_uncalled_indel` in `test_overlapping_lines.py`.
+
+**Open.** `test_reference_call_in_another_file_than_an_uncalled_indel` in `tests/known_bugs`.

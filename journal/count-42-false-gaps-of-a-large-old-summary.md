@@ -15,5 +15,7 @@ Inside a confirmed gap, one page in every 1,000 mean distances is read.
 so it can be partial at a slow site. They continue for the next one.
 
 **Limit.** A gap that is unconfirmed after twelve rounds stays. By calculation, that happens to over 500,000 records of a file on one contig, or to sparse files with as many together.
+A summary of one file had false gaps at 32 of 100 positions with 3 million SNVs on a contig, and at none with 1.25 million.
+`test_false_gaps_after_the_last_round` in `tests/known_bugs` shows the limit.
 
 **Test.** `test_sample_of_a_large_summary_leaves_no_false_gap` in `tests/upgrade`.

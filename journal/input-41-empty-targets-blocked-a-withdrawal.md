@@ -11,6 +11,6 @@ refused each registration and each run of `summarize`, so a withdrawn person sta
 **Options.** Keeping the active dataset's targets would have kept the loci without reads "absent".
 
 **Cost.** If the zeros were no depths, the people cover nothing until the column is removed. The refusal of a replacement comes after its files were inspected.
-A malformed targets file, such as padded BED12, still refuses a withdrawal.
+A malformed targets file, such as padded BED12, still refuses a withdrawal: `test_withdrawal_beside_padded_bed12` in `tests/known_bugs`.
 
 **Test.** `test_targets_without_a_covered_locus_do_not_block_a_withdrawal` in `test_dataset_tables.py`.

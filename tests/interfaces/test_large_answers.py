@@ -2,6 +2,8 @@
 
 import http.client
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import pandas
@@ -44,22 +46,36 @@ def test_failure_to_load_later_rows_is_shown_at_the_table(page):
     expect(page.locator("#records")).to_contain_text("Rows 1 to 100 of 20,000")
 
 
-def test_slow_exports_of_one_user_do_not_block_another(service):
-    path = f"/v1/queries/{service.run_query(kind='records', assembly='large', region='17')['id']}/export?format=json"
+def run_contig_query(client):
+    """Returns the query's path. After the default timeout of 10 s, its export would be partial and have no row."""
+    return f"/v1/queries/{client.records('chr17', assembly='large', timeout_s=600).id}"
+
+
+def test_slow_exports_of_one_user_do_not_block_another(service, client):
+    path, stop_event = f"{run_contig_query(client)}/export?format=json", threading.Event()
     with ExitStack() as stack:
+
+        def read_response(response):
+            """The coordinator closes a connection that accepts no byte for 15 s."""
+            while not stop_event.wait(0.1):
+                response.read(1 << 17)
 
         def start_export(token):
             connection = stack.enter_context(closing(http.client.HTTPConnection(service.url.removeprefix("http://"))))
             connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
-            return stack.enter_context(connection.getresponse()).status
+            response = stack.enter_context(connection.getresponse())
+            stack.enter_context(ThreadPoolExecutor(1)).submit(read_response, response)
+            stack.callback(stop_event.set)
+            return response.status
 
         assert [start_export(service.token) for _ in range(50)].count(200) == 10
         assert start_export(service.admin_token) == 200
+        assert start_export(service.token) == 429
 
 
-def test_failed_export_resets_an_http_1_0_connection(service):
+def test_failed_export_resets_an_http_1_0_connection(service, client):
     """An orderly close would tell a proxy that the export is whole."""
-    path = f"/v1/queries/{service.run_query(kind='records', assembly='large', region='17')['id']}"
+    path = run_contig_query(client)
     request = f"GET {path}/export?format=json HTTP/1.0\r\nAuthorization: Bearer {service.admin_token}\r\n\r\n"
     with socket.create_connection(service.url.removeprefix("http://").split(":")) as connection:
         connection.sendall(request.encode())
@@ -73,7 +89,7 @@ def test_failed_export_resets_an_http_1_0_connection(service):
 def test_command_line_splits_a_list_that_exceeds_the_limit(service, tmp_path):
     (tmp_path / "list.txt").write_text("".join(f"17-{50 * number}-A-C\n" for number in range(1, 260_001)) + "#N/A")
     arguments = ["--assembly", "large", "--variants-file", tmp_path / "list.txt", "-o", tmp_path / "a.parquet"]
-    process = service.run_command("count", *arguments)
+    process = service.run_command("count", *arguments, "--timeout-s", 600)
     assert process.returncode == 0 and "Answered 250000 of 260001 variants" in process.stderr
     frame = pandas.read_parquet(tmp_path / "a.parquet")
     assert list(frame.verdict) == ["absent", "present"] * 130_000 + ["error"]

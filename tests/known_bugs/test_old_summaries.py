@@ -1,5 +1,6 @@
 """Wrong answers and excess reads from the summaries that version 0.2 wrote."""
 
+import random
 import shutil
 import subprocess
 from pathlib import Path
@@ -74,3 +75,18 @@ def test_first_region_without_a_hit_does_not_read_every_shard(federation):
     assert federation.get_result(region="chr1:2000-3000", filter={"variant_types": ["SV"]})["verdict"] == "absent"
     read_count = federation.get_counters()["read_count"] - initial_read_count
     check_promise(read_count < len(paths), read_count)
+
+
+@NEEDS_PREVIOUS_RELEASE
+@mark_known_bug("count-42: a large summary of 0.2 keeps the false gaps that twelve rounds of reads do not close")
+def test_false_gaps_after_the_last_round(federation):
+    """The file has 3 million SNVs, in too many clusters for version 0.2 to store them."""
+    positions = (start + offset for start in range(100, 240_000_000, 12_000) for offset in range(0, 1500, 10))
+    federation.write_table("files.tsv", federation.write_vcf("A", "A", map(format_snv, positions), compression_level=1))
+    command = [PREVIOUS_BINARY, "summarize", "--manifest", "files.tsv", "--output", "summary", "--threads", "4"]
+    subprocess.run(command, cwd=federation.directory, check=True)
+    federation.add_dataset("--summary", "summary")
+    variants = [f"chr1:{position}:A:T" for position in range(100_003, 240_000_000, 2_400_000)]
+    sample_counts = [result["sample_count"] for result in federation.get_result(variants=variants)["variants"]]
+    assert max(sample_counts) == 1
+    check_promise(min(sample_counts) == 1, f"{sample_counts.count(0)} uncovered positions")

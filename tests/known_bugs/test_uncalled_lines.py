@@ -28,3 +28,15 @@ def test_uncalled_line_beside_the_same_persons_line_without_genotype(federation)
     records = [format_snv(100), format_snv(600, "./."), "chr1 600 . A G . PASS . DP 30"]
     federation.add_dataset(federation.write_vcf("A", "A", records))
     federation.check_not_absent(variant="chr1:600:A:T")
+
+
+@mark_known_bug("absent-54: an uncalled indel overrules the person's reference call in another file")
+def test_reference_call_in_another_file_than_an_uncalled_indel(federation):
+    records = [format_snv(10), "chr1 200 . A . . PASS . GT 0/0", "chr1 200 . AC A . PASS . GT ./."]
+    records.append("chr1 300 . AC A . PASS . GT 0/1")
+    federation.add_dataset(federation.write_vcf("whole", "A", records))
+    assert federation.get_result(variant="chr1:200:A:T")["verdict"] == "absent"
+    names = [federation.write_vcf("sites", "A", records[:2]), federation.write_vcf("indels", "A", records[2:])]
+    federation.add_dataset(*names, "--replace")
+    result = federation.get_result(variant="chr1:200:A:T")
+    check_promise(result["verdict"] == "absent", result)
