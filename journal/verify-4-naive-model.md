@@ -21,5 +21,6 @@ The generator has changed, so seed 139 is another federation now. `test_copies_o
 | A line without GT whose AC is 0, a CN key without values, a common entry of a combination, `invalid_variants`, and when `no_genotypes` is omitted | The documents were silent | They state these now. |
 
 **Limits.** The model has one autosome of 1,000 bases. It has no gaps, pseudoautosomal regions, breakends, complex alleles or unverified datasets, which the rule cases cover.
+It has no line with the ALT `.` or `*` either. `all_sites_files_equal_a_full_scan` compares their rows and counts with the naive scan of `fedvar-formats`.
 
 **Cost.** None in the product, apart from the linked fixes. The run time of the test was not measured.

@@ -1,6 +1,6 @@
 //! A slow reader of VCF text that shares only allele normalization with the decoder.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use fedvar_evaluate::VariantCounts;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
@@ -35,6 +35,12 @@ impl NaiveVariant {
         self
     }
 
+    /// Adds the calls of the people in `other` who are on none of the variant's own lines.
+    pub fn add_unlisted_calls(mut self, other: Self) -> Self {
+        self.calls = other.calls.into_iter().chain(self.calls).collect();
+        self
+    }
+
     /// Returns whether each of `person_count` people is on a line without a call.
     pub fn is_uncalled(&self, person_count: usize) -> bool {
         person_count > 0 && self.calls.values().filter(|call| call.called_count == 0).count() == person_count
@@ -63,7 +69,7 @@ impl NaiveVariant {
 #[derive(Default)]
 pub struct NaiveScan {
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
-    /// By contig, the lines that a record without an ALT, or a breakend with a later mate on its contig, implies.
+    /// By contig, the lines that a record with the ALT `.` or `*`, or a breakend with a later mate there, implies.
     pub implied_lines: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
 }
 
@@ -76,6 +82,7 @@ impl NaiveScan {
         sequence: Option<&dyn ContigSequence>,
         pass_only: bool,
     ) {
+        let (mut uncalled_bases, mut called_bases) = (HashSet::new(), Vec::new());
         for line in text.lines().filter(|line| !line.starts_with('#') && !line.is_empty()) {
             let columns: Vec<&str> = line.split('\t').collect();
             let variants = self.contigs.entry(columns[0].into()).or_default();
@@ -87,8 +94,8 @@ impl NaiveScan {
             };
             let key_index = columns.get(8).and_then(|keys| keys.split(':').position(|key| key == "GT"));
             let (alternates, lengths) = (columns[4].split(',').collect::<Vec<_>>(), get_info("SVLEN"));
-            let mut indexes_by_variant = BTreeMap::<_, Vec<_>>::new();
-            for (index, alternate) in alternates.iter().enumerate().filter(|_| is_passing || !pass_only) {
+            let (mut indexes_by_variant, mut small_spans) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+            for (index, alternate) in alternates.iter().enumerate() {
                 let length = lengths.get(if lengths.len() == 1 { 0 } else { index }).copied().flatten();
                 let span_fields = SpanFields {
                     end: get_info("END").first().copied().flatten().and_then(|end| end.try_into().ok()),
@@ -101,7 +108,12 @@ impl NaiveScan {
                     continue;
                 };
                 allele.variant.alternate = respell_alternate(&allele.variant.alternate).into();
-                indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
+                if alternate.chars().all(char::is_alphabetic) && alternate.len().abs_diff(columns[3].len()) < 50 {
+                    small_spans.push(allele.variant.span());
+                }
+                if is_passing || !pass_only {
+                    indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
+                }
             }
             let genotypes = Vec::from_iter(columns.iter().skip(9).map(|fields| parse_genotype(columns[8], fields)));
             let is_block = !get_info("END").is_empty() || columns.get(8).is_some_and(|keys| keys.contains(":LEN"));
@@ -113,12 +125,23 @@ impl NaiveScan {
                 }
             };
             let is_called = |genotype: &&str| genotype.contains(|letter: char| letter.is_ascii_digit());
-            if columns[4] == "." && !is_block && columns[3].len() < 50 && !genotypes.iter().all(is_called) {
-                let (position, reference): (u64, _) = (columns[1].parse().unwrap(), columns[3].to_uppercase());
-                let end = position + reference.len() as u64 - 1;
-                let variant =
-                    Variant { position, alternate: reference.as_str().into(), reference: reference.into(), end };
-                add_implied_line(variant, &str::to_owned);
+            let (position, reference): (u64, _) = (columns[1].parse().unwrap(), columns[3].to_uppercase());
+            let line = create_variant(position, &reference, &reference);
+            let implied_variant = match columns[4] {
+                _ if is_block || key_index.is_none() || reference.len() >= 50 => None,
+                "." => Some(line.clone()),
+                _ => alternates.iter().all(|&text| text == "*").then(|| create_variant(position, &reference[..1], "*")),
+            };
+            if key_index.is_some() && !genotypes.iter().all(is_called) {
+                small_spans.extend(implied_variant.as_ref().map(Variant::span));
+                for span in small_spans.iter().filter_map(|span| span.intersect(line.span())) {
+                    uncalled_bases.extend((span.start..=span.end).map(|position| (columns[0], position)));
+                }
+                implied_variant.into_iter().for_each(|variant| add_implied_line(variant, &str::to_owned));
+            } else if implied_variant == Some(line) {
+                for (position, base) in (position..).zip(reference.chars().map(String::from)) {
+                    called_bases.push((columns[0], create_variant(position, &base, &base), genotypes.clone()));
+                }
             }
             for junction in indexes_by_variant.keys().filter_map(|variant| find_junction(columns[0], variant)) {
                 let is_carrier = |genotype: &str| genotype.contains(|letter| ('1'..='9').contains(&letter));
@@ -155,6 +178,13 @@ impl NaiveScan {
                 }
             }
         }
+        called_bases.retain(|(contig, base, _)| uncalled_bases.contains(&(contig, base.position)));
+        for (contig, base, genotypes) in called_bases {
+            let line = self.implied_lines.entry(contig.into()).or_default().entry(base).or_default();
+            for (genotype, &sample_number) in genotypes.iter().zip(sample_numbers) {
+                line.add_call(sample_number, parse_call(genotype, &[], true));
+            }
+        }
     }
 
     pub fn select_variants(
@@ -164,6 +194,11 @@ impl NaiveScan {
     ) -> impl Iterator<Item = (&Variant, &NaiveVariant)> {
         self.contigs.get(contig).into_iter().flatten().filter(move |(variant, _)| selection.selects(variant.span()))
     }
+}
+
+fn create_variant(position: u64, reference: &str, alternate: &str) -> Variant {
+    let end = position + reference.len() as u64 - 1;
+    Variant { position, reference: reference.into(), alternate: alternate.into(), end }
 }
 
 /// Returns the GT among a sample's `fields`. One without an ALT is missing if its DP is 0.

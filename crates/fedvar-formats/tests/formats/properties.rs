@@ -193,6 +193,11 @@ impl TestDataset {
             let implied_lines =
                 self.expected.implied_lines[contig].iter().filter(|(key, _)| selection.selects(key.span()));
             rows.extend(implied_lines.map(|(key, value)| (key.clone(), value.compute_counts())));
+            // An answer has the row of an ALT `*` only if nobody is called on it.
+            rows.retain(|(key, counts)| key.alternate != "*" || counts.called_sample_count == 0);
+            let expected_positions = rows.iter().filter(|row| row.0.alternate == "*").map(|row| row.0.position);
+            let actual_keys = answer.rows.iter().map(|row| row.0).filter(|key| key.alternate == "*");
+            assert_eq!(Vec::from_iter(actual_keys.map(|key| key.span.start)), Vec::from_iter(expected_positions));
             rows.sort_by(|left, right| left.0.cmp(&right.0));
             let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
             assert_eq!(actual, list_called_rows(rows), "{selection:?}");
@@ -204,8 +209,14 @@ impl TestDataset {
         let matcher = VariantMatcher::new(&key, variant, None, None);
         let overlapping = || self.expected.select_variants(contig, Selection::overlapping(variant.span()));
         let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
-        let mut expected =
-            matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next)).compute_counts();
+        let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
+        let is_small = is_spelled && variant.reference.len().abs_diff(variant.alternate.len()) < 50;
+        let invariant_lines = self.expected.implied_lines[contig].iter().filter(|(line, _)| {
+            is_small && line.reference == line.alternate && (line.position..=line.end).contains(&variant.position)
+        });
+        let invariant_calls = invariant_lines.fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
+        let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
+        let mut expected = own_calls.add_unlisted_calls(invariant_calls).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
             let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;
@@ -214,7 +225,6 @@ impl TestDataset {
             expected = VariantCounts { allele_count, homozygous_count, hemizygous_count, ..expected };
         }
         assert_eq!(select_line_counts(actual.counts), expected, "{variant:?}");
-        let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
         let rows = matches().filter(|_| !is_spelled).map(|(key, value)| (key.clone(), value.compute_counts()));
         assert_eq!(list_called_rows(actual.details.unwrap_or_default().rows), list_called_rows(rows));
         let overlapping_count =

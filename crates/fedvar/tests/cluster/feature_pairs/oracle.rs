@@ -43,7 +43,7 @@ struct Lookup {
 
 impl Lookup {
     fn supports_absence(&self) -> bool {
-        (self.counts.has_genotypes() || self.has_sites_only_file) && !self.is_position_uncalled
+        self.counts.has_genotypes() && !self.is_position_uncalled || self.has_sites_only_file
     }
 
     /// Returns whether a structural variant exists or is uncalled, so that it can be a related variant.
@@ -72,15 +72,15 @@ impl Cohort<'_> {
         files.any(|file| file.people.is_empty() || file.people.iter().any(|person| self.people.contains(person)))
     }
 
-    /// Returns whether the small variants at `position`, in the dataset's assembly, have lines with GT and no call,
-    /// every covered person is on those lines, and nobody is called in a reference block there.
+    /// Returns whether the small variants that span `position`, in the dataset's assembly, have lines with GT and no
+    /// call, every covered person is on those lines, and nobody is called in a reference block there.
     fn is_position_uncalled(&self, position: u64) -> bool {
-        let model = &self.dataset.model;
-        let is_match = &|variant: &Variant| variant.position == position && !is_structural(variant);
+        let (model, base) = (&self.dataset.model, Interval::new(position, position));
+        let is_match = &|variant: &Variant| variant.span().overlaps(base) && !is_structural(variant);
         let lines = model.list_lines(is_match).filter(|(_, record)| !record.is_uncounted_evidence);
         let is_counted = |person: &&u32| self.people.contains(person);
         let listed_people = BTreeSet::from_iter(lines.flat_map(|(file, _)| &file.people).filter(is_counted));
-        let files = model.list_covering_files(Interval::new(position, position), &[false]);
+        let files = model.list_covering_files(base, &[false]);
         let locus = Variant { position, reference: "A".into(), alternate: "T".into(), end: position };
         !listed_people.is_empty()
             && model.count_people(&self.people, &locus, is_match).called_sample_count == 0
@@ -466,7 +466,7 @@ impl<'a> Oracle<'a> {
             let can_keep_small = types.contains(&false);
             let is_one_position = matches!(regions, [region] if region.start == region.end);
             if can_keep_small && is_one_position && cohort.is_position_uncalled(regions[0].start) {
-                return false;
+                return dataset.model.list_covering_files(regions[0], &[false]).any(|file| file.people.is_empty());
             }
             let types = if can_keep_small { &[false] } else { types };
             let is_kept = &|variant: &Variant| self.is_kept(variant) && !(can_keep_small && is_structural(variant));
