@@ -1,6 +1,5 @@
 """Wrong answers and excess reads from the summaries that version 0.2 wrote."""
 
-import random
 import shutil
 import subprocess
 from pathlib import Path

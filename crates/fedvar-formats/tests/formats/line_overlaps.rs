@@ -93,6 +93,7 @@ fn all_sites_files_equal_a_full_scan() {
     for_each_seed(12, |random| {
         let sequence = generate_sequence(random, 1000);
         let mut dataset = TestDataset::new(random.random_bool(0.5).then(|| sequence.clone()), random.random_bool(0.3));
+        dataset.joins_ranges = true;
         for first_number in 0..2 {
             let text = generate_all_sites_vcf(random, &sequence);
             let numbering = SampleNumbering::Consecutive { first_number };

@@ -24,12 +24,14 @@ pub struct TestDataset {
     pub files: Vec<(IndexedFile, SampleNumbering)>,
     pub sequence: Option<Vec<u8>>,
     pub pass_only: bool,
+    /// Joins a file's ranges as a worker does, which the rows of overlapping lines need.
+    pub joins_ranges: bool,
     pub expected: NaiveScan,
 }
 
 impl TestDataset {
     pub fn new(sequence: Option<Vec<u8>>, pass_only: bool) -> Self {
-        Self { files: Vec::new(), sequence, pass_only, expected: NaiveScan::default() }
+        Self { files: Vec::new(), sequence, pass_only, joins_ranges: false, expected: NaiveScan::default() }
     }
 
     pub fn generate(random: &mut ChaCha8Rng) -> Self {
@@ -115,7 +117,10 @@ impl TestDataset {
                 let decoder = RecordDecoder { intervals, sequence, last_position, ..file.create_decoder(contig) };
                 let indexed_interval = Interval::new(interval.start.saturating_sub(*left_margin), last_position);
                 for _ in 0..if random.random_bool(0.1) { 2 } else { 1 } {
-                    let records = file.read_records(random, &decoder, indexed_interval).unwrap();
+                    let mut records = file.read_records(random, &decoder, indexed_interval).unwrap();
+                    if let Some((first, others)) = records.split_first_mut().filter(|_| self.joins_ranges) {
+                        others.iter_mut().for_each(|other| first.append(std::mem::take(other)).unwrap());
+                    }
                     parts.extend(records.into_iter().map(|records| (records, columns)));
                 }
             }
