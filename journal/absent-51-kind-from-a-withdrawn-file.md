@@ -24,3 +24,13 @@ An empty file that would cover less then covers nothing.
 `test_empty_file_in_a_summary_with_a_large_update_state` in `tests/known_bugs`.
 
 **Test.** `test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header` in `test_withdrawal_coverage.py`.
+
+## The second fix ignored declared types
+
+**Found by** the tester of summaries. With `variant_types`, such a withdrawal uncovered an empty file that covers the declared types whatever its kind. Its person left `sample_count`, and their answer was inconclusive.
+
+**Fix.** The comparison is of the types that the file covers after the declaration. A file that loses only small types keeps its structural ones.
+
+**Cost.** None. The first fix still ignores declared types.
+
+**Test.** `test_empty_file_keeps_its_declared_types_after_a_withdrawal` in `test_withdrawal_coverage.py`.

@@ -9,6 +9,9 @@ inconclusive from the files. It occurs if a person has no indel file, or lacks a
 of their substitutions and no indel. With overlapping files, they also cover none in a run of at least 200 substitutions in which 50 indels are expected.
 
 **Cost.** The [scan](count-42-false-gaps-of-a-large-old-summary.md) of those contigs. A missing shard is noticed only if the first sample has that many of the person's rows.
+A complete cohort in one joint SNV file and one joint indel file is scanned on each contig. For 500 people, the first list with one SNV on each of 22 contigs read 36 MB, where it read 90 kB.
+It took 3.3 s at 100 Mbit/s and 15 s at 20 Mbit/s, where it took 0.1 to 0.3 s. At 20 Mbit/s with `timeout_s` 10, that answer was partial and the next was complete; with the default timeout, it completed.
+This recurs for each worker and registration until the dataset is summarized again.
 
 **Test.** `test_missing_indel_file_or_shard_is_not_covered` in `tests/upgrade`. `test_large_summary_is_sampled` had counted a cohort without any indel as covering indels, and now compares with the files.
 

@@ -14,3 +14,13 @@ refused each registration and each run of `summarize`, so a withdrawn person sta
 A malformed targets file, such as padded BED12, still refuses a withdrawal: `test_withdrawal_beside_padded_bed12` in `tests/known_bugs`.
 
 **Test.** `test_targets_without_a_covered_locus_do_not_block_a_withdrawal` in `test_dataset_tables.py`.
+
+## The file was accepted silently
+
+**Found by** a tester. Beside a withdrawal, a targets file of 0 bytes uncovered its people without a message. The refusal of the next registration named no remedy.
+
+**Fix.** `summarize` and `dataset add` print a warning. The latter prints the `warnings` of the dataset's document, which the coordinator derives from the catalog. Each warning and refusal states the remedy.
+
+**Cost.** The catalog lacks the path of a file's own targets, so that warning names the first data file and counts the others. For the files' own targets in a summary, only `summarize` warns.
+
+**Test.** The same.

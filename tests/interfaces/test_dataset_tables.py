@@ -37,7 +37,7 @@ def test_declared_depths_that_are_all_zero_are_refused(federation, lines):
 
 @pytest.mark.parametrize("has_summary", [False, True])
 @pytest.mark.parametrize("has_file_targets", [False, True])
-@pytest.mark.parametrize("last_columns", ["A 0.00", "NO_COVERAGE"])
+@pytest.mark.parametrize("last_columns", ["A 0.00", "NO_COVERAGE", None])
 def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
     federation, tmp_path, has_summary, has_file_targets, last_columns
 ):
@@ -49,26 +49,38 @@ def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
 
     def register_withdrawals(people):
         federation.write_table("samples.tsv", "sample withdrawn", "C no", *(f"{person} yes" for person in people))
-        source = ["--manifest", "files.tsv"]
+        source, messages = ["--manifest", "files.tsv"], ""
         if has_summary:
             process = federation.run_command("summarize", *source, "--output", name, *options[:2], check=False)
             if process.returncode != 0:
                 return process
-            source = ["--summary", name]
-        return federation.add_dataset(*source, *options, dataset_id="depths", whole_genome=False, check=False)
+            source, messages = ["--summary", name], process.stderr
+        process = federation.add_dataset(*source, *options, dataset_id="depths", whole_genome=False, check=False)
+        process.stderr = messages + process.stderr
+        return process
 
     federation.write_table("depths.bed", "chr1 0 2000")
     assert register_withdrawals("").returncode == 0
     try:
         federation.write_table("depths.bed", f"chr1 0 2000 {last_columns}")
+        if last_columns is None:
+            (federation.directory / "depths.bed").write_bytes(b"")
         process = register_withdrawals("")
         assert process.returncode != 0 and "depths.bed" in process.stderr
+        assert "write the covered intervals" in process.stderr
+        expected_path = paths[0] if has_file_targets and not has_summary else "depths.bed"
         for people in ("A", "AB"):
             process = register_withdrawals(people)
             assert process.returncode == 0, process.stderr
+            assert any(line.startswith("Warning: ") and expected_path in line for line in process.stderr.splitlines())
             for target in ({"variant": "chr1-100-A-G"}, {"region": "chr1:90-110"}):
                 assert federation.get_result(**target, datasets=["depths"])["carrier_count"] == 3 - len(people)
             assert federation.get_result(variant="chr1-120-A-G", datasets=["depths"])["verdict"] == "inconclusive"
+        message = register_withdrawals("AB").stderr
+        assert "depths.bed" in message and "write the covered intervals" in message
+        federation.write_table("depths.bed", "chr1 0 2000")
+        process = register_withdrawals("AB")
+        assert process.returncode == 0 and "Warning" not in process.stderr, process.stderr
     finally:
         federation.run_command("dataset", "remove", "depths")
 

@@ -188,6 +188,33 @@ def test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header(federatio
         assert federation.get_result(variant=variant)["unlisted_sample_count"] == 2 + (expected == "absent")
 
 
+@pytest.mark.parametrize(
+    ("variant_types", "key_count", "expected"),
+    [
+        ("SNV,INDEL", 1, ["absent", "inconclusive"]),
+        ("SNV,INDEL,SV", 1, ["absent", "absent"]),
+        ("SNV,INDEL,SV", 2, ["inconclusive", "absent"]),
+    ],
+)
+def test_empty_file_keeps_its_declared_types_after_a_withdrawal(
+    federation, register_rows, variant_types, key_count, expected
+):
+    """Without the file of W, the empty file of B is structural if C has its header, and else of no kind."""
+    header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
+    names = [
+        federation.write_vcf("A", "A", [format_snv(100)]),
+        federation.write_vcf("B", "B", [], header),
+        federation.write_vcf("C", "C", ["chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"], header[:key_count]),
+        federation.write_vcf("W", "W", [format_snv(100)], header),
+    ]
+    federation.write_table("panel.bed", "chr1 0 100000")
+    federation.write_table("samples.tsv", "sample role withdrawn", "B case no", "W other yes")
+    options = ["--targets", "panel.bed", "--variant-types", variant_types, "--queryable-columns", "role"]
+    assert "error" not in register_rows(names, *options, *SHEET_OPTIONS)
+    targets = [{"variant": "chr1:600:A:G"}, {"variant": "chr1:20000:A:A" + "CGT" * 40}]
+    assert [federation.get_result(**target, people={"role": ["case"]})["verdict"] for target in targets] == expected
+
+
 def collect_counts(federation):
     """Returns what each kind of query counts inside and outside the gap from 100,000 to 900,000."""
     fields = ("verdict", "sample_count", "called_sample_count", "carrier_count", "allele_number", "records")

@@ -40,7 +40,7 @@ pub struct Declarations<'a> {
 impl Declarations<'_> {
     /// Returns the types that the files with `profile` cover. Declared types apply to every file, except that the
     /// small types of an SNV caller do not apply to the files of another caller.
-    fn select_types(&self, profile: &FileProfile) -> TypeSet {
+    pub fn select_types(&self, profile: &FileProfile) -> TypeSet {
         use VariantClass::*;
         let Some(types) = self.variant_types else { return get_own_types(profile) };
         let is_other_caller = match profile.content.covers_structural {

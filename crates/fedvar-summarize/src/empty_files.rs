@@ -1,12 +1,13 @@
 //! Infers the kinds of a summary's empty files again, after a withdrawal that the summary lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use fedvar_evaluate::{FileProfile, SampleSet, Strata, StrataBuilder};
+use fedvar_evaluate::{Declarations, FileProfile, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{PagedSummary, has_known_people};
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::gaps::FileGaps;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::file_coverage::CoverageResolver;
 
 use crate::state::decode_files;
@@ -39,7 +40,12 @@ pub fn has_empty_file(summary: &PagedSummary, withdrawn: &SampleSet) -> bool {
 
 /// Returns an argument for [`Strata::add_gaps`] that uncovers each empty file that covers less without the files of
 /// the `withdrawn` people, or `None` if no file does. `state` is the update state of `summary`.
-pub fn derive_empty_file_gaps(summary: &PagedSummary, state: &[u8], withdrawn: &SampleSet) -> Result<Option<Strata>> {
+pub fn derive_empty_file_gaps(
+    summary: &PagedSummary,
+    state: &[u8],
+    withdrawn: &SampleSet,
+    declared_types: Option<TypeSet>,
+) -> Result<Option<Strata>> {
     let files = decode_files(state)?;
     let has_valid_people =
         files.iter().all(|file| has_known_people(&file.numbering, file.column_count, summary.number_count));
@@ -55,21 +61,27 @@ pub fn derive_empty_file_gaps(summary: &PagedSummary, state: &[u8], withdrawn: &
         }
         resolver.resolve_coverage(&[], |_| None).contents
     });
-    let covers_less = |&(index, content): &(&usize, &FileContent)| {
-        let stored = stored_contents[index];
-        (stored.covers_small && !content.covers_small)
-            || (stored.covers_structural && !content.covers_structural)
-            || (content.has_reference_blocks && !stored.has_reference_blocks)
+    let declarations = Declarations { variant_types: declared_types, ..Declarations::default() };
+    let derive_gaps = |(&index, &content): (&usize, &FileContent)| {
+        let stored = stored_contents[&index];
+        let [stored_types, types] = [stored, content]
+            .map(|content| declarations.select_types(&FileProfile { content, ..files[index].get_profile(None) }));
+        let becomes_gvcf = content.has_reference_blocks && !stored.has_reference_blocks;
+        let mut gaps = FileGaps::for_whole_contig();
+        if !becomes_gvcf && types.overlaps(stored_types.intersect(TypeSet::STRUCTURAL)) {
+            gaps.structural.clear();
+        }
+        (becomes_gvcf || !types.contains(stored_types)).then_some((index, gaps))
     };
-    let indexes = BTreeSet::from_iter(contents.iter().filter(covers_less).map(|(&index, _)| index));
-    if indexes.is_empty() {
+    let file_gaps = BTreeMap::from_iter(contents.iter().filter_map(derive_gaps));
+    if file_gaps.is_empty() {
         return Ok(None);
     }
     let mut builder = StrataBuilder::default();
     for (index, file) in files.iter().enumerate() {
         let mut profile = file.get_profile(None);
         profile.content = stored_contents.get(&index).copied().unwrap_or(profile.content);
-        let gaps = if indexes.contains(&index) { &FileGaps::for_whole_contig() } else { FileGaps::NONE };
+        let gaps = file_gaps.get(&index).unwrap_or(FileGaps::NONE);
         match file.column_count {
             0 => builder.add_sites_only_file_with_gaps(profile, gaps),
             _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),

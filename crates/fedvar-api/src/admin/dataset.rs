@@ -198,6 +198,9 @@ pub struct ActiveDataset {
     /// The people whom the sample sheet withdraws.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn_count: Option<u32>,
+    /// Names the targets that include no locus.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<DatasetChanges>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

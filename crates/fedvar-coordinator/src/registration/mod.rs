@@ -59,7 +59,7 @@ const MAX_SITE_FILE_COUNT: usize = 1_000_000;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub enum RegistrationOutcome {
-    Active { dataset: Box<Dataset>, was_present: bool },
+    Active { dataset: Box<Dataset>, files: Arc<DatasetFiles>, was_present: bool },
     Validating(Arc<Registration>),
 }
 
@@ -272,7 +272,11 @@ pub async fn register_dataset(
             .await?;
         tracing::info!(actor = %caller.principal.user, dataset = %id, version, "registered a dataset");
         let dataset = Box::new(Dataset { version, ..Arc::unwrap_or_clone(validated.dataset) });
-        return Ok(RegistrationOutcome::Active { dataset, was_present: previous.datasets.contains_key(&id) });
+        return Ok(RegistrationOutcome::Active {
+            dataset,
+            files: validated.files,
+            was_present: previous.datasets.contains_key(&id),
+        });
     }
 
     let registration = Arc::new(Registration {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::tables::{MAX_TEXT_SIZE, parse_manifest, parse_targets};
+use fedvar_formats::tables::{EMPTY_TARGETS_REMEDY, MAX_TEXT_SIZE, parse_manifest, parse_targets};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::Targets;
@@ -92,7 +92,7 @@ pub async fn read_targets(
         }
     };
     let (targets, error) = read_file(readers, "targets_path", path, parse).await?;
-    Ok((targets, error.map(|cause| reject_file("targets_path", path, cause))))
+    Ok((targets, error.map(|cause| reject_file("targets_path", path, format!("{cause}; {EMPTY_TARGETS_REMEDY}")))))
 }
 
 #[cfg(test)]

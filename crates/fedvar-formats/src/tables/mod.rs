@@ -14,6 +14,9 @@ pub use self::targets::parse_targets;
 /// The largest manifest, sample sheet or BED file, also after decompression.
 pub const MAX_TEXT_SIZE: u64 = 48 << 20;
 
+/// Ends each message about a [`TableError::is_empty_targets`].
+pub const EMPTY_TARGETS_REMEDY: &str = "write the covered intervals to the targets file, or name another one";
+
 /// Bounds the memory of one row. A spreadsheet has at most 16,384 columns.
 const MAX_DELIMITER_COUNT: usize = 100_000;
 

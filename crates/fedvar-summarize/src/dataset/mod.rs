@@ -56,6 +56,7 @@ pub struct DatasetOutcome {
     /// Without the withdrawn people.
     pub person_count: u64,
     pub record_count: u64,
+    pub warnings: Vec<String>,
 }
 
 /// How the files of a manifest differ from those of the newest version.
@@ -198,6 +199,7 @@ pub fn summarize_dataset(
         read_file_count,
         person_count: included_people.count_samples(),
         record_count: merge.iter_files().flat_map(|file| &file.contigs).map(|contig| contig.record_count).sum(),
+        warnings: sources.warnings,
     })
 }
 

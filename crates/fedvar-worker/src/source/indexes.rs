@@ -11,6 +11,7 @@ use fedvar_formats::summary::{
     AnySummary, FilesPage, LegacySummary, PagedContig, PagedSummary, derive_remaining_strata,
 };
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
@@ -146,6 +147,7 @@ impl DatasetAccess {
             return Ok(gaps);
         }
         let summary = summary.clone();
+        let declared_types = self.dataset.definition.variant_types.as_deref().map(TypeSet::from_declared_types);
         let load_gaps = move |access: Self| async move {
             let object = &access.dataset.get_summary(0).object;
             let arguments = (summary, SampleSet::from_iter(access.dataset.files.withdrawn.iter().copied()));
@@ -158,7 +160,7 @@ impl DatasetAccess {
                 let (summary, withdrawn) = arguments.clone();
                 let derive_gaps = move || {
                     summary.expect_paged().update_state.verify(&state)?;
-                    derive_empty_file_gaps(summary.expect_paged(), &state, &withdrawn)
+                    derive_empty_file_gaps(summary.expect_paged(), &state, &withdrawn, declared_types)
                         .map_err(|error| FileError::Invalid(format!("its update state is malformed: {error}")))
                 };
                 access.site.run_job(derive_gaps).await

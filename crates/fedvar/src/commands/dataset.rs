@@ -199,6 +199,7 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
             cost.max_queries_per_second
         ));
     }
+    lines.extend(dataset.warnings.iter().map(|warning| format!("Warning: {warning}.")));
     lines
 }
 
