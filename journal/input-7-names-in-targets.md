@@ -47,3 +47,16 @@ Redacting every invalid entry was rejected: after a takeover, a mistyped positio
 Cost: more invalid entries show the placeholder after a takeover. A date, a number, and a word with a digit outside a gene's position are still stored.
 
 Tests: `test_audit_log_has_no_name_in_any_notation`, `test_audit_log_has_no_name_beside_a_single_variant` and `test_entries_without_names_are_stored_unchanged`.
+
+## A classification taken for a name
+
+Finder: the tester of that fix, as its regression. An invalid entry or another notation that ended in `variant of uncertain significance` or
+`unknown significance` was redacted, so a takeover replaced the entry's error with `unknown_gene`. No verdict changed.
+
+Cause: `NOTATION_WORDS` lacked five words that the HGVS parser accepts as remarks.
+
+Fix: it has them.
+
+Cost: those five words are stored wherever they occur outside a gene's position.
+
+Test: `test_entries_without_names_are_stored_unchanged`.

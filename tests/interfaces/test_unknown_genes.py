@@ -109,6 +109,24 @@ def test_audit_log_has_no_name_in_any_notation(service, notation):
         assert [answer.get("verdict") for answer in result["variants"]] == ["absent", None, "present"]
 
 
+@pytest.mark.parametrize(
+    ("notation", "expected"),
+    [
+        ("rs11 GRCh37", None),
+        ("Chr17(GRCh38):g.101A>C", None),
+        ("rs11 GRCh38", "present"),
+        ("Chr17(GRCh38):g.101A>G", "present"),
+    ],
+)
+def test_redacted_assembly_statement_changes_no_verdict(service, notation, expected):
+    document = service.run_query(
+        kind="count", variants=[f"17-101-A-G ALSO=Surname (GRCh38) c.7A>G ALSO={notation}", "rs11"]
+    )
+    stored = fetch_stored_request(service, document)["variants"]
+    for result in (document["result"], service.run_query(kind="count", variants=stored)["result"]):
+        assert [answer.get("verdict") for answer in result["variants"]] == [expected, "present"]
+
+
 def test_entries_without_names_are_stored_unchanged(service):
     variants = [
         "17-101-A-G ALSO=rs11 ALSO=NM_000001.2(ABC1):c.7A>G ALSO=NC_000017.11:g.101A>G ALSO=c.7A>G",
@@ -116,6 +134,8 @@ def test_entries_without_names_are_stored_unchanged(service):
         "NP_000001.1:p.(Thr3Ala)",
         "ABC1 c.7C>G (p.Thr3Ala), heterozygous",
         "NM_000009.1:c.7_8delinsTT",
+        "NM_000009.1:c.7A>G, variant of uncertain significance",
+        "rs11 ALSO=NM_000001.2:c.7A>G (Unknown significance)",
         "chrX-101-ACGT-A",
         "ChrX:g.101del",
         "chrEBV-101-A-G",

@@ -2,7 +2,8 @@
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::target::{
-    MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, TargetError, TranscriptText, VariantSpelling, parse_spelling,
+    MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, PastedTarget, TargetError, TranscriptText, VariantSpelling,
+    parse_spelling,
 };
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::variant::Variant;
@@ -48,8 +49,13 @@ impl TargetResolver<'_> {
         if texts.split(OTHER_SPELLING_PREFIX).count() > MAX_OTHER_SPELLING_COUNT {
             return Err(TargetError::Syntax(format!("ALSO can occur at most {MAX_OTHER_SPELLING_COUNT} times")).into());
         }
+        // Each notation's assembly statement is read, so that redacting one notation does not expose another's.
+        let texts: Vec<_> = texts
+            .split(OTHER_SPELLING_PREFIX)
+            .map(|text| PastedTarget::new(text).into_text_for(&self.scope.assembly.id))
+            .try_collect()?;
         // An rsID and a transcript resolve to their copy on a primary contig.
-        for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
+        for text in texts.iter().filter(|_| is_primary_contig(&contig.key)) {
             if is_transcript_change(text) {
                 // The parser requires a name, which each transcript replaces.
                 if let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&format!("transcript:{text}")) {

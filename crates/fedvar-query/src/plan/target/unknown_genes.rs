@@ -20,7 +20,7 @@ const MAX_LOOKUP_COUNT: usize = 16;
 /// The words without a digit in accessions, contigs, changes and their remarks.
 const NOTATION_WORDS: &str = "ng nw nm nr np xm xr xp lrg hgnc chr chrx chry chrm chrmt mt xy un hla alt fix \
     decoy patch random del dup ins inv delins cnv bnd end fs het hom hemi heterozygous homozygous hemizygous \
-    mosaic likely pathogenic benign vus";
+    mosaic likely pathogenic benign vus variant of uncertain unknown significance";
 /// The accessions of a gene's region and of a protein, which no annotation has.
 const SEQUENCE_PREFIXES: [&str; 4] = ["NG_", "NP_", "XP_", "ENSP0"];
 
