@@ -40,6 +40,7 @@ export function parseVariantCell(cell: string): VariantCell | undefined {
   const remainder = removeMatches("assembly_statement", cell);
   for (const [spelling, pattern] of SPELLINGS) {
     const text = pattern.exec(remainder)?.[1];
+    if (text && spelling === "fields" && isMatch("legacy_intronic_name", remainder)) return undefined;
     if (text) return { spelling, text, assemblies };
   }
   return undefined;

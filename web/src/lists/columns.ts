@@ -109,8 +109,21 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expe
     const hasSameAssembly =
       isUntitled || ["", listAssemblies(layout.usedTitles).join()].includes(listAssemblies(title).join());
     if (!isTableCell || isSecond || (isComparable && hasSameAssembly)) return true;
-    return other && hasOtherPosition(layout, variants, other, index, expected);
+    if (!other) return variants[0] && isOtherLegacyName(layout, variants[0], cell, title);
+    return hasOtherPosition(layout, variants, other, index, expected);
   });
+}
+
+// Returns whether `cell` is the legacy name of another intronic substitution than `variant`.
+function isOtherLegacyName(layout: Layout, variant: VariantCell, cell: string, title: string): boolean {
+  const bases = captureGroup("legacy_intronic_name", cell);
+  if (!bases) return false;
+  const ownBases = captureGroup("intronic_bases", variant.text) ?? "";
+  const [key, ownKey] = [bases, ownBases].map((text) => removeMatches("non_letter", text).toLowerCase());
+  return (
+    isMatch("parent_titles", `${layout.usedTitles}\t${title}`) ||
+    (getNotation(variant) === "change" && key !== ownKey && !isMatch("alias_title", title))
+  );
 }
 
 // Returns whether the untitled `other` is a table's cell, and not the next variant of a pasted line.

@@ -79,6 +79,9 @@ pub(super) fn parse_variant_cell(cell: &str) -> Option<VariantCell> {
     let assemblies = AssemblySet::from_text(&PATTERNS.assembly_statement.find_matches(cell).join(" "));
     let text = PATTERNS.assembly_statement.remove_matches(cell);
     let (spelling, pattern) = RULES.spellings.iter().find(|(_, pattern)| pattern.is_match(&text))?;
+    if *spelling == Spelling::Fields && PATTERNS.legacy_intronic_name.is_match(&text) {
+        return None;
+    }
     Some(VariantCell { spelling: *spelling, text: pattern.capture_group(&text)?.to_owned(), assemblies })
 }
 

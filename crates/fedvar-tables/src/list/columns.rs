@@ -224,6 +224,7 @@ fn has_other_variant(
             [index, columns.get_first_index()].iter().any(|&index| layout.has_role(index, ColumnRole::SecondVariant));
         if !is_table_cell
             || is_second
+            || other.is_none() && is_other_legacy_name(layout, &variants[0], cell, title)
             || comparable.is_some() && (is_untitled || !layout.assembly_indexes.contains(&index))
             || other.is_some_and(|other| has_other_position(layout, variants, &other, index, expected))
         {
@@ -231,6 +232,17 @@ fn has_other_variant(
         }
     }
     Ok(false)
+}
+
+/// Returns whether `cell` is the legacy name of another intronic substitution than `variant`.
+///
+/// Only the bases are compared, because the numberings differ: `IVS1-110G>A` is `c.93-21G>A`.
+fn is_other_legacy_name(layout: &Layout, variant: &VariantCell, cell: &str, title: &str) -> bool {
+    let Some(bases) = PATTERNS.legacy_intronic_name.capture_group(cell) else { return false };
+    let own_bases = PATTERNS.intronic_bases.capture_group(&variant.text).unwrap_or_default();
+    let [key, own_key] = [bases, own_bases].map(|text| PATTERNS.non_letter.remove_matches(text).to_ascii_lowercase());
+    PATTERNS.parent_titles.is_match(&format!("{}\t{title}", layout.used_titles))
+        || variant.get_notation() == Spelling::Change && key != own_key && !PATTERNS.alias_title.is_match(title)
 }
 
 fn add_alleles(layout: &Layout, cells: &[String], identifier: &str) -> Result<String, RowError> {

@@ -76,9 +76,12 @@ pub(super) struct Patterns {
     pub identifier_title: Pattern,
     pub info_end: Pattern,
     pub info_length: Pattern,
+    pub intronic_bases: Pattern,
     pub irregular_text: Pattern,
     pub leading_gene: Pattern,
     pub leading_words: Pattern,
+    /// A substitution such as `IVS8-1G>C` or `1717-1G>A`. Captures its bases.
+    pub legacy_intronic_name: Pattern,
     pub locus_position: Pattern,
     pub maf_refseq_title: Pattern,
     pub maf_transcript_title: Pattern,
@@ -93,6 +96,8 @@ pub(super) struct Patterns {
     pub non_letter: Pattern,
     pub numbering_origin: Pattern,
     pub one_based: Pattern,
+    /// Two titles, separated by a tab, that name different parents.
+    pub parent_titles: Pattern,
     pub person_identifier: Pattern,
     pub person_title: Pattern,
     pub placeholder_allele: Pattern,

@@ -47,6 +47,8 @@ def parse_variant_cell(cell: str) -> VariantCell | None:
     text = remove_matches("assembly_statement", cell) if statements else cell
     for spelling, pattern in SPELLINGS.items():
         if match := pattern.match(text):
+            if spelling == "fields" and is_match("legacy_intronic_name", text):
+                return None
             return VariantCell(spelling, match[1], list_assemblies(statements))
     return None
 

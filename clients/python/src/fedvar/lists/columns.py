@@ -128,6 +128,19 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell], 
             raise RowError("(several variants)")
         if other and has_other_position(layout, variants, other, index, expected):
             raise RowError("(several variants)")
+        if not other and is_other_legacy_name(layout, variants[0], cell, title):
+            raise RowError("(several variants)")
+
+
+def is_other_legacy_name(layout: Layout, variant: VariantCell, cell: str, title: str) -> bool:
+    """Returns whether `cell` is the legacy name of another intronic substitution than `variant`."""
+    if not (bases := capture_group("legacy_intronic_name", cell)):
+        return False
+    own_bases = capture_group("intronic_bases", variant.text) or ""
+    key, own_key = (remove_matches("non_letter", text).lower() for text in (bases, own_bases))
+    return is_match("parent_titles", f"{layout.used_titles}\t{title}") or (
+        variant.get_notation() == "change" and key != own_key and not is_match("alias_title", title)
+    )
 
 
 def is_column(layout: Layout, row: Row, other: VariantCell) -> bool:
