@@ -13,3 +13,4 @@ Offsets are not compared, because `IVS1-110G>A` of HBB is `c.93-21G>A`.
 A second variant is still ignored under an unknown title if it is a legacy indel or protein name (`185delAG`, `F508del`), or a legacy intronic name with the first one's bases outside the parents' columns.
 
 **Tests.** The five `legacy_intronic_name_*` cases of `tests/lists/cases.toml`, `intronic_change_without_a_prefix` and `coordinates_that_resemble_an_intronic_change`.
+`test_second_variant_with_a_legacy_name` in `tests/known_bugs` is an expected failure.

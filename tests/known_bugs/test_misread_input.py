@@ -20,3 +20,9 @@ def test_name_in_the_gene_column(federation):
 def test_indel_near_its_position_on_another_assembly(federation):
     entries = parse_list(federation, "Variant GRCh37_location", "1-500-GCA-G 1:580")
     check_promise(entries == ["1-500-GCA-G"], entries)
+
+
+@mark_known_bug("input-46: a second variant with a legacy name is ignored under an unknown title")
+def test_second_variant_with_a_legacy_name(federation):
+    entries = parse_list(federation, "Gene Paternal Maternal", "CFTR c.1624G>T F508del", "CFTR c.350G>A 1677delTA")
+    check_promise(entries == ["row 2 (several variants)", "row 3 (several variants)"], entries)
