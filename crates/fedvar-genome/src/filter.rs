@@ -95,6 +95,7 @@ impl VariantFilter {
                 may_be(pure_classes, Some(reference_length.abs_diff(alternate_length) as u64), known_span)
                     || may_be(&[Snv], Some(1), known_span)
                     || may_be_inversion && may_be(&[Inversion], length, known_span)
+                    || list_duplication_spans(variant, attributes).any(|span| self.keeps_duplication(span))
             }
             LongInsertion | SymbolicInsertion => {
                 // Left-alignment puts a tandem copy before the bases that it repeats.

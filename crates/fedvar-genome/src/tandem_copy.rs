@@ -11,17 +11,25 @@ const MAX_KMER_COUNT: u64 = 64;
 
 /// Returns the spans of the duplications of the length of `insertion` that start and that end at its position.
 /// There is none for a mobile element, an unknown length, or a variant that is no structural insertion.
+/// A complex allele that gains at least 50 bases counts as one.
 pub fn list_duplication_spans(insertion: &Variant, attributes: VariantAttributes) -> impl Iterator<Item = Interval> {
-    let length = match VariantClass::from_variant(insertion, attributes) {
-        VariantClass::LongInsertion => compute_variant_length(insertion, attributes),
-        VariantClass::SymbolicInsertion if !get_symbolic_id(&insertion.alternate).is_some_and(is_mobile_element) => {
-            attributes.get_insertion_length()
+    let (reference_length, alternate_length) = (insertion.reference.len() as u64, insertion.alternate.len() as u64);
+    let lengths = match VariantClass::from_variant(insertion, attributes) {
+        VariantClass::LongInsertion => [compute_variant_length(insertion, attributes), None],
+        // With a REF of one base, such as `N`, ALT can be the inserted bases with or without an anchor base.
+        VariantClass::LongComplex => {
+            [alternate_length.checked_sub(reference_length), (reference_length == 1).then_some(alternate_length)]
         }
-        _ => None,
+        VariantClass::SymbolicInsertion if !get_symbolic_id(&insertion.alternate).is_some_and(is_mobile_element) => {
+            [attributes.get_insertion_length(), None]
+        }
+        _ => [None, None],
     };
     let anchor = Interval::new(insertion.position, insertion.position);
-    let preceding_span = length.filter(|&length| length <= anchor.start).map(|length| anchor.extend_left(length));
-    length.map(|length| anchor.extend_right(length)).into_iter().chain(preceding_span)
+    lengths.into_iter().flatten().flat_map(move |length| {
+        let preceding_span = (length <= anchor.start).then(|| anchor.extend_left(length));
+        std::iter::once(anchor.extend_right(length)).chain(preceding_span)
+    })
 }
 
 /// Returns false if the ALT of `insertion` consists of bases and contains none of the sampled k-mers of `span`.

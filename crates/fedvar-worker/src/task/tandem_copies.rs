@@ -20,7 +20,8 @@ pub(super) async fn has_tandem_copy(context: &TaskContext, selection: Selection)
     if !types.contains(VariantClass::Duplication.into()) || types.contains(TypeSet::STRUCTURAL) {
         return Ok(false);
     }
-    let insertion_types = TypeSet::from_iter([VariantClass::LongInsertion, VariantClass::SymbolicInsertion]);
+    let insertion_types =
+        TypeSet::from_iter([VariantClass::LongInsertion, VariantClass::LongComplex, VariantClass::SymbolicInsertion]);
     let (Interval { start, end }, sequence) = (selection.interval, context.create_evaluator().sequence);
     // A duplication that starts before `min_position` also overlaps the previous selection.
     let left_margin =
