@@ -281,9 +281,14 @@ pub fn select_components(query: &Variant, components: &[&Variant]) -> Vec<bool> 
     });
     let is_selected = |component: &&Variant| match compute_length_change(component) {
         0 => is_complete,
-        _ => components.iter().any(|other| is_balanced_pair(component, other)),
+        _ => !is_unpaired_indel(component, components.iter().copied()),
     };
     components.iter().map(is_selected).collect()
+}
+
+/// Returns whether `component` changes the length, and forms a balanced pair with none of `components`.
+pub fn is_unpaired_indel<'a>(component: &Variant, mut components: impl Iterator<Item = &'a Variant>) -> bool {
+    compute_length_change(component) != 0 && !components.any(|other| is_balanced_pair(component, other))
 }
 
 fn compute_length_change(variant: &Variant) -> isize {

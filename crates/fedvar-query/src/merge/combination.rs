@@ -2,7 +2,7 @@
 
 use fedvar_evaluate::{CombinedPeople, LookupResults, SampleSet, SetOperation};
 
-use super::dataset::GroupCounts;
+use super::dataset::{GroupCounts, may_contain_query};
 
 #[derive(Default)]
 struct CombinedGroup {
@@ -45,7 +45,7 @@ impl Combination {
         }
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
-            self.has_related_variants |= !details.related_variants.is_empty();
+            self.has_related_variants |= may_contain_query(&details.related_variants);
             let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
             for (index, group) in self.groups.iter_mut().enumerate() {
                 let carriers = carrier_sets.next().unwrap_or_default();

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use fedvar_api::query::{DatasetRow, QueryKind};
-use fedvar_evaluate::{CombinedPeople, Coverage, GenotypeEvidence, RegionCounts, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Coverage, GenotypeEvidence, RegionCounts, RelatedVariant, SetOperation};
+use fedvar_genome::matching::{Relation, is_unpaired_indel};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
@@ -82,6 +83,15 @@ pub(crate) struct DatasetTotals {
 /// Returns the `sample_count` of a variant in one dataset.
 pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
     if kind == QueryKind::Exists { result.covered_sample_count } else { result.counts.count_samples().cast_unsigned() }
+}
+
+/// Returns whether the `related_variants` of one dataset may represent the queried allele.
+/// An indel component cannot unless the same dataset has its balanced partner.
+pub(super) fn may_contain_query(related_variants: &[RelatedVariant]) -> bool {
+    let variants = related_variants.iter().map(|related| &related.variant);
+    related_variants.iter().any(|related| {
+        related.relation != Relation::Component || !is_unpaired_indel(&related.variant, variants.clone())
+    })
 }
 
 impl DatasetTotals {
@@ -182,7 +192,7 @@ impl DatasetTotals {
         self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
         if !counts.exists() {
             self.has_possible_hit |= result.is_listed && !counts.has_genotypes()
-                || details.is_some_and(|details| !details.related_variants.is_empty());
+                || details.is_some_and(|details| may_contain_query(&details.related_variants));
             self.is_inconclusive |= !result.has_genotypes() && !result.is_covered_by_sites_only_file;
         }
         self.lookup_count += length as usize;
