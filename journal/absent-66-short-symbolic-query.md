@@ -8,4 +8,4 @@
 
 **Cost.** A symbolic query computes the repeat span of each small indel in its interval; not timed. A symbolic query without an end, including each `<INS>`, has no length, and is still related to no small variant.
 
-**Test.** The rule case `short-symbolic-queries`.
+**Tests.** The rule case `short-symbolic-queries`. The `<INS>` query in `tests/known_bugs/test_other_representations.py` is expected to fail.

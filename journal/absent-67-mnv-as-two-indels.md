@@ -10,6 +10,8 @@ A substitution that overhangs the MNV and agrees on the shared bases is a compon
 **Not covered.** Three or more indels without such a pair, and the reverse: a queried indel is not related to an MNV record. The MNV's carrier has that indel only in one of several alignments, and the rule would make ordinary indels inconclusive.
 
 **Cost.** An MNV query reads the left margin of a complex one. The rule does not compare phase or bases, so an unrelated pair can make an MNV inconclusive.
-As with one component SNV, a dataset or site with one such indel has `"exists": null`, while the verdict stays "absent". A coordinator without this fix can list one indel as related.
+Of 1,500 random MNVs, 2 became inconclusive. With a coordinator of 0.2 and a new worker, 93 did, because that coordinator can list one indel as related.
+As with one component SNV, a dataset with only an overhanging substitution is omitted from `result.datasets`, and its site has `"exists": null`, while the verdict stays "absent".
+One indel had that effect too: see [the regression](absent-67-regression-omitted-dataset.md).
 
-**Test.** The rule case `mnv-as-insertion-and-deletion`.
+**Tests.** The rule case `mnv-as-insertion-and-deletion`. Both cases that are not covered are expected to fail in `tests/known_bugs/test_other_representations.py`.

@@ -14,6 +14,8 @@ Hot blocks and resident keys answer no filtered region.
 - A region without a filter, or whose filter keeps every structural type, as `SV` does. A first version of the fix included `SV`, and failed the specification's case `svlen-without-end`, which expects `"exists": false` on both sides of an `<INS>` with SVLEN.
 - An insertion outside the region whose only evidence is a line without GT in a file with a withdrawn person.
 
-**Cost.** Two more reads of up to 20,000 bases, one after the other, for each such selection; not timed, and not part of the query's estimated cost. An `<INS>` with SVLEN makes such a search inconclusive within that distance.
+**Cost.** Two more reads of up to 20,000 bases, one after the other, for each such selection. They are not part of the query's estimated cost.
+In single runs of a search for `DUP` without a hit, at a site latency of 200 ms, one region went from 0.22 to 0.63 s, and 200 regions from about 0.7 to 1.4 s. Uncached files take 3 times the reads and about 4 times the bytes.
+An `<INS>` with SVLEN makes such a search inconclusive within that distance. Of 44 searches that should be "absent", 4 are inconclusive, against 1 before the fix.
 
 **Tests.** The rule case `duplication-as-insertion-outside-region`. `tests/known_bugs/test_tandem_copies.py` is expected to fail.

@@ -1,0 +1,45 @@
+"""Carried variants whose records are not related to a query in another representation."""
+
+import pytest
+from conftest import write_reference
+
+from .harness import format_snv, mark_known_bug
+
+# Bases 101 to 112 are TACGTCAGCTGC.
+SEQUENCE = "AG" * 50 + "TACGTCAGCTGC" + "AG" * 50
+
+
+def register_records(federation, alleles):
+    """Registers one haplotype that has each `(position, reference, alternate)` of `alleles`."""
+    reference_url = write_reference(federation.directory / "reference.fa", "chr1", SEQUENCE)
+    federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
+    records = ["chr1 {} . {} {} . PASS . GT 0|1".format(*allele) for allele in alleles]
+    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(11), *records]))
+    for allele in alleles:
+        assert federation.get_result(variant="chr1:{}:{}:{}".format(*allele))["verdict"] == "present"
+
+
+@mark_known_bug("absent-66: a symbolic query without an end is related to no record of under 50 bases")
+def test_symbolic_insertion_with_a_short_spelled_record(federation):
+    records = [
+        format_snv(100),
+        f"chr1 1000 . A A{'CT' * 20} . PASS SVTYPE=INS;SVLEN=40 GT 0/1",
+        "chr1 9000 . A <INS> . PASS SVTYPE=INS;SVLEN=300 GT 0/1",
+    ]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    assert federation.get_result(variant=f"chr1:1000:A:A{'CT' * 20}")["verdict"] == "present"
+    federation.check_not_absent(variant="chr1:1000:N:<INS>")
+
+
+@mark_known_bug("absent-67: an indel is not related to an MNV record, nor an MNV to indels without a balanced pair")
+@pytest.mark.parametrize(
+    ("alleles", "variant"),
+    [
+        ([(102, "ACGT", "CGTA")], "chr1:101:TA:T"),
+        ([(101, "TA", "T"), (105, "TC", "T"), (110, "T", "TAA")], "chr1:102:ACGTCAGCT:CGTAGCTAA"),
+    ],
+    ids=["indel_query_with_mnv_record", "mnv_query_with_three_indels"],
+)
+def test_haplotype_with_another_alignment(federation, alleles, variant):
+    register_records(federation, alleles)
+    federation.check_not_absent(variant=variant)
