@@ -5,7 +5,7 @@ of a second file. They counted as missing, so the frequency 0.1 became 1.0, and 
 
 **Cause.** A line without an ALT was stored only if somebody on it was uncalled, so the called line could not override the uncalled one.
 
-**Fix.** The decoder stores a fully called line at each base that it shares with a line of the same file with an uncalled sample. Each such row is one base long,
+**Fix.** The decoder stores a fully called line of one base if a variant's line or a longer line of the same file has an uncalled sample there. Each such row is one base long,
 so it does not depend on where a read starts or ends. `LineOverlaps` carries the bases near the edges of a piece or a range to the next.
 
 **Options.** Counting only lines with a REF of one base would restore count-36 for the deletions of a split joint file. Storing every called line would give an all-sites file a row for each base.

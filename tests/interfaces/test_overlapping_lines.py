@@ -63,7 +63,7 @@ def test_row_of_a_deletion_that_reaches_into_a_target_counts_uncalled_people(fed
 def test_reference_call_inside_an_uncalled_line(federation):
     records = [format_snv(10), format_line(118, "CCAA .", "./."), format_line(120, "A .", "0/0")]
     records += [format_line(200, "A .", "0"), format_line(200, "AAC .", "./.")]
-    records += [format_line(299, "AAA .", "0/0/0"), format_line(300, "A .", "./.")]
+    records += [format_line(299, "A .", "0/0"), format_line(300, "AA .", "./."), format_line(300, "A .", "0/0/0")]
     called, missing, unlisted = [2, 0, 0, 0.5], [1, 1, 0, 1.0, 2], [1, 0, 1, 0.5, 2]
     expected = {120: [*called, 4], 121: missing, 200: [*called, 3], 201: missing, 299: unlisted, 300: [*called, 5]}
     names = [federation.write_vcf("A", "A", map(format_snv, expected)), federation.write_vcf("B", "B", records)]
@@ -163,3 +163,50 @@ def test_snv_inside_an_uncalled_deletion(federation):
     records.append(format_line(300, "CAA C", "0/0 ./."))
     expected = dict.fromkeys([201, 204], "inconclusive") | dict.fromkeys([202, 203, 205, 301], "absent")
     check_snv_verdicts(federation, records, expected)
+
+
+def test_missing_call_on_the_trimmed_line_of_a_variant(federation):
+    lines = [(200, "ACGT", "0/0"), (202, "G", "./."), (300, "A", "0/0"), (300, "ACGT", "./.")]
+    lines += [(400, "A", "0/0"), (400, "A", "./."), (500, "ACGT", "./."), (500, "AC", "0/0")]
+    variants = [(202, "G", "T"), (300, "ACGT", "A"), (400, "A", "AT"), (500, "ACGT", "A")]
+    records = [format_line(position, f"{reference} .", call) for position, reference, call in lines]
+    carried_records = [format_line(position, " ".join(alleles), "0/1") for position, *alleles in variants]
+    federation.write_table("samples.tsv", "sample role", "A case", "B control")
+    options = ["--samples", "samples.tsv", "--queryable-columns", "role"]
+    federation.add_dataset(federation.write_vcf("B", "B", carried_records), *options, dataset_id="other")
+
+    def check_answers():
+        rows = federation.get_result(kind="records", region="chr1:150-600")["records"]
+        for row, (position, reference, alternate) in zip(rows, variants, strict=True):
+            variant = f"chr1:{position}:{reference}:{alternate}"
+            for counts in (row, federation.get_result(variant=variant)):
+                assert [counts[field] for field in COUNT_FIELDS] == [1, 1, 0, 1.0], (source, variant)
+            for request in ({"variant": variant}, {"region": f"chr1:{position}-{position}"}):
+                result = federation.get_result(**request, people={"role": ["case"]})
+                assert result["verdict"] == "inconclusive", (source, request)
+
+    for source in write_sources(federation, [federation.write_vcf("A", "A", [format_snv(100), *records])]):
+        assert register_source(federation, source, *options).returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:5-600"])
+
+
+def test_call_of_a_spanning_deletion_beside_an_uncalled_snv(federation):
+    records = [format_line(200, "A G"), format_line(200, "A *", "0/1 ./.")]
+    records += [format_line(300, "A G"), format_line(300, "A *", "0/1 0/1")]
+    records += [format_line(400, "A G", "0/0 ./."), format_line(400, "A *")]
+    check_snv_verdicts(federation, records, {200: "inconclusive", 300: "inconclusive", 400: "absent"})
+
+
+def test_region_of_uncalled_lines_with_a_spanning_deletion_allele(federation):
+    records = [format_snv(100, "0/1 0/0"), format_line(200, "CAAA C")]
+    records += [format_line(position, "A *") for position in (201, 202, 203)]
+
+    def check_answers():
+        for region, expected in {"201-203": "inconclusive", "200-203": "inconclusive", "201-204": "absent"}.items():
+            for kind in ("exists", "count", "records"):
+                result = federation.get_result(kind=kind, region=f"chr1:{region}")
+                assert result["verdict"] == expected, (source, kind, region)
+
+    for source in write_sources(federation, [federation.write_vcf("cohort", "A B", records)]):
+        assert register_source(federation, source).returncode == 0
+        repeat_until_hot(federation, check_answers, ["chr1:90-110"])

@@ -67,6 +67,12 @@ impl<'a> RowKey<'a> {
         self.alternate == "*"
     }
 
+    /// Returns whether the variant starts at `position`. The ALT `*` denotes a deletion that starts earlier.
+    #[inline]
+    pub fn starts_variant_at(&self, position: u64) -> bool {
+        self.span.start == position && !self.is_spanning_deletion()
+    }
+
     /// Returns whether it is a small variant whose REF contains `position`.
     #[inline]
     pub fn describes_base(&self, position: u64) -> bool {

@@ -125,7 +125,7 @@ pub struct MergedBlock {
     /// By row, over all parts.
     totals: Vec<RowTotals>,
     long_row_indexes: Vec<u32>,
-    /// The structural rows, and those of [`RowKey::is_invariant`].
+    /// The structural rows, and those of [`RowKey::is_invariant`] and [`RowKey::is_spanning_deletion`].
     evidence_row_indexes: Vec<u32>,
     /// For each row and each part that lists it, the part's index and its counts minus its baseline.
     entries: Vec<u8>,
@@ -226,7 +226,8 @@ impl MergedBlock {
             sums[*part_index].add_row(counts);
         }
         self.long_row_indexes.extend((key.span.base_count() > MAX_SHORT_LENGTH).then_some(row_index));
-        let is_evidence = TypeSet::STRUCTURAL.contains(key.classify()) || key.is_invariant();
+        let is_evidence =
+            TypeSet::STRUCTURAL.contains(key.classify()) || key.is_invariant() || key.is_spanning_deletion();
         self.evidence_row_indexes.extend(is_evidence.then_some(row_index));
         self.rows.push(MergedRow { variant: key.to_variant(), attributes, entries: start..self.entries.len() as u32 });
     }

@@ -1,4 +1,5 @@
-//! Finds the bases at which a file has both a fully called line without an ALT and a line with an uncalled sample.
+//! Finds the bases at which a file has both a fully called one-base line without an ALT, and a line with an uncalled
+//! sample and either an ALT or a longer REF.
 //!
 //! The called line has a row only at those bases, so that an all-sites file does not get one for each base.
 
@@ -8,7 +9,7 @@ use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
 use crate::genotypes::{CallClass, Genotypes, PolyploidCall};
 use crate::records::RecordBatch;
 
-/// One base of a line without an ALT on which every sample is called.
+/// A one-base line without an ALT on which every sample is called.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReferenceCalls {
     base: u8,

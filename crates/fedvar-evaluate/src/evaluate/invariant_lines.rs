@@ -72,8 +72,7 @@ impl Evaluator<'_> {
         })?;
         variant_changes.sort_by_key(|change| change.positions.start);
         let mut variant_changes = variant_changes.into_iter().peekable();
-        let is_uniform = self.coverage.has_uniform_small_types();
-        let alleles = if is_uniform { &SMALL_ALLELES[..1] } else { &SMALL_ALLELES };
+        let has_uniform_types = self.coverage.has_uniform_small_types();
         // The changes from `run_index` on are those of the previous position.
         let (mut changes, mut run_index, mut rows) = (Vec::<InvariantChange>::new(), 0, Vec::new());
         for bases in bases.chunk_by(|left, right| left.0 == right.0) {
@@ -82,6 +81,9 @@ impl Evaluator<'_> {
             let first_class_index = changes.len();
             rows.clear();
             rows.extend(bases.iter().map(|base| invariant_rows[base.1]));
+            // The result of `merge_people` depends on the variant's class.
+            let is_uniform = has_uniform_types && rows.len() == 1;
+            let alleles = if is_uniform { &SMALL_ALLELES[..1] } else { &SMALL_ALLELES };
             for &(reference, alternate) in alleles {
                 let mut shorter_counts = VariantCounts::default();
                 for span in self.iter_coverage_spans(positions.start) {

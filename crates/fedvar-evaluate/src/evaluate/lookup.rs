@@ -8,6 +8,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::VariantClass;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
@@ -157,7 +158,7 @@ impl Evaluator<'_> {
         for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
             let has_call = self.find_call(row, decoder)?;
             // A call of an earlier variant does not overrule an uncalled line at the base itself.
-            if row.key.span.start == key.span.start || has_call == Some(false) {
+            if row.key.starts_variant_at(key.span.start) || has_call == Some(false) {
                 is_called = is_called.max(has_call);
                 rows.push(*row);
             }
@@ -282,7 +283,8 @@ impl Evaluator<'_> {
     }
 
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
-    /// A line without an ALT counts only for the people who are on no other of `rows`.
+    /// A line without an ALT counts only for the people who are on no other of `rows`. It can be the trimmed line of
+    /// `query`, so a missing call on it overrides the rows with [`PersonRow::is_secondary`].
     pub(super) fn merge_people(
         &self,
         query: &RowKey<'_>,
@@ -291,23 +293,41 @@ impl Evaluator<'_> {
     ) -> Result<Vec<(PersonNumber, CallClass)>, EvaluateError> {
         let (pass_only, mut entries, mut people) = (self.options.pass_only, Vec::new(), Vec::new());
         let withdrawn = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref());
+        let is_snv = query.classify() == VariantClass::Snv.into();
         for row in rows {
             let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
             let (position, is_invariant) = (row.key.span.start, row.key.is_invariant());
+            let is_secondary = is_invariant && (row.key.reference.len() == 1) != is_snv;
             let withdrawn_files = row.list_withdrawn_files(withdrawn, self.strata, decoder)?;
             row.visit_people(self.strata, decoder, |person, class| {
+                let is_uncalled = class.call.get_genotype(pass_only).is_some_and(|call| call.called_count == 0);
                 let mut class = self.remove_uncovered_call(&row.key, class, query.span, query.classify());
                 class.call.withdraw_evidence(&withdrawn_files);
                 if class.call != Call::default() {
-                    entries.push(PersonRow { person, class, position, is_subtype, is_invariant });
+                    entries.push(PersonRow {
+                        person,
+                        class,
+                        position,
+                        is_subtype,
+                        is_invariant,
+                        is_secondary,
+                        is_uncalled,
+                    });
                 }
             })?;
         }
-        entries.sort_by_key(|entry| (entry.person, entry.is_invariant));
+        entries.sort_by_key(|entry| (entry.person, entry.is_invariant, entry.is_secondary));
         for entries in entries.chunk_by(|left, right| left.person == right.person) {
             let variant_entries = &entries[..entries.partition_point(|entry| !entry.is_invariant)];
             let is_listed = variant_entries.iter().any(|entry| entry.class.call.get_genotype(pass_only).is_some());
-            let entries = if is_listed { variant_entries } else { entries };
+            let own_entries = &entries[..entries.partition_point(|entry| !entry.is_secondary)];
+            let entries = if is_listed {
+                variant_entries
+            } else if own_entries.iter().any(|entry| entry.is_uncalled) {
+                own_entries
+            } else {
+                entries
+            };
             let mut merged = entries[0].class.clone();
             for entry in &entries[1..] {
                 merged.call = merged.call.merge(&entry.class.call);
@@ -339,6 +359,9 @@ struct PersonRow {
     position: u64,
     is_subtype: bool,
     is_invariant: bool,
+    /// The row has no ALT, and its REF has several bases for an SNV, or one base for another variant.
+    is_secondary: bool,
+    is_uncalled: bool,
 }
 
 impl PersonRow {

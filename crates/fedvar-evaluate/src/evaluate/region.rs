@@ -448,7 +448,11 @@ impl Evaluator<'_> {
         }
         let list_spans =
             |is_selected| self.list_uncalled_spans(blocks, interval, small_types, &person_counts, is_selected);
-        let mut uncalled_spans = list_spans(|key| key.is_invariant())?;
+        let mut uncalled_spans = match self.options.is_single_position {
+            // `add_position_evidence` compares a line with the ALT `*` with the other lines at its base.
+            true => list_spans(|key| key.is_invariant())?,
+            false => list_spans(|key| key.is_invariant() || key.is_spanning_deletion())?,
+        };
         // A file with a line for each base has no such line where somebody has a variant.
         if !uncalled_spans.is_empty() {
             for (stratum, spans) in list_spans(|key| !key.is_invariant() && TypeSet::SMALL.contains(key.classify()))? {

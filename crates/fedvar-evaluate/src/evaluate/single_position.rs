@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::invariant_lines::SMALL_ALLELES;
 use super::{Evaluator, visit_rows};
@@ -38,7 +38,7 @@ impl Evaluator<'_> {
                 rows.extend(self.find_call(&row, decoder)?.map(|_| row));
             } else if row.key.describes_base(base.start)
                 && let Some(is_called) = self.find_call(&row, decoder)?
-                && (row.key.span.start == base.start || !is_called)
+                && (row.key.starts_variant_at(base.start) || !is_called)
             {
                 has_call |= is_called;
                 has_kept_call |= is_called && is_kept(&row.key) && !self.may_lack_reads(&row)?;
@@ -51,8 +51,17 @@ impl Evaluator<'_> {
             let mut kept_rows = rows.clone();
             kept_rows.retain(|row| row.key.is_invariant() || is_kept(&row.key));
             let counts = self.sum_small_classes(blocks, base, types, &kept_rows)?;
-            has_kept_call = counts.called_sample_count > 0;
-            evidence.uncalled_variants.extend(is_uncalled(counts).then_some(POSITION_HASH));
+            let mut has_uncalled_class = is_uncalled(counts);
+            // Overlapping lines without an ALT can leave only the SNVs, or only the other classes, uncalled.
+            if kept_rows.iter().filter(|row| row.key.is_invariant()).count() > 1 {
+                let snv_types = types.intersect(VariantClass::Snv.into());
+                let (snv_counts, mut other_counts) =
+                    (self.sum_small_classes(blocks, base, snv_types, &kept_rows)?, counts);
+                other_counts -= snv_counts;
+                has_uncalled_class |= is_uncalled(snv_counts) || is_uncalled(other_counts);
+            }
+            has_kept_call = counts.called_sample_count > 0 && !has_uncalled_class;
+            evidence.uncalled_variants.extend(has_uncalled_class.then_some(POSITION_HASH));
         }
         evidence.called_variants.extend(has_kept_call.then_some(POSITION_HASH));
         Ok(!has_call

@@ -290,19 +290,22 @@ impl<'a> RecordCollector<'a> {
     #[cold]
     fn store_implied_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) {
         if let Some(variant) = self.invariant_allele.take() {
+            // In a split joint file, a line without an ALT can be a variant's own line. A missing call on it must
+            // yield neither to a longer line nor to an equal one, which belong to other variants.
+            let is_base_line = variant.reference.len() == 1 && variant.alternate == variant.reference;
             if has_genotypes && self.genotypes.has_uncalled_sample() {
-                self.add_uncalled_bases(variant.span());
+                if !is_base_line {
+                    self.add_uncalled_bases(variant.span());
+                }
                 // FILTER does not turn a missing call into a reference call.
                 self.batch.push_allele(variant, VariantAttributes::default(), true);
                 // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
                 self.genotypes.carriers.clear();
                 self.batch.store_calls(&[2], self.genotypes);
-            } else if has_genotypes && variant.alternate == variant.reference {
+            } else if has_genotypes && is_base_line {
                 self.line_overlaps.remove_inner_bases(variant.position);
-                for (position, base) in (variant.position..).zip(variant.reference.bytes()) {
-                    let calls = ReferenceCalls::new(base, self.genotypes);
-                    self.line_overlaps.add_base((position, Some(calls)), &mut self.batch);
-                }
+                let calls = ReferenceCalls::new(variant.reference.as_bytes()[0], self.genotypes);
+                self.line_overlaps.add_base((variant.position, Some(calls)), &mut self.batch);
             }
             return;
         }

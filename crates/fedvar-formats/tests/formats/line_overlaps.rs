@@ -31,7 +31,10 @@ fn generate_vcf(random: &mut ChaCha8Rng) -> (String, BTreeSet<u64>) {
         let (is_called, length) = (random.random_bool(0.8), *[1, 1, 1, 1, 2, 5, 49].choose(random).unwrap());
         let (base, call) = if is_called { ("A", "0/0") } else { ("C", "./.") };
         writeln!(text, "{contig}\t{position}\t.\t{}\t.\t.\t.\t.\tGT\t{call}", base.repeat(length)).unwrap();
-        bases[usize::from(is_called)].extend((position..).take(length));
+        // Only a called line of one base and a longer uncalled line produce a row.
+        if is_called == (length == 1) {
+            bases[usize::from(is_called)].extend((position..).take(length));
+        }
     }
     (text, &bases[0] & &bases[1])
 }
