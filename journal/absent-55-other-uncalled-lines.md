@@ -15,3 +15,18 @@ or a reference call in another file can make a called base inside a wholly uncal
 **No bug.** With `pass_only`, an uncalled variant line that fails FILTER is excluded and still counts as coverage, as documented, so its variant is "absent".
 
 **Tests.** `test_later_bases_of_an_uncalled_mnv_are_inconclusive`, `test_uncalled_line_with_a_spanning_deletion_allele` and `test_snv_inside_an_uncalled_deletion` in `test_overlapping_lines.py`.
+
+## Later finds
+
+**Found by** the tester of this fix.
+
+**A call on a line with the ALT `*` made an SNV "absent" beside an uncalled SNV**, but only if somebody else was uncalled on that line, because it has no row otherwise. This was a regression.
+The row now counts like the deletion that it denotes: only if it has no call. Test: `test_call_of_a_spanning_deletion_beside_an_uncalled_snv`.
+
+**A region was "absent" although each of its bases had an uncalled line with the ALT `*`**, because `has_unlisted_person` looked only for the ALT `.`. It now takes both in a region of several bases.
+Doing so at a single position made a called SNV's base inconclusive. Test: `test_region_of_uncalled_lines_with_a_spanning_deletion_allele`.
+
+**Cost.** A hot block declines a region that has such a row and no hit.
+
+**Open.** A region of several bases inside an uncalled deletion is "absent" if it has no uncalled line with the ALT `.` or `*`. No fix was tried: hot blocks would have to decline each region with an uncalled variant.
+Test: `test_region_inside_an_uncalled_deletion` in `tests/known_bugs`.
