@@ -41,6 +41,15 @@ impl NaiveVariant {
         self
     }
 
+    /// Gives each person who is uncalled on one of `lines` only their calls on `lines`.
+    pub fn keep_missing_calls(mut self, lines: &[&Self]) -> Self {
+        let merged = lines.iter().fold(Self::default(), |merged, next| merged.merge(next));
+        for (number, _) in lines.iter().flat_map(|line| &line.calls).filter(|(_, call)| call.called_count == 0) {
+            self.calls.insert(*number, merged.calls[number]);
+        }
+        self
+    }
+
     /// Returns whether each of `person_count` people is on a line without a call.
     pub fn is_uncalled(&self, person_count: usize) -> bool {
         person_count > 0 && self.calls.values().filter(|call| call.called_count == 0).count() == person_count
@@ -133,15 +142,15 @@ impl NaiveScan {
                 _ => alternates.iter().all(|&text| text == "*").then(|| create_variant(position, &reference[..1], "*")),
             };
             if key_index.is_some() && !genotypes.iter().all(is_called) {
-                small_spans.extend(implied_variant.as_ref().map(Variant::span));
+                if columns[4] != "." || reference.len() > 1 {
+                    small_spans.extend(implied_variant.as_ref().map(Variant::span));
+                }
                 for span in small_spans.iter().filter_map(|span| span.intersect(line.span())) {
                     uncalled_bases.extend((span.start..=span.end).map(|position| (columns[0], position)));
                 }
                 implied_variant.into_iter().for_each(|variant| add_implied_line(variant, &str::to_owned));
-            } else if implied_variant == Some(line) {
-                for (position, base) in (position..).zip(reference.chars().map(String::from)) {
-                    called_bases.push((columns[0], create_variant(position, &base, &base), genotypes.clone()));
-                }
+            } else if implied_variant.as_ref() == Some(&line) && reference.len() == 1 {
+                called_bases.push((columns[0], line, genotypes.clone()));
             }
             for junction in indexes_by_variant.keys().filter_map(|variant| find_junction(columns[0], variant)) {
                 let is_carrier = |genotype: &str| genotype.contains(|letter| ('1'..='9').contains(&letter));

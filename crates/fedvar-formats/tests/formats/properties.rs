@@ -219,7 +219,13 @@ impl TestDataset {
         let invariant_lines = self.expected.implied_lines[contig].iter().filter(|(line, _)| {
             is_small && line.reference == line.alternate && (line.position..=line.end).contains(&variant.position)
         });
-        let invariant_calls = invariant_lines.fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
+        let is_snv = variant.reference.len() == 1 && variant.alternate.len() == 1;
+        let (mut invariant_calls, mut trimmed_lines) = (NaiveVariant::default(), Vec::new());
+        for (line, calls) in invariant_lines {
+            invariant_calls = invariant_calls.merge(calls);
+            trimmed_lines.extend(((line.reference.len() == 1) == is_snv).then_some(calls));
+        }
+        let invariant_calls = invariant_calls.keep_missing_calls(&trimmed_lines);
         let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
         let mut expected = own_calls.add_unlisted_calls(invariant_calls).compute_counts();
         if matches().count() > 1 {
