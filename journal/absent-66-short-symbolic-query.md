@@ -5,7 +5,8 @@
 **Cause.** A small query was compared with a structural record, but a symbolic query was not compared with a small record.
 
 **Fix.** `VariantMatcher::relate` applies the same rule with the roles exchanged. Blocks, resident keys and hot blocks share that function.
+The first version left out queries without an end, such as each `<INS>`. They count as 50 bases, and so are related to indels of about 25 or more.
 
-**Cost.** A symbolic query computes the repeat span of each small indel in its interval; not timed. A symbolic query without an end, including each `<INS>`, has no length, and is still related to no small variant.
+**Cost.** A symbolic query computes the repeat span of each small indel in its interval; not timed.
 
-**Tests.** The rule case `short-symbolic-queries`. The `<INS>` query in `tests/known_bugs/test_other_representations.py` is expected to fail.
+**Tests.** The rule case `short-symbolic-queries`, and `test_symbolic_query_without_an_end_is_related_to_a_short_record`.

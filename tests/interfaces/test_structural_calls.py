@@ -302,3 +302,17 @@ def test_repeat_allele_of_a_declared_type_has_a_frequency(federation):
     names.append(federation.write_vcf("B", "B", ["chr1 1000 . A . . PASS END=1030;REPID=HTT GT 0/0"]))
     federation.add_dataset(*names, "--variant-types", "SV")
     assert federation.get_result(variant="chr1:1000:A:<STR20>")["carrier_frequency"] == 0.5
+
+
+@pytest.mark.parametrize(("allele", "template"), [("<INS>", "A A{}"), ("<DUP>", "A A{}"), ("<DEL>", "A{} A")])
+def test_symbolic_query_without_an_end_is_related_to_a_short_record(federation, allele, template):
+    records = [
+        format_snv(100),
+        f"chr1 1000 . {template.format('CT' * 20)} . PASS . GT 0/1",
+        f"chr1 3000 . {template.format('CT' * 10)} . PASS . GT 0/1",
+        f"chr1 9000 . A {allele} . PASS SVLEN=300 GT 0/1",
+    ]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    for kind in ("exists", "count"):
+        results = [federation.get_result(kind=kind, variant=f"chr1:{position}:N:{allele}") for position in (1000, 3000)]
+        assert [result["verdict"] for result in results] == ["inconclusive", "absent"]

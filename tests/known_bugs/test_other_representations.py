@@ -19,18 +19,6 @@ def register_records(federation, alleles):
         assert federation.get_result(variant="chr1:{}:{}:{}".format(*allele))["verdict"] == "present"
 
 
-@mark_known_bug("absent-66: a symbolic query without an end is related to no record of under 50 bases")
-def test_symbolic_insertion_with_a_short_spelled_record(federation):
-    records = [
-        format_snv(100),
-        f"chr1 1000 . A A{'CT' * 20} . PASS SVTYPE=INS;SVLEN=40 GT 0/1",
-        "chr1 9000 . A <INS> . PASS SVTYPE=INS;SVLEN=300 GT 0/1",
-    ]
-    federation.add_dataset(federation.write_vcf("P1", "P1", records))
-    assert federation.get_result(variant=f"chr1:1000:A:A{'CT' * 20}")["verdict"] == "present"
-    federation.check_not_absent(variant="chr1:1000:N:<INS>")
-
-
 @mark_known_bug("absent-67: an indel is not related to an MNV record, nor an MNV to indels without a balanced pair")
 @pytest.mark.parametrize(
     ("alleles", "variant"),

@@ -131,7 +131,14 @@ impl<'a> VariantMatcher<'a> {
         }
         let is_same_event = match StructuralEvent::from_variant(variant, class, attributes, self.sequence) {
             Some(event) => self.is_same_event(variant, event, mate_position),
-            None => self.event.filter(|_| !self.class.is_spelled()).is_some_and(|event| {
+            None => self.event.filter(|_| !self.class.is_spelled()).is_some_and(|mut event| {
+                // A query without a length includes the shortest structural variant of its type.
+                if event.length.is_none() {
+                    event.length = Some(MIN_STRUCTURAL_LENGTH);
+                    if event.event_type != EventType::Insertion {
+                        event.span = Interval::new(event.span.start, event.span.start + MIN_STRUCTURAL_LENGTH);
+                    }
+                }
                 let repeat_span = compute_repeat_span(variant, class, self.sequence);
                 Self::is_same_small_variant(variant, class, repeat_span, self.query, event)
             }),
