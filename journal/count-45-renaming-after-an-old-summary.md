@@ -8,7 +8,11 @@
 by an equal number of columns, or because both have several columns and none of its people is left. A file that lost all its people is also renamed if no path is gone.
 For an unreleased state version, every vanished person is renamed if such a file gained a name.
 
-**Cost.** That one update can refuse the line of a withdrawn person whose file was removed, if another file is renamed in it. The message says to delete the line.
+**Regression.** The tester of this fix found a plain withdrawal refused beside an unchanged file without samples. Version 3 does not store such a file's `person`, which
+therefore looked new. If the previous version has a file without people, files without samples are now left out of the comparison. Files with ungenotyped samples are still compared.
+
+**Cost.** That one update can refuse the line of a withdrawn person whose file was removed, if another file is renamed in it. The message names the line.
+Beside a file without samples, it misses a file that loses its sample columns and gets another `person` at once.
 The update keeps the file states of version 3 in memory.
 
 **Tests.** `tests/upgrade/test_previous_summary_withdrawals.py`.

@@ -67,3 +67,32 @@ def test_update_needs_a_sheet_after_the_newest_version_is_deleted(federation):
     federation.run_command(*SUMMARIZE, *SHEET)
     federation.run_command(*SUMMARIZE)
     assert count_carriers(federation) == 0
+
+
+def test_refusals_name_the_lines_of_the_sheet(federation):
+    for samples in ("K A dropped1 dropped2 dropped3", "K A B", "K A B C"):
+        write_cohort(federation, samples)
+        federation.run_command(*SUMMARIZE)
+    federation.write_table("samples.tsv", "sample withdrawn", "K yes", "dropped3 yes", "dropped2 no", "dropped1 yes")
+    for process in (
+        federation.run_command(*SUMMARIZE, *SHEET, check=False),
+        federation.add_dataset("--summary", "summary", *SHEET, check=False),
+    ):
+        assert "line 3, 5 of the sample sheet" in process.stderr
+        assert "dropped" not in process.stderr
+    federation.write_table("copy.tsv", "sample withdrawn", "K yes", "dropped2 no")
+    assert count_carriers(federation, "--samples", "copy.tsv") == 0
+
+
+def test_remedy_keeps_the_withdrawal_in_an_older_version(federation):
+    federation.run_command(*SUMMARIZE)
+    assert count_carriers(federation, *SHEET) == 0
+    write_cohort(federation, "A D B C")
+    message = federation.run_command(*SUMMARIZE, *SHEET, check=False).stderr
+    assert "copy of the sheet" in message
+    assert "an older version only with the original sheet" in message
+    federation.write_table("copy.tsv", "sample withdrawn")
+    federation.run_command(*SUMMARIZE, "--samples", "copy.tsv")
+    for version, sheet in [("00000001", "samples.tsv"), ("00000002", "copy.tsv")]:
+        federation.add_dataset("--summary", f"summary/{version}.fvs", "--samples", sheet)
+        assert federation.get_result(variant="chr1:500:A:G")["carrier_count"] == 0

@@ -70,3 +70,15 @@ def test_unrecorded_person_of_a_removed_sites_only_file_has_a_remedy(federation)
     assert "delete the line" in federation.run_command(*SUMMARIZE, *SHEET, check=False).stderr
     federation.write_table("samples.tsv", "sample withdrawn")
     check_withdrawal(federation)
+
+
+@pytest.mark.parametrize("call", ["0/1", "./."])
+def test_person_is_withdrawn_and_removed_beside_a_file_without_samples(federation, call):
+    federation.write_vcf("own", "K", [format_snv(500, call)])
+    federation.write_vcf("sites", "", ["chr1 100 . A G . PASS ."])
+    federation.write_vcf("cohort", "A B", [format_snv(100, "0/1 0/1")])
+    rows = ["path person", "sites.vcf.gz S", "cohort.vcf.gz "]
+    federation.write_table("files.tsv", *rows, "own.vcf.gz ")
+    subprocess.run([PREVIOUS_BINARY, *SUMMARIZE], cwd=federation.directory, check=True, capture_output=True)
+    federation.write_table("files.tsv", *rows)
+    check_withdrawal(federation)

@@ -17,7 +17,9 @@ use crate::{FormatError, Result};
 const TARGETED_MARKER: u8 = 2;
 
 pub const RENAMED_WITHDRAWAL: &str = "the file of a withdrawn sample now has another person, sample_prefix or sample name; \
-    replace the former name in the sample sheet by the new one, or delete its line if no file has that person any more";
+    replace the former name in the sample sheet by the new one or, in a copy of the sheet, delete its line if no file \
+    has that person any more. Use the copy only to summarize, and to register the resulting version by its .fvs path. \
+    Register an older version only with the original sheet, because it can still hold that person";
 
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]

@@ -66,6 +66,12 @@ impl SampleSheet {
         self.withdrawn_people.iter()
     }
 
+    /// Returns the first [`MAX_NAMED_LINE_COUNT`] line numbers of `people`, separated by commas.
+    pub fn format_line_numbers(&self, people: &HashSet<&NameHash>) -> String {
+        let rows = self.rows.iter().filter(|(person, _)| people.contains(person));
+        rows.map(|(_, line_number)| line_number).take(MAX_NAMED_LINE_COUNT).join(", ")
+    }
+
     /// Fails if a withdrawn person is neither in `people`, which are by number, nor in `other_people`.
     pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
         let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();

@@ -1,5 +1,7 @@
 //! Derives a dataset from its summary, which replaces its files.
 
+use std::collections::HashSet;
+
 use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
@@ -32,10 +34,13 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
                          `fedvar summarize` again, with this sheet as --samples";
             return Err(reject_file("summary_path", &request.path, cause));
         }
-        let mut former_names =
+        let former_names =
             description.renamed_people.iter().filter_map(|&number| description.people.get(number as usize));
-        if former_names.any(|person| draft.is_withdrawn(person)) {
-            return Err(reject_file("summary_path", &request.path, RENAMED_WITHDRAWAL));
+        let withdrawn_names: HashSet<_> = former_names.filter(|person| draft.is_withdrawn(person)).collect();
+        if let Some(sheet) = draft.sheet.as_ref().filter(|_| !withdrawn_names.is_empty()) {
+            let line_numbers = sheet.format_line_numbers(&withdrawn_names);
+            let cause = format!("line {line_numbers} of the sample sheet: {RENAMED_WITHDRAWAL}");
+            return Err(reject_file("summary_path", &request.path, cause));
         }
         apply_description(&mut draft, summary, description).map(|()| draft)
     };

@@ -9,9 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_formats::description::{
-    DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription, hash_path, mark_targeted_identity,
-};
+use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, mark_targeted_identity};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
 use fedvar_genome::breakend_link::{MAX_UNPAIRED_LINK_COUNT, collapse_links};
@@ -128,12 +126,13 @@ pub fn summarize_dataset(
         read_inputs(reader, &sources, reusable_version, &mut people, &withdrawals)?;
     people.check_names(&runs, &sources.files)?;
 
-    let withdrawn_people = sheet.map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(&sheet).collect())?;
+    let withdrawn_people =
+        sheet.as_ref().map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(sheet).collect())?;
     let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
     people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
     let files = kept_files().chain(iter_run_files(&runs)).collect_vec();
     let renamed_people = previous.as_ref().map_or(Vec::new(), |version| people.list_renamed_people(version, &files));
-    ensure!(!renamed_people.iter().any(|&person| withdrawn_people.contains(person)), RENAMED_WITHDRAWAL);
+    people.check_renamed_withdrawals(&renamed_people, &withdrawn_people, sheet.as_ref())?;
     let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_evaluate::{PersonNumber, SampleNumbering, SampleSet};
+use fedvar_formats::description::RENAMED_WITHDRAWAL;
 use fedvar_formats::tables::Sheet;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::survey::ContigSurvey;
@@ -128,7 +129,7 @@ impl People {
         }
         let people: SampleSet = columns_by_path.values().flatten().copied().collect();
         if previous.files.is_empty() {
-            former_people.extend(self.infer_renamed_people(previous, &columns_by_path, &people));
+            former_people.extend(self.infer_renamed_people(previous, files, &columns_by_path, &people));
         }
         former_people.into_iter().filter(|&person| !people.contains(person)).sorted().dedup().collect()
     }
@@ -138,6 +139,7 @@ impl People {
     fn infer_renamed_people(
         &self,
         previous: &Version,
+        files: &[&FileState],
         columns_by_path: &HashMap<NameHash, Vec<u32>>,
         people: &SampleSet,
     ) -> Vec<u32> {
@@ -149,8 +151,13 @@ impl People {
             false => (0..previous.description.people.len() as u32).collect(),
         };
         let former_paths = &previous.description.file_hashes;
-        let remaining_files = former_paths.iter().filter_map(|path| columns_by_path.get(path));
-        let has_all_paths = remaining_files.clone().count() == former_paths.len();
+        let has_all_paths = former_paths.iter().all(|path| columns_by_path.contains_key(path));
+        // Version 3 does not store the `person` of a file without samples, so that name is no evidence of a renaming.
+        let has_unnamed_file = former_files.contains(&Vec::new());
+        let unnamed_files = files.iter().filter(|file| has_unnamed_file && !has_sample_columns(file));
+        let unnamed_paths: HashSet<_> = unnamed_files.map(|file| &file.path_hash).collect();
+        let compared_paths = former_paths.iter().filter(|path| !unnamed_paths.contains(path));
+        let remaining_files = compared_paths.filter_map(|path| columns_by_path.get(path));
         let has_new_name = |columns: &&Vec<u32>| columns.iter().any(|person| !former_people.contains(person));
         let changed_files = remaining_files.filter(has_new_name).unique().collect_vec();
         if !previous.head.is_version_3 && !changed_files.is_empty() {
@@ -175,6 +182,26 @@ impl People {
             }
         }
         renamed_people
+    }
+
+    /// Fails if one of `renamed_people` is in `withdrawn_people`. The error has their line numbers in `sheet`.
+    pub fn check_renamed_withdrawals(
+        &self,
+        renamed_people: &[u32],
+        withdrawn_people: &SampleSet,
+        sheet: Option<&Sheet>,
+    ) -> Result<()> {
+        let numbers = renamed_people.iter().filter(|&&person| withdrawn_people.contains(person));
+        let numbers: HashSet<_> = numbers.collect();
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let Some(sheet) = sheet else { bail!("{RENAMED_WITHDRAWAL}. Pass --samples to get the line numbers") };
+        let is_renamed =
+            |name| self.numbers.get(&hash_person_name(name)).is_some_and(|number| numbers.contains(number));
+        let line_numbers =
+            sheet.rows.iter().filter(|row| is_renamed(&row.sample)).map(|row| row.line_number).join(", ");
+        bail!("line {line_numbers} of the sample sheet: {RENAMED_WITHDRAWAL}")
     }
 
     /// Fails if one of `files` is read as sites-only, and only some of its samples are withdrawn.
@@ -219,6 +246,11 @@ impl People {
         }
         Ok(checker.check_names()?)
     }
+}
+
+/// Returns whether the header of `file` has a sample, genotyped or not.
+fn has_sample_columns(file: &FileState) -> bool {
+    !blake3::hash(b"").as_bytes().starts_with(&file.header_hash)
 }
 
 /// Returns the people of `former_columns` who can have another name in `columns`, a later release of the same file.
