@@ -12,5 +12,11 @@ Offsets are not compared, because `IVS1-110G>A` of HBB is `c.93-21G>A`.
 **Cost.** In a list, a position below 100 cannot be written as `2-12A>G`, nor one below 10,000 as `c301-1234A>G`; `2-12-A-G` and `2:12A>G` work. A typed `2-2A>G` is still coordinates, and so is a listed `2-123A>G`.
 A second variant is still ignored under an unknown title if it is a legacy indel or protein name (`185delAG`, `F508del`), or a legacy intronic name with the first one's bases outside the parents' columns.
 
-**Tests.** The five `legacy_intronic_name_*` cases of `tests/lists/cases.toml`, `intronic_change_without_a_prefix` and `coordinates_that_resemble_an_intronic_change`.
+**Tests.** The `legacy_intronic_name_*` cases of `tests/lists/cases.toml`, `intronic_change_without_a_prefix` and `coordinates_that_resemble_an_intronic_change`.
 `test_second_variant_with_a_legacy_name` in `tests/known_bugs` is an expected failure.
+
+## Regressions
+
+**Found by** the tester of this fix. Without titles, a change beside its own legacy name, separated by a tab, became "several variants". The name is now a table's cell there, and its bases are compared: `legacy_intronic_name_without_titles`.
+
+**Cost.** Beside an untitled rsID or genomic change, such a name cannot be compared, and the row is refused. So is a change without an intronic offset beside its legacy intronic name, unless that column's title says `legacy`.
