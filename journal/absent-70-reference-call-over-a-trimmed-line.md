@@ -16,6 +16,7 @@ and on a longer line for another variant. Rows and queries of one position follo
 another sample is uncalled on it, or on a third line. Expected failure: `test_equal_trimmed_lines_with_different_uncalled_people`.
 
 **Test.** `test_missing_call_on_the_trimmed_line_of_a_variant` in `test_overlapping_lines.py`.
+`test_row_counts_the_lines_without_alternate_allele_of_another_dataset` had asserted the bug for one person, who is now expected to be missing.
 
 ## What the two fixes trade
 
