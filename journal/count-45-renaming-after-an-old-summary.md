@@ -16,3 +16,5 @@ Beside a file without samples, it misses a file that loses its sample columns an
 The update keeps the file states of version 3 in memory.
 
 **Tests.** `tests/upgrade/test_previous_summary_withdrawals.py`.
+
+**Open.** The tester of that change showed its cost: the withdrawn person's variant became present. `test_renamed_file_that_loses_its_samples` is an expected failure.

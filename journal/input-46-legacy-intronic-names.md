@@ -15,8 +15,8 @@ A second variant is still ignored under an unknown title if it is a legacy indel
 **Tests.** The `legacy_intronic_name_*` cases of `tests/lists/cases.toml`, `intronic_change_without_a_prefix` and `coordinates_that_resemble_an_intronic_change`.
 `test_second_variant_with_a_legacy_name` in `tests/known_bugs` is an expected failure.
 
-## Regressions
+## Needless refusals
 
-**Found by** the tester of this fix. Without titles, a change beside its own legacy name, separated by a tab, became "several variants". The name is now a table's cell there, and its bases are compared: `legacy_intronic_name_without_titles`.
+**Found by** the tester of this fix. Without titles, a variant beside its own legacy name, separated by a tab, is "several variants". So is a change without an intronic offset beside its legacy intronic name, unless that column's title says `legacy`.
 
-**Cost.** Beside an untitled rsID or genomic change, such a name cannot be compared, and the row is refused. So is a change without an intronic offset beside its legacy intronic name, unless that column's title says `legacy`.
+**Failed attempt.** Accepting the untitled name if its bases equal the change's dropped the second variant of `HBB:c.93-21G>A` and `IVS2+1G>A` silently. It was undone, because such a row is ambiguous.

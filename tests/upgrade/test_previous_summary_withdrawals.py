@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from known_bugs.harness import format_snv, start_federation
+from known_bugs.harness import check_promise, format_snv, mark_known_bug, start_federation
 from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 pytestmark = NEEDS_PREVIOUS_RELEASE
@@ -82,3 +82,18 @@ def test_person_is_withdrawn_and_removed_beside_a_file_without_samples(federatio
     subprocess.run([PREVIOUS_BINARY, *SUMMARIZE], cwd=federation.directory, check=True, capture_output=True)
     federation.write_table("files.tsv", *rows)
     check_withdrawal(federation)
+
+
+@mark_known_bug("count-45: beside a file without samples, a renamed file that loses its samples goes unnoticed")
+def test_renamed_file_that_loses_its_samples(federation):
+    federation.write_vcf("own", "K", [format_snv(500)])
+    federation.write_vcf("single", "C", [format_snv(100)])
+    federation.write_vcf("sites", "", ["chr1 100 . A G . PASS ."])
+    federation.write_vcf("cohort", "A B", [format_snv(100, "0/1 0/1")])
+    rows = ["path person", "sites.vcf.gz S", "cohort.vcf.gz "]
+    federation.write_table("files.tsv", *rows, "own.vcf.gz ", "single.vcf.gz ")
+    subprocess.run([PREVIOUS_BINARY, *SUMMARIZE], cwd=federation.directory, check=True, capture_output=True)
+    federation.write_vcf("own", "", ["chr1 500 . A G . PASS ."])
+    federation.write_table("files.tsv", *rows, "own.vcf.gz X")
+    message = federation.run_command(*SUMMARIZE, *SHEET, check=False).stderr
+    check_promise("now has another person" in message, message)

@@ -99,10 +99,7 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expe
     const changes = roles[index] === "variant" ? findMatches("embedded_change", cell) : [];
     const other =
       parseVariantCell(cell) ?? parseVariantCell(changes.find((change) => !variants[0]?.text.includes(change)) ?? "");
-    const isTableCell =
-      !isUntitled ||
-      columns.length > 1 ||
-      (other ? isColumn(layout, row, other) : variants[0] && isLegacyColumn(layout, variants[0], cell));
+    const isTableCell = !isUntitled || columns.length > 1 || (other && isColumn(layout, row, other));
     const isComparable = other && variants.some((variant) => getNotation(variant) === getNotation(other));
     const isEqual = isComparable && variants.map(buildKey).includes(buildKey(other));
     if (isEqual && (!isUntitled || columns.length > 1)) return false;
@@ -115,11 +112,6 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expe
     if (!other) return variants[0] && isOtherLegacyName(layout, variants[0], cell, title);
     return hasOtherPosition(layout, variants, other, index, expected);
   });
-}
-
-// Returns whether the untitled `cell` is a table's legacy name whose bases can be compared with `variant`.
-function isLegacyColumn({ delimiter }: Layout, variant: VariantCell, cell: string): boolean {
-  return delimiter === "\t" && getNotation(variant) === "change" && isMatch("legacy_intronic_name", cell);
 }
 
 // Returns whether `cell` is the legacy name of another intronic substitution than `variant`.

@@ -192,11 +192,6 @@ fn has_other_variant(
             && row.cells.iter().any(|cell| !cell.is_empty() && !PATTERNS.mention.is_match(cell))
     });
     let is_column = |other: &VariantCell| delimiter == b'\t' || other.spelling == Spelling::Identifier && *is_table;
-    let is_legacy_column = |cell: &str| {
-        delimiter == b'\t'
-            && variants[0].get_notation() == Spelling::Change
-            && PATTERNS.legacy_intronic_name.is_match(cell)
-    };
     let keys = LazyCell::new(|| variants.iter().map(VariantCell::build_key).collect::<HashSet<_>>());
     for (index, cell) in row.cells.iter().enumerate() {
         let title = get_cell(&layout.titles.cells, index);
@@ -216,9 +211,7 @@ fn has_other_variant(
             || PATTERNS.embedded_change.find_matches(cell).find(|change| !variants[0].text.contains(change));
         let other = parse_variant_cell(cell)
             .or_else(|| parse_variant_cell(layout.has_role(index, ColumnRole::Variant).then(find_change)??));
-        let is_table_cell = !is_untitled
-            || columns.has_coordinates()
-            || other.as_ref().map_or_else(|| is_legacy_column(cell), is_column);
+        let is_table_cell = !is_untitled || columns.has_coordinates() || other.as_ref().is_some_and(is_column);
         let comparable = other.as_ref().filter(|other| other.get_notation() == variants[0].get_notation());
         let is_equal = comparable.is_some_and(|other| keys.contains(&other.build_key()));
         if is_equal && (!is_untitled || columns.has_coordinates()) {

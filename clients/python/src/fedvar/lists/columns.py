@@ -114,9 +114,7 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell], 
             changes = PATTERNS["embedded_change"].findall(cell)
             other = parse_variant_cell(next((change for change in changes if change not in variants[0].text), ""))
         is_table_cell = (
-            not is_untitled
-            or len(layout.columns) > 1
-            or (is_column(layout, row, other) if other else is_legacy_column(layout, variants[0], cell))
+            not is_untitled or len(layout.columns) > 1 or (other is not None and is_column(layout, row, other))
         )
         is_comparable = other is not None and other.get_notation() == variants[0].get_notation()
         is_equal = other is not None and any(variant.build_key() == other.build_key() for variant in variants)
@@ -143,11 +141,6 @@ def is_other_legacy_name(layout: Layout, variant: VariantCell, cell: str, title:
     return is_match("parent_titles", f"{layout.used_titles}\t{title}") or (
         variant.get_notation() == "change" and key != own_key and not is_match("alias_title", title)
     )
-
-
-def is_legacy_column(layout: Layout, variant: VariantCell, cell: str) -> bool:
-    """Returns whether the untitled `cell` is a table's legacy name whose bases can be compared with `variant`."""
-    return layout.delimiter == "\t" and variant.get_notation() == "change" and is_match("legacy_intronic_name", cell)
 
 
 def is_column(layout: Layout, row: Row, other: VariantCell) -> bool:
