@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 import urllib3
-from known_bugs.harness import format_snv, start_federation
+from support.federation import format_snv, start_federation
 from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 pytestmark = NEEDS_PREVIOUS_RELEASE

@@ -3,7 +3,8 @@
 import subprocess
 
 import pytest
-from known_bugs.harness import check_promise, format_snv, mark_known_bug, start_federation
+from support.federation import format_snv, start_federation
+from support.known_bugs import check_promise
 from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 pytestmark = NEEDS_PREVIOUS_RELEASE
@@ -84,7 +85,9 @@ def test_person_is_withdrawn_and_removed_beside_a_file_without_samples(federatio
     check_withdrawal(federation)
 
 
-@mark_known_bug("count-45: beside a file without samples, a renamed file that loses its samples goes unnoticed")
+@pytest.mark.known_bug(
+    "count-45", "beside a file without samples, a renamed file that loses its samples goes unnoticed"
+)
 def test_renamed_file_that_loses_its_samples(federation):
     federation.write_vcf("own", "K", [format_snv(500)])
     federation.write_vcf("single", "C", [format_snv(100)])

@@ -1,0 +1,45 @@
+"""The commands of the tutorial and of the README, with the output that those show."""
+
+import os
+import re
+import signal
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from support.paths import BINARY, REPOSITORY
+from support.ports import find_free_port
+
+
+def check_commands(markdown, directory, preamble=""):
+    """Runs the `sh` blocks. The output must have the lines of the `text` blocks in order, whatever their spacing."""
+    script, expected = ("".join(re.findall(f"```{name}\n(.*?)```", markdown, re.S)) for name in ("sh", "text"))
+    environment = {"PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"}
+    with open(directory / "output", "w") as output:
+        command = ["bash", "-eo", "pipefail", "-c", preamble + script]
+        shell = subprocess.Popen(command, cwd=directory, env=environment, stdout=output, start_new_session=True)
+    try:
+        assert shell.wait(timeout=600) == 0
+    finally:
+        with suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGTERM)
+    output = (directory / "output").read_text()
+    remaining_lines = map(str.split, output.splitlines())
+    assert expected
+    for line in expected.splitlines():
+        assert line == "..." or line.split() in remaining_lines, output
+
+
+def test_tutorial_leads_to_an_answer(tmp_path):
+    _, steps = (REPOSITORY / "docs/tutorial.md").read_text().split("## The hospital's files")
+    check_commands(steps.replace(":9001", f":{find_free_port()}"), tmp_path)
+
+
+def test_readme_classifies_a_variant_of_the_demo(tmp_path):
+    section = (REPOSITORY / "README.md").read_text().split("## Classify a variant")[1].split("\n## ")[0]
+    preamble = """
+        fedvar demo --directory demo > demo.log &
+        until grep -qs FEDVAR_TOKEN demo.log; do kill -0 $!; sleep 0.2; done
+        eval "$(grep export demo.log)"
+    """
+    check_commands(section, tmp_path, preamble)

@@ -1,0 +1,293 @@
+"""The command line, Python and the page send the same entries for each file, and nothing else of it."""
+
+import gzip
+import json
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import fedvar
+import pytest
+import tomllib
+import urllib3
+from playwright.sync_api import expect
+from support.browser import search_target, sign_in
+from support.paths import REPOSITORY
+from support.sample_data import write_dataset, write_reference
+
+CASES = tomllib.loads((REPOSITORY / "tests/lists/cases.toml").read_text())
+PRIVATE_TEXTS = ["Smith", "1980", "0/1", "1/1"]
+ENCODERS = {
+    "utf-8": str.encode,
+    "utf-8-sig": lambda text: text.replace("\n", "\r\n").encode("utf-8-sig"),
+    "utf-16-le": lambda text: f"\ufeff{text}".encode("utf-16-le"),
+    "utf-16-be-gzip": lambda text: gzip.compress(f"\ufeff{text}".encode("utf-16-be")),
+}
+FILES = [(name, delimiter, "utf-8") for name, case in CASES.items() for delimiter in case.get("delimiters", ",")] + [
+    (name, ",", encoding)
+    for name in ("patient_after_protein", "vcf_with_irregular_header", "bed_with_grouped_digits")
+    for encoding in list(ENCODERS)[1:]
+]
+
+
+class RecordingHandler(BaseHTTPRequestHandler):
+    """Forwards each request, and records the path, the body and the response of those with a body."""
+
+    def forward_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.server.lacks_skipped_sites:
+            # The coordinator then refuses the field as unknown, as version 0.2 does.
+            body = body.replace(b'"skipped_sites"', b'"no_skipped_sites"')
+            del self.headers["Content-Length"]
+        headers = {**self.headers, "Accept-Encoding": "identity"}
+        url = self.server.upstream_url + self.path
+        response = urllib3.request(self.command, url, body=body, headers=headers, retries=False, timeout=120)
+        if self.command == "POST":
+            self.server.exchanges.append((self.path, body.decode(errors="replace"), response.json()))
+        self.send_response(response.status)
+        self.send_header("Content-Type", response.headers.get("Content-Type", ""))
+        self.send_header("Content-Length", len(response.data))
+        self.end_headers()
+        self.wfile.write(response.data)
+
+    do_GET = do_POST = forward_request
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture(scope="module")
+def proxy(service):
+    with ThreadingHTTPServer(("127.0.0.1", 0), RecordingHandler) as server:
+        server.url, server.upstream_url, server.exchanges = f"http://127.0.0.1:{server.server_port}", service.url, []
+        server.lacks_skipped_sites = False
+        server.token = service.administer("POST", "/v1/tokens", {"user": "clinician"})["token"]
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def proxied_page(browser, proxy):
+    with browser.new_page() as page:
+        page.goto(proxy.url)
+        sign_in(page, proxy.token)
+        expect(page.get_by_label("Assembly")).to_have_value("GRCh38")
+        yield page
+
+
+def query_with_command_line(service, proxy, path):
+    option = "--regions-file" if path.suffix == ".bed" else "--variants-file"
+    return service.run_command("count", option, path, "--url", proxy.url, "--token", proxy.token).stderr
+
+
+def query_with_python(proxy, path):
+    with fedvar.Client(proxy.url, proxy.token) as client:
+        try:
+            if path.suffix == ".bed":
+                client.count(regions=client.read_regions(path, assembly="GRCh38"), assembly="GRCh38")
+            else:
+                client.count(client.read_variants(path, assembly="GRCh38"), assembly="GRCh38")
+        except fedvar.ApiError as error:
+            return error.message
+    return ""
+
+
+def query_with_page(page, proxy, path):
+    page.goto(proxy.url)
+    expect(page.get_by_label("Assembly")).to_have_value("GRCh38")
+    page.get_by_label("Or a VCF").set_input_files(path)
+    return page.locator("#verdict, .error-message").first.inner_text()
+
+
+@pytest.mark.parametrize(("name", "delimiter", "encoding"), FILES)
+def test_clients_send_only_the_expected_entries(service, proxy, proxied_page, tmp_path, name, delimiter, encoding):
+    case = CASES[name]
+    field, path = ("regions", tmp_path / "Smith.bed") if case.get("is_bed") else ("variants", tmp_path / "Smith.txt")
+    path.write_bytes(ENCODERS[encoding](case["text"].replace(",", delimiter)))
+    answers = []
+    for client_name, run_query in {
+        "command line": lambda: query_with_command_line(service, proxy, path),
+        "Python": lambda: query_with_python(proxy, path),
+        "page": lambda: query_with_page(proxied_page, proxy, path),
+    }.items():
+        proxy.exchanges.clear()
+        message = run_query()
+        if "error" in case:
+            assert case["error"] in message and proxy.exchanges == [], client_name
+            continue
+        assert proxy.exchanges, (client_name, message)
+        for request_path, body, _ in proxy.exchanges:
+            assert request_path.startswith("/v1/queries?"), client_name
+            assert json.loads(body)[field] == case["entries"], client_name
+            assert [text for text in PRIVATE_TEXTS if text in request_path + body] == [], client_name
+        document = proxy.exchanges[0][2]
+        if "id" in document:
+            document = service.send_request("GET", f"/v1/queries/{document['id']}?wait=60", token=proxy.token).json()
+        result = document.get("result", {})
+        entries = result.get("variants", [result])
+        answers.append([(entry.get("verdict", "error"), entry.get("carrier_count")) for entry in entries])
+        assert answers[-1] == answers[0], client_name
+    if "verdicts" in case:
+        assert [verdict for verdict, _ in answers[0]] == case["verdicts"]
+
+
+@pytest.mark.parametrize("damage", ["none", "truncated", "flipped_bit", "missing_last_block", "truncated_header"])
+def test_only_an_intact_compressed_file_is_answered(service, proxy, proxied_page, tmp_path, damage):
+    content = b"17-101-A-C\n" + b"# A comment\n" * 10_000 + b"17-101-A-G\n"
+    blocks = subprocess.run(["bgzip"], input=content, capture_output=True, check=True).stdout
+    block_size = int.from_bytes(blocks[16:18], "little") + 1
+    contents = {
+        "none": blocks,
+        "truncated": gzip.compress(content)[:-100],
+        "flipped_bit": gzip.compress(content, 0).replace(b"A-G", b"A-C"),
+        "missing_last_block": blocks[:block_size],
+        "truncated_header": blocks[: block_size + 7],
+    }
+    path = tmp_path / "list.gz"
+    path.write_bytes(contents[damage])
+    proxy.exchanges.clear()
+    query_with_command_line(service, proxy, path)
+    query_with_python(proxy, path)
+    query_with_page(proxied_page, proxy, path)
+    expected = [["17-101-A-C", "17-101-A-G"]] * 3 if damage == "none" else []
+    assert [json.loads(body)["variants"] for _, body, _ in proxy.exchanges] == expected
+
+
+def test_page_does_not_mark_an_allele_without_a_call_as_uncarried(proxy, proxied_page, tmp_path):
+    (tmp_path / "list.vcf").write_text("17 101 . A G . . . GT ./.\n17 102 . C T . . . GT 0/0\n".replace(" ", "\t"))
+    query_with_page(proxied_page, proxy, tmp_path / "list.vcf")
+    expect(proxied_page.locator("#list tr", has_text="not carried")).to_contain_text("chr17:102:C:T")
+
+
+def test_titles_apply_to_every_row_of_a_long_list(client, tmp_path):
+    (tmp_path / "list.csv").write_text("CHROM,POS (hg19),ALT,REF\n" + "17,500,G,GCA\n" * 200_001)
+    assert set(client.read_variants(tmp_path / "list.csv")) == {"17-500-GCA-G (GRCh37)"}
+
+
+def test_page_attributes_no_rows_and_no_pasted_text_to_another_list(page):
+    page.get_by_text("Paste several variants").click()
+    for text, state in [("Variant\n17-101-A-G\n17-101-C-G", "1 present, 1 error"), ("17-101-A-C", "1 absent")]:
+        page.get_by_label("Pasted variants").fill(text)
+        page.get_by_role("button", name="Answer the list").click()
+        expect(page.locator("#verdict h2 .state")).to_have_text(state)
+    page.go_back()
+    expect(page.locator("#list")).to_contain_text("Row 3,")
+    expect(page.get_by_label("Pasted variants")).to_have_value("")
+    # Another tab lacks these notes.
+    page.evaluate("for (const key in {...sessionStorage}) if (key.startsWith('upload:')) delete sessionStorage[key]")
+    page.reload()
+    expect(page.locator("#list")).to_contain_text("Entry 2,")
+
+
+@pytest.mark.parametrize("reference_length", [16_569, 16_571])
+def test_mitochondrial_row_is_answered_only_on_its_own_sequence(service, tmp_path, reference_length):
+    name = f"mt{reference_length}"
+    template = "##fileformat=VCFv4.2\n##contig=<ID=chrM,length={}>\n"
+    template += "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT P1\nchrM 3243 . A G . PASS . GT 1\n".replace(" ", "\t")
+    (service.directory / f"{name}.vcf").write_text(template.format(reference_length))
+    subprocess.run(["bgzip", service.directory / f"{name}.vcf"], check=True)
+    subprocess.run(["tabix", service.directory / f"{name}.vcf.gz"], check=True)
+    (service.directory / "mt.bed").write_text("chrM\t0\t16569\n")
+    resources = {
+        f"assemblies/{name}": {
+            "reference_url": write_reference(service.directory / f"{name}.fa", "chrM", "A" * reference_length)
+        },
+        f"datasets/{name}": {
+            "site": "a",
+            "assembly": name,
+            "files": [{"path": f"{name}.vcf.gz"}],
+            "targets_path": "mt.bed",
+        },
+    }
+    with service.register_temporarily(resources):
+        for length in (16_569, 16_571):
+            (tmp_path / "list.vcf").write_text(template.format(length))
+            arguments = ["--assembly", name, "--variants-file", tmp_path / "list.vcf", "--format", "json"]
+            [entry] = json.loads(service.run_command("exists", *arguments).stdout)["result"]["variants"]
+            assert entry.get("verdict", "error") == ("present" if length == reference_length else "error")
+
+
+def test_repeated_filter_field_is_united_or_refused(service):
+    def run_command(*conditions):
+        options = [f"--filter={condition}" for condition in conditions]
+        return service.run_command("exists", "chr17:100-102", "--format", "json", *options)
+
+    process = run_command("variant_types=SNV", "variant_types=INDEL")
+    assert json.loads(process.stdout)["result"]["verdict"] == "present"
+    assert "min_length both 1 and 5" in run_command("min_length=1", "min_length=5").stderr
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_page_parses_rows_that_are_pasted_as_a_target(proxy, proxied_page, row_count):
+    proxied_page.goto(proxy.url)
+    proxied_page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    proxied_page.evaluate("text => navigator.clipboard.writeText(text)", "Smith\t17-101-A-G\t0/1\n" * row_count)
+    proxy.exchanges.clear()
+    for key in ("Control+V", "Enter"):
+        proxied_page.get_by_label("Variant, region or gene").press(key)
+    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    [(_, body, _)] = proxy.exchanges
+    assert "Smith" not in body and json.loads(body)["variants"] == ["17-101-A-G"] * row_count
+
+
+def test_python_names_each_row_of_a_repeated_invalid_entry(client, tmp_path):
+    (tmp_path / "list.txt").write_text("17-101-C-G\n17-101-A-G\n17-101-C-G\n")
+    entries = client.count(client.read_variants(tmp_path / "list.txt"), assembly="GRCh38")["variants"]
+    assert [entry["error"]["message"].split(",")[0] for entry in entries[::2]] == ["row 1", "row 3"]
+
+
+def test_split_list_is_partial_at_a_coordinator_without_skipped_sites(service, proxy, tmp_path, monkeypatch):
+    (service.directory / "unskipped.tsv").write_text("sample\tstatus\nperson0\taffected\n")
+    resources = {"assemblies/unskipped": {"allow_missing_reference": True}}
+    for site in "ab":
+        write_dataset(service.directory / f"unskipped-{site}.vcf", [(100, "A", "G", ".", "0/1")])
+        dataset = {
+            "site": site,
+            "assembly": "unskipped",
+            "files": [{"path": f"unskipped-{site}.vcf.gz"}],
+            "whole_genome": True,
+        }
+        resources[f"datasets/unskipped-{site}"] = dataset | {
+            "samples_path": "unskipped.tsv",
+            "queryable_columns": ["status"],
+        }
+    variants = ["17-100-A-G"] * 10_001
+    (tmp_path / "list.txt").write_text("\n".join(variants))
+    monkeypatch.setattr(proxy, "lacks_skipped_sites", True)
+    with service.register_temporarily(resources), fedvar.Client(proxy.url, proxy.token) as client:
+        (service.directory / "unskipped-b.vcf.gz").unlink()
+        options = ["--assembly", "unskipped", "--group-by", "status", "--format", "json", "--url", proxy.url]
+        process = service.run_command("count", "--variants-file", tmp_path / "list.txt", *options)
+        assert process.returncode == 3 and "version 0.3" in process.stderr, process.stderr
+        with pytest.warns(UserWarning, match="version 0.3"):
+            result = client.count(variants, assembly="unskipped", group_by=["status"], allow_partial=True)
+    for document in (json.loads(process.stdout), result.document):
+        assert document["incomplete_sites"] == ["b"]
+        assert [entry["carrier_count"] for entry in document["result"]["variants"]] == [1] * len(variants)
+
+
+@pytest.mark.parametrize(
+    ("text", "field"),
+    [
+        ("Jane Smith 1980-02-01 17-101-A-G", "variants"),
+        ("Smith NM_000001.2:c.7A>G", "variants"),
+        ("1980-02-01 17-101-A-G", "variants"),
+        ("Smith chr17:100-200", None),
+        ("Jane Smith", None),
+        ("Abc1 c.7A>G", "target"),
+        ("ABC1 NM_000001.2:c.7A>G", "target"),
+        ("ABC1 p.Thr3Ala", "target"),
+        ("17 101 . A G (hg38)", "target"),
+        ("chr17:0.1-0.2 kb", "target"),
+        ("ABC1 GRCh38", "target"),
+    ],
+)
+def test_page_sends_typed_words_only_if_they_can_be_a_target(proxy, proxied_page, text, field):
+    proxied_page.goto(proxy.url)
+    proxy.exchanges.clear()
+    search_target(proxied_page, text)
+    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    bodies = [body for _, body, _ in proxy.exchanges]
+    assert [private_text for private_text in PRIVATE_TEXTS if private_text in str(bodies)] == []
+    assert field in json.loads(bodies[0]) if field else bodies == []

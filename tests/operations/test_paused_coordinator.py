@@ -1,0 +1,38 @@
+"""Queries whose coordinator is paused."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import urllib3
+from support.federation import format_snv, start_federation
+from support.known_bugs import check_promise
+from support.polling import wait_until
+
+TIMEOUT_S = 5
+
+
+@pytest.mark.known_bug("outage-46", "a query's deadline includes the pause of its coordinator")
+def test_healthy_site_is_complete_after_a_pause_of_the_coordinator(tmp_path):
+    with start_federation(tmp_path) as federation:
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        behavior_url = f"{federation.control_urls['a']}/behavior"
+        behavior = urllib3.request("GET", behavior_url).json() | {"latency_median_ms": 3000, "latency_p99_ms": 3000}
+        assert urllib3.request("PUT", behavior_url, json=behavior).status < 300
+        # The worker is paused too, as on a suspended machine, so that no reply races with the deadline.
+        nodes = federation.get_nodes("coordinator") + federation.get_nodes("worker")
+        with ThreadPoolExecutor() as pool:
+            # The query has no ID while its client waits, so it cannot be taken over.
+            query = pool.submit(federation.service.run_query, kind="count", variant="chr1:100:A:G", timeout_s=TIMEOUT_S)
+            wait_until(lambda: federation.get_counters()["concurrency"] > 0)
+            try:
+                for node in nodes:
+                    os.kill(node["pid"], signal.SIGSTOP)
+                time.sleep(TIMEOUT_S + 1)
+            finally:
+                for node in nodes:
+                    os.kill(node["pid"], signal.SIGCONT)
+                    time.sleep(2)
+        check_promise(query.result()["state"] == "complete", query.result()["sites"])
