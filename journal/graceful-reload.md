@@ -37,4 +37,4 @@ arrived. The read is retried at once under another permit. A proxy that hides th
 
 With eight busy permits and six reloads, the test ended with withheld permits before the change, and with none after it.
 
-The exception turned out to break the cap, so the second option has replaced the fourth: [guard-1-permit-freed-early.md](guard-1-permit-freed-early.md).
+The exception turned out to break the cap, so the second option has replaced the fourth: [guard-1-permit-freed-early.md](bugs/guard-1-permit-freed-early.md).

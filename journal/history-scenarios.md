@@ -1,6 +1,6 @@
 # The history check and the simulation missed three losses
 
-Both passed on 0.2, in which testers found [appends after a rewrite](loss-1-append-after-rewrite.md), results deleted after read
+Both passed on 0.2, in which testers found [appends after a rewrite](bugs/loss-1-append-after-rewrite.md), results deleted after read
 errors, and slow registrations that undid later ones. Neither released, erased or failed a read, and each dataset had one writer.
 
 The history check now has five more scenarios, and the simulation has `removals`. The earlier tests keep their workloads and seeds.

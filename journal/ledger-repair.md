@@ -43,7 +43,7 @@ on what it acknowledged. The progress files are lower bounds, for which an old v
 | --- | --- |
 | A file with the last log ID, synced before each acknowledgement | Rejected. It doubles the syncs of every commit. |
 | A synced reservation some entries ahead | Rejected. No survivor ever reaches it. |
-| Salvage the entries behind the damage, and merge those of two voters | [Added later](outage-21-damaged-majority.md), for a stale third voter. It needs this bound too. |
+| Salvage the entries behind the damage, and merge those of two voters | [Added later](bugs/outage-21-damaged-majority.md), for a stale third voter. It needs this bound too. |
 | The same file without a sync, trusted within one boot or after a clean shutdown | Chosen. It costs one `pwrite` for each sync of the log, and one sync at each start and stop. |
 
 The file also holds the vote and the cluster ID. Until a repaired node has caught up, it keeps reporting the end of its lost log, so that a second

@@ -5,7 +5,7 @@
 The CLI, the page, Python and Beacon all take typed targets, and three of them read list files and write exports.
 Implementing that in Rust, JavaScript and Python would be three parsers that disagree. Instead the request has a
 free-text `target`, `POST /v1/lists` parses a file, and `GET /v1/queries/{id}/export` writes every format. The cost is
-one more request for a list or an export. Lists have since [moved into the clients](input-7-local-list-parsing.md).
+one more request for a list or an export. Lists have since [moved into the clients](bugs/input-7-local-list-parsing.md).
 
 ## SPDI against VCF spelling
 

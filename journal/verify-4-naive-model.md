@@ -14,9 +14,9 @@ The generator has changed, so seed 139 is another federation now. `test_copies_o
 
 | Difference | Wrong | Result |
 | --- | --- | --- |
-| `0/0` with DP 0 was a call on a record with a CN key. | The product, and the naive scan of `fedvar-formats` | [Fixed](found-zero-depth-beside-copy-number.md) |
-| A block with CN made the position of an uncalled SNV "absent". | The product | [Fixed](found-segment-calls-position.md) |
-| A site was absent for a list with an invalid entry. | The product | [Fixed](found-site-absent-beside-invalid-entry.md) |
+| `0/0` with DP 0 was a call on a record with a CN key. | The product, and the naive scan of `fedvar-formats` | [Fixed](bugs/found-zero-depth-beside-copy-number.md) |
+| A block with CN made the position of an uncalled SNV "absent". | The product | [Fixed](bugs/found-segment-calls-position.md) |
+| A site was absent for a list with an invalid entry. | The product | [Fixed](bugs/found-site-absent-beside-invalid-entry.md) |
 | The kind of a file without records | docs/counts.md lacked four cases | The table now there was written from the code after reviewing each case, so this one rule of the model is not independent. |
 | A line without GT whose AC is 0, a CN key without values, a common entry of a combination, `invalid_variants`, and when `no_genotypes` is omitted | The documents were silent | They state these now. |
 

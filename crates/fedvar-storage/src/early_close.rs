@@ -1,7 +1,7 @@
 //! Recognizes a request that crossed the site's close of an idle connection, as in a graceful reload.
 //!
 //! A close acknowledges every byte that has arrived before it. A request that is still unacknowledged after an orderly
-//! close and a reset has therefore met a closed socket. See `journal/guard-1-permit-freed-early.md`.
+//! close and a reset has therefore met a closed socket. See `journal/bugs/guard-1-permit-freed-early.md`.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;

@@ -1,0 +1,82 @@
+# Journal
+
+Each entry records a design decision, with the options that lost. [Bug reports](bugs/README.md) are listed separately. `scripts/index-journal` generates this index.
+
+- [ablation](ablation.md): What each switch gains alone
+- [admission](admission.md): Admission: who gets the 429
+- [annotations](annotations.md): Annotations, transcript HGVS and chains
+- [answer-cost](answer-cost.md): The cost of answers with many datasets, long lists and exports
+- [baseline](baseline.md): The baseline
+- [benchmark-design](benchmark-design.md): The generator, the oracle and the peer
+- [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
+- [cluster-time](cluster-time.md): One node's clock and settings
+- [commit-cost](commit-cost.md): The cost of a commit
+- [control-plane](control-plane.md): Keeping overload away from the control plane
+- [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
+- [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
+- [decode-priorities](decode-priorities.md): Keeping cores for interactive work
+- [decode-speed](decode-speed.md): Decoding speed
+- [distance](distance.md): Distance
+- [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
+- [evaluator](evaluator.md): One block and one evaluator
+- [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
+- [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
+- [floods](floods.md): Floods: pacing heavy users
+- [full-federation](full-federation.md): Computing 1.5 PB on demand
+- [fuzzing](fuzzing.md): Fuzzing the parsers
+- [graceful-reload](graceful-reload.md): Permits after a site's graceful reload
+- [grants](grants.md): Grants, leases and the quarantine
+- [hedging](hedging.md): Hedged reads
+- [history-checker](history-checker.md): The history checker
+- [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses
+- [hot-blocks](hot-blocks.md): Hot blocks, and the capacity of `full`
+- [http-limits](http-limits.md): The HTTP layer: limits and cost
+- [index-queries](index-queries.md): From an index to byte ranges
+- [inflate-batches](inflate-batches.md): Inflating faster than libdeflate
+- [ledger-format](ledger-format.md): The encoding of the ledger
+- [ledger-repair](ledger-repair.md): Repair of the ledger
+- [ledger-storage](ledger-storage.md): What the ledger stores, and where
+- [overload](overload.md): Recovering from an overload
+- [peak-tuning](peak-tuning.md): From the baseline to the peak target
+- [placement](placement.md): Which reader gets a task
+- [planning](planning.md): Planning: byte ranges at the worker, ownership by normalized position
+- [query-cost](query-cost.md): 2,000 interactive queries a second
+- [questions](questions.md): Checking and timing the questions
+- [range-sizes](range-sizes.md): Small against merged ranges
+- [read-cost](read-cost.md): The workers' cost of a query
+- [record-decoder](record-decoder.md): Decoding records in pieces, and merging them by sample
+- [recovery-faults](recovery-faults.md): Faults in recovery and operation
+- [registration](registration.md): Registration
+- [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
+- [resident-keys](resident-keys.md): Resident keys
+- [restart-rule](restart-rule.md): The restart rule
+- [result-segments](result-segments.md): Finished queries outside Raft
+- [row-merge](row-merge.md): Merging, storing and paging rows
+- [rpc](rpc.md): Calls between nodes
+- [sampled-files](sampled-files.md): What a sampled file can hide
+- [scale-out](scale-out.md): Scale-out on separate machines
+- [scan-order](scan-order.md): The order of scans' work
+- [second-reading](second-reading.md): A second reading of version 0.2
+- [shared-scans](shared-scans.md): Shared scans
+- [simulation](simulation.md): Seeded simulation
+- [site-health](site-health.md): Cut links and hung sites
+- [site-scheduling](site-scheduling.md): Sharing a site between scans and interactive reads
+- [site-server](site-server.md): The site server
+- [summary-format](summary-format.md): The summary format
+- [targets-and-lists](targets-and-lists.md): Targets, lists and exports
+- [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12
+- [verify-2-two-clocks](verify-2-two-clocks.md): One wrong clock set the time of two restarted coordinators
+- [verify-3-incomplete-with-a-healthy-path](verify-3-incomplete-with-a-healthy-path.md): Healthy sites were incomplete in a history run on busy cores
+- [verify-4-naive-model](verify-4-naive-model.md): `feature_pairs` ran chosen seeds, skipped combinations, and lacked the corrected rules
+- [verify-5-contradictory-documents](verify-5-contradictory-documents.md): Documents that contradicted each other
+- [verify-6-reservation-of-an-unsent-request](verify-6-reservation-of-an-unsent-request.md): A request that was never sent kept its reservation
+- [verify-7-bytes-of-a-repeated-task](verify-7-bytes-of-a-repeated-task.md): A test counted the bytes of a repeated task
+- [verify-8-query-ended-before-its-cancellation](verify-8-query-ended-before-its-cancellation.md): A page test's query ended before its cancellation
+- [verify-9-exports-of-a-partial-query](verify-9-exports-of-a-partial-query.md): A test of the export limit depended on the machine's load
+- [whole-file-scan](whole-file-scan.md): Reading every file once
+- [wide-files](wide-files.md): Wide files, and many files
+- [withdrawals-after-recovery](withdrawals-after-recovery.md): The recovery steps omitted withdrawals
+- [worker-cache](worker-cache.md): The worker's cache
+- [worker-failover](worker-failover.md): Moving tasks away from a dead, paused or slow worker
+- [worker-merge](worker-merge.md): What a worker merges
