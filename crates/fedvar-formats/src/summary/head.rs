@@ -10,12 +10,12 @@ use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{ContigIndex, FilesPage, PageLocation, Section};
+use super::{ContigIndex, FilesPage, PageLocation, Section, container};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
 pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 pub const FIRST_PAGED_VERSION: u32 = 3;
 /// The names in [`HeadExtension::required_features`] that this release implements.
 const SUPPORTED_FEATURES: [&str; 2] = [CANONICAL_ALLELES, "line-facts"];
@@ -45,9 +45,25 @@ pub struct PagedContig {
     /// The gaps and the Files page are estimates, which a [`super::ClusterScan`] replaces.
     #[serde(skip)]
     pub needs_cluster_scan: bool,
+    /// The optional pages that describe the whole contig, by name.
+    #[serde(skip)]
+    pub tables: BTreeMap<String, PageLocation>,
 }
 
 impl PagedContig {
+    /// Returns a contig of the current version without pages.
+    pub fn new(strata: Arc<Strata>) -> Self {
+        Self {
+            strata,
+            extent: None,
+            index: ContigIndex::default(),
+            has_canonical_alleles: true,
+            files_page: None,
+            needs_cluster_scan: false,
+            tables: BTreeMap::new(),
+        }
+    }
+
     /// Returns intervals, ending in `interval`, for which everybody carries a variant that starts there.
     pub(super) fn list_saturated_intervals(&self, interval: Interval, pass_only: bool) -> Vec<Interval> {
         let has_all_people = (0..self.strata.person_counts().len() as u32).all(|index| self.strata.has_records(index));
@@ -78,7 +94,7 @@ struct HeadExtension {
     files_pages: BTreeMap<ContigKey, PageLocation>,
 }
 
-/// The head of a summary of version 3 or 4. It holds each page's checksum, so its digest identifies the whole file.
+/// The head of a summary of version 3 or later. It holds each page's checksum, so its digest identifies the whole file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PagedSummary {
     /// One more than the highest person number that the dataset has used.
@@ -125,17 +141,7 @@ pub fn read_format_version(prefix: &[u8]) -> Result<u32> {
 impl PagedSummary {
     /// Returns the bytes that end the file.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode(self);
-        let gaps = self.contigs.iter().map(|(key, contig)| (key.clone(), contig.strata.gaps.clone()));
-        let gaps = gaps.filter(|(_, gaps)| !gaps.is_empty()).collect();
-        let required_features = SUPPORTED_FEATURES.map(String::from).into();
-        let other_gaps = Some(&self.other_strata.gaps).filter(|gaps| !gaps.is_empty()).cloned().unwrap_or_default();
-        let files_pages = self.contigs.iter().filter_map(|(key, contig)| match &contig.files_page {
-            Some(FilesPage::Stored(location)) => Some((key.clone(), location.clone())),
-            _ => None,
-        });
-        let files_pages = files_pages.collect();
-        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps, other_gaps, files_pages }));
+        let mut bytes = [encode_prefix(), container::encode_head(self)].concat();
         let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
         bytes.extend(size.to_le_bytes());
@@ -166,16 +172,25 @@ impl PagedSummary {
         if ByteReader(trailer).read_u32() != Some(libdeflater::crc32(content)) {
             return Err(FormatError::CorruptSummary { offset: range.start });
         }
-        let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
+        // No earlier head starts with the prefix, because its first contig's name would contain a line feed.
+        let mut summary = match content.strip_prefix(&*encode_prefix()) {
+            Some(map) => container::decode_head(map)?,
+            None => Self::decode_version_4(content)?,
+        };
         summary.trailer.copy_from_slice(trailer);
-        match extension {
-            [] => summary.is_version_3 = true,
-            _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,
-        }
         match summary.is_valid(range.start) {
             true => Ok(summary),
             false => Err(describe_invalid_summary("its page index is inconsistent, or a part of the file is missing")),
         }
+    }
+
+    fn decode_version_4(content: &[u8]) -> Result<Self> {
+        let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
+        match extension {
+            [] => summary.is_version_3 = true,
+            _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,
+        }
+        Ok(summary)
     }
 
     fn apply_extension(&mut self, extension: HeadExtension) -> Result<()> {
@@ -204,6 +219,7 @@ impl PagedSummary {
             contig.index.is_valid(head_offset)
                 && contig.extent.iter().all(is_bounded)
                 && !matches!(&contig.files_page, Some(FilesPage::Stored(page)) if !page.is_within(head_offset))
+                && contig.tables.values().all(|page| page.is_within(head_offset))
                 && contig.strata.number_count() <= self.number_count
         };
         let are_targets_valid = |intervals: &Vec<Interval>| {

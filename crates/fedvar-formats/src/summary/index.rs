@@ -1,9 +1,13 @@
 //! The page index of one contig. It holds no variant.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use fedvar_evaluate::BlockTotals;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::codec::{self, DecodeError};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::table::DeltaTable;
@@ -26,6 +30,10 @@ pub enum Section {
 }
 
 pub(super) const SECTION_COUNT: usize = 5;
+/// By [`Section`].
+const SECTION_NAMES: [&str; SECTION_COUNT] = ["keys", "counts", "calls", "dosages", "passing_dosages"];
+const TOTALS_NAME: &str = "totals";
+const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
 
 /// A range of a summary, with the CRC-32 that the head states for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +104,30 @@ pub struct ContigIndex {
 }
 
 impl ContigIndex {
+    /// Returns the compact encoding of each part of the index, by name.
+    pub(super) fn encode_sections(&self) -> BTreeMap<String, Bytes> {
+        let sections = SECTION_NAMES.into_iter().zip(self.sections.iter().map(codec::encode));
+        let tables = [(TOTALS_NAME, &self.totals), (SATURATED_INTERVALS_NAME, &self.saturated_intervals)];
+        let parts = sections.chain(tables.map(|(name, table)| (name, codec::encode(table))));
+        parts.map(|(name, content)| (name.into(), content.into())).collect()
+    }
+
+    /// Decodes the result of [`Self::encode_sections`]. A missing part is empty, and an unknown one is ignored.
+    pub(super) fn decode_sections(parts: &BTreeMap<String, Bytes>) -> Result<Self, DecodeError> {
+        fn decode_part<T: DeserializeOwned + Default>(content: Option<&Bytes>) -> Result<T, DecodeError> {
+            content.map_or_else(|| Ok(T::default()), |content| codec::decode(content))
+        }
+        let mut index = Self {
+            sections: Default::default(),
+            totals: decode_part(parts.get(TOTALS_NAME))?,
+            saturated_intervals: decode_part(parts.get(SATURATED_INTERVALS_NAME))?,
+        };
+        for (section, name) in index.sections.iter_mut().zip(SECTION_NAMES) {
+            *section = decode_part(parts.get(name))?;
+        }
+        Ok(index)
+    }
+
     /// Appends the page whose interval begins at `start`.
     pub fn push_page(&mut self, section: Section, start: u64, location: &PageLocation) {
         let (index, range) = (&mut self.sections[section as usize], &location.range);

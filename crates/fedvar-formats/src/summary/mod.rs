@@ -5,6 +5,7 @@
 mod answer;
 mod bits;
 mod cluster_scan;
+mod container;
 mod contig_files;
 mod dosages;
 mod head;

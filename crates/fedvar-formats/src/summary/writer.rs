@@ -9,9 +9,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 
 use super::saturation::SaturationTracker;
-use super::{
-    ContigIndex, Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix,
-};
+use super::{Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix};
 
 /// Pages that are read together are written in runs of this size.
 const RUN_SIZE: usize = 4 << 20;
@@ -160,14 +158,7 @@ impl<W: Write> SummaryWriter<W> {
             next_position: 0,
             dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
             saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
-            contig: PagedContig {
-                strata,
-                extent: None,
-                index: ContigIndex::default(),
-                has_canonical_alleles: true,
-                files_page: None,
-                needs_cluster_scan: false,
-            },
+            contig: PagedContig::new(strata),
             keys: Run::default(),
             counts: Run::default(),
             calls: Run::default(),
@@ -186,6 +177,13 @@ impl<W: Write> SummaryWriter<W> {
     pub fn write_files_page(&mut self, page: &[u8]) -> io::Result<()> {
         let writer = self.contig.as_mut().expect("a contig was started");
         writer.contig.files_page = Some(super::FilesPage::Stored(self.output.write_page(page)?));
+        Ok(())
+    }
+
+    /// Writes an entry of the current contig's [`PagedContig::tables`].
+    pub fn write_table(&mut self, name: &str, content: &[u8]) -> io::Result<()> {
+        let writer = self.contig.as_mut().expect("a contig was started");
+        writer.contig.tables.insert(name.into(), self.output.write_page(content)?);
         Ok(())
     }
 

@@ -207,17 +207,8 @@ impl ComputedSummary {
             }
             let extent = template.parts[0].extent;
             let extent = extent.map(|extent| Interval::new(extent.start, extent.end + (period_count - 1) * PERIOD));
-            head.contigs.insert(
-                key.clone(),
-                PagedContig {
-                    strata: template.strata.clone(),
-                    extent,
-                    index,
-                    has_canonical_alleles: true,
-                    files_page: None,
-                    needs_cluster_scan: false,
-                },
-            );
+            head.contigs
+                .insert(key.clone(), PagedContig { extent, index, ..PagedContig::new(template.strata.clone()) });
         }
         head.description = PageLocation::new(offset, &template.description);
         head.update_state = PageLocation::new(head.description.range.end, &[]);
