@@ -1,6 +1,7 @@
 //! Compares answers with the `expected` of a step.
 
 use fedvar_api::export::ExportFormat;
+use fedvar_api::query::QueryState;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
@@ -20,6 +21,8 @@ const COMMON_FIELDS: [&str; 7] = [
 /// The lists that a result omits when they are empty.
 const OPTIONAL_LISTS: [&str; 2] = ["verdict_reasons", "unverified_datasets"];
 
+const ORDERED_LISTS: [&str; 2] = ["records", "entries"];
+
 /// Describes the first part of `expected` that `actual` lacks. `name` is the field that holds both.
 pub fn find_difference(name: &str, expected: &Value, actual: &Value) -> Option<String> {
     let is_equal = match expected {
@@ -37,9 +40,12 @@ pub fn find_difference(name: &str, expected: &Value, actual: &Value) -> Option<S
             is_list
                 && expected_items.len() == actual_items.len()
                 && expected_items.iter().all(is_listed)
-                && (name != "records" || expected_items.iter().zip(actual_items).all(is_equal))
+                && (!ORDERED_LISTS.contains(&name) || expected_items.iter().zip(actual_items).all(is_equal))
         }
         Value::Number(number) => actual.as_f64().is_some_and(|actual| (actual - number.as_f64().unwrap()).abs() < 1e-6),
+        Value::String(code) if name == "error" => {
+            actual.get("code").is_some_and(|actual| code == "*" || actual == code)
+        }
         _ => expected == actual,
     };
     (!is_equal).then(|| format!("{name} is {actual}, expected {expected}"))
@@ -50,8 +56,8 @@ fn select_fields(expected: &Value, kind: &str) -> Value {
     let mut fields = expected.as_object().unwrap().clone();
     fields.retain(|name, _| match name.as_str() {
         "related_variants" | "related_variant_count" => kind == "count" || expected["verdict"] == "inconclusive",
-        "variant_count" | "records" => kind == "records",
-        "exists_sample_count" | "vcf_info" => false,
+        "variant_count" | "records" | "vcf_info" => kind == "records",
+        "exists_sample_count" => false,
         name => kind == "count" || COMMON_FIELDS.contains(&name),
     });
     if let Some(verdict) = expected.get("verdict") {
@@ -77,40 +83,65 @@ pub async fn check_query_step(cluster: &TestCluster, assembly: &Value, step: &Va
             }
         }
     }
-    let outcomes = join_all(bodies.iter().map(|body| check_query(cluster, body, &step["expected"]))).await;
+    let outcomes = join_all(bodies.iter().map(|body| check_query(cluster, body, step))).await;
     bodies
         .iter()
         .zip(outcomes)
         .try_for_each(|(body, outcome)| outcome.map_err(|failure| format!("{failure} for {body}")))
 }
 
-async fn check_query(cluster: &TestCluster, body: &Value, expected: &Value) -> Result<(), String> {
+async fn check_query(cluster: &TestCluster, body: &Value, step: &Value) -> Result<(), String> {
     let document = match cluster.run_query(body.clone()).await {
-        Ok(document) => json!(document),
-        Err(error) if error.get_detail().is_some_and(|detail| expected["error"] == detail.code) => return Ok(()),
-        Err(error) => return Err(error.to_string()),
+        Ok(document) if document.state == QueryState::Complete => json!(document),
+        Ok(document) => return Err(format!("the query is not complete: {}", json!(document.sites))),
+        Err(error) => json!({"result": {"error": error.get_detail().ok_or_else(|| error.to_string())?}}),
     };
-    if document["state"] != "complete" {
-        return Err(format!("the query is not complete: {}", document["sites"]));
-    }
-    if let Some(expected) = expected.get("combined") {
-        return find_difference("result", expected, &document["result"]).map_or(Ok(()), Err);
+    if let Some(expected) = step.get("expected_query").filter(|_| body.get("variants") == step["query"].get("variants"))
+    {
+        find_difference("query", expected, &document["query"]).map_or(Ok(()), Err)?;
     }
     let mut result = document["result"].pointer("/variants/0").unwrap_or(&document["result"]).clone();
-    if let Some(code) = expected.get("error") {
-        return find_difference("error", &json!({"code": code}), &result["error"]).map_or(Ok(()), Err);
-    }
     let (kind, count_items) = (body["kind"].as_str().unwrap(), |list: &Value| list.as_array().map_or(0, Vec::len));
     result["related_variant_count"] = json!(count_items(&result["related_variants"]));
-    let mut fields = select_fields(expected, kind);
-    if kind == "records" {
-        fields.as_object_mut().unwrap().entry("variant_count").or_insert(json!(count_items(&result["records"])));
-        if let Some(info) = expected.get("vcf_info") {
-            fields["vcf_info"] = info.clone();
-            result["vcf_info"] = fetch_vcf_info(cluster, document["id"].as_str().unwrap()).await;
-        }
+    if kind == "records" && step["expected"].get("vcf_info").is_some() {
+        result["vcf_info"] = fetch_vcf_info(cluster, document["id"].as_str().unwrap()).await;
     }
-    find_difference("result", &fields, &result).map_or(Ok(()), Err)
+    check_alternatives(step, |expected| {
+        let difference = if let Some(expected) = expected.get("combined") {
+            find_difference("result", expected, &document["result"])
+        } else if expected.get("error").is_some() {
+            find_difference("result", expected, &result)
+        } else if let Some(error) = result.get("error") {
+            Some(error.to_string())
+        } else {
+            let mut fields = select_fields(expected, kind);
+            if kind == "records" {
+                fields
+                    .as_object_mut()
+                    .unwrap()
+                    .entry("variant_count")
+                    .or_insert(json!(count_items(&result["records"])));
+            }
+            find_difference("result", &fields, &result)
+        };
+        difference.map_or(Ok(()), Err)
+    })
+}
+
+/// Succeeds if `check` accepts the `expected` of `step` or one of its `alternatives`. The error is that of `expected`.
+pub fn check_alternatives(step: &Value, check: impl Fn(&Value) -> Result<(), String>) -> Result<(), String> {
+    let mut alternatives = step["alternatives"].as_array().into_iter().flatten();
+    if alternatives.any(|expected| check(expected).is_ok()) {
+        return Ok(());
+    }
+    check(step.get("expected").unwrap_or(&json!({})))
+}
+
+/// Succeeds if `expected` is a refusal with the error `message`.
+pub fn check_rejection(expected: &Value, message: &str) -> Result<(), String> {
+    let mut texts = expected["message_contains"].as_array().into_iter().flatten();
+    let is_expected = expected["rejected"] == true && texts.all(|text| message.contains(text.as_str().unwrap()));
+    if is_expected { Ok(()) } else { Err(message.into()) }
 }
 
 /// Returns the numbers in INFO of the first record of a query's VCF export.

@@ -79,12 +79,16 @@ pub async fn prepare_dataset_body(runner: &Runner, case: &Case, id: &str, body: 
             file["summary_path"] = json!(summary_path);
         }
     }
-    if runner.source == DataSource::DatasetSummary {
+    if matches!(runner.source, DataSource::DatasetSummary | DataSource::DatasetSummaryWithSheet) {
         // Registrations that start with the same file update one summary, so two datasets of it conflict.
         let output = format!("{}.summary", body["files"][0]["path"].as_str().unwrap());
         let manifest_path = format!("{id}.manifest.tsv");
         fs::write(runner.get_directory().join(&manifest_path), manifest_lines.join("\n")).unwrap();
-        run_summarize(runner, case, &["--manifest", &manifest_path, "--output", &output]).await?;
+        let mut arguments = vec!["--manifest", &manifest_path, "--output", &output];
+        if runner.source == DataSource::DatasetSummaryWithSheet {
+            arguments.extend(body["samples_path"].as_str().into_iter().flat_map(|path| ["--samples", path]));
+        }
+        run_summarize(runner, case, &arguments).await?;
         body.as_object_mut().unwrap().remove("files");
         body["summary_path"] = json!(output);
     }

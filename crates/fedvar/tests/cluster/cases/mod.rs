@@ -4,6 +4,7 @@
 
 pub mod answers;
 mod inputs;
+mod lists;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -14,18 +15,21 @@ use fedvar_site::Behavior;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use self::answers::find_difference;
-use self::answers::{check_beacon_step, check_query_step};
+use self::answers::{check_alternatives, check_beacon_step, check_query_step, check_rejection, find_difference};
 use self::inputs::{prepare_dataset_body, write_case_files};
+use self::lists::check_list_step;
 use crate::harness::{TestCluster, TestSite, get_repository_path, list_directory};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
 enum DataSource {
     Files,
     /// Every file that htslib can convert is BCF, whatever its name.
     BcfFiles,
     FileSummaries,
     DatasetSummary,
+    /// `summarize` reads the sample sheet, and leaves out the withdrawn people.
+    DatasetSummaryWithSheet,
 }
 
 struct Case {
@@ -97,10 +101,20 @@ impl Runner {
         let mut failures = Vec::new();
         for (step_index, step) in case.definition["steps"].as_array().unwrap().iter().enumerate() {
             let assembly = &case.definition["assembly"];
-            let outcome = match (step.get("dataset"), step.get("query")) {
-                (Some(_), _) => self.check_dataset_step(case, step).await,
-                (_, Some(_)) => check_query_step(&self.cluster, assembly, step).await,
-                _ => check_beacon_step(&self.cluster, assembly, step).await,
+            let outcome = if step.get("dataset").is_some() {
+                match self.register_dataset(case, step).await {
+                    Err(_) if case.definition["dataset_rejection"] == "permitted" => break,
+                    Err(message) => check_alternatives(step, |expected| check_rejection(expected, &message)),
+                    Ok(document) => check_alternatives(step, |expected| {
+                        find_difference("dataset", expected, &document).map_or(Ok(()), Err)
+                    }),
+                }
+            } else if step.get("query").is_some() {
+                check_query_step(&self.cluster, assembly, step).await
+            } else if step.get("list").is_some() {
+                check_list_step(self, case, step).await
+            } else {
+                check_beacon_step(&self.cluster, assembly, step).await
             };
             failures.extend(outcome.err().map(|failure| format!("step {step_index}: {failure}")));
         }
@@ -113,25 +127,19 @@ impl Runner {
         let body = json!({
             "reference_url": get_url("reference"),
             "annotation_url": get_url("annotation"),
+            "identifiers_url": get_url("identifiers"),
             "allow_missing_reference": get_url("reference").is_none(),
         });
         let (id, request) = (case.definition["assembly"].as_str().unwrap(), serde_json::from_value(body).unwrap());
         self.cluster.client.put_assembly(id, &request).await.map(drop).map_err(|error| error.to_string())
     }
 
-    async fn check_dataset_step(&self, case: &Case, step: &Value) -> Result<(), String> {
-        let (id, expected) = (step["dataset"].as_str().unwrap(), step.get("expected").cloned().unwrap_or(json!({})));
-        let register_dataset = async {
-            let request = serde_json::from_value(prepare_dataset_body(self, case, id, &step["body"]).await?).unwrap();
-            self.cluster.client.register_dataset(id, &request, |_| {}).await.map_err(|error| error.to_string())
-        };
-        let mut expected_texts = expected["message_contains"].as_array().into_iter().flatten();
-        match (register_dataset.await, expected["rejected"] == true) {
-            (Ok(document), false) => find_difference("dataset", &expected, &json!(document)).map_or(Ok(()), Err),
-            (Ok(_), true) => Err(format!("dataset {id} was accepted")),
-            (Err(message), true) if expected_texts.all(|text| message.contains(text.as_str().unwrap())) => Ok(()),
-            (Err(message), _) => Err(message),
-        }
+    /// Returns the document of the dataset of `step`, or the message of its refusal.
+    async fn register_dataset(&self, case: &Case, step: &Value) -> Result<Value, String> {
+        let id = step["dataset"].as_str().unwrap();
+        let request = serde_json::from_value(prepare_dataset_body(self, case, id, &step["body"]).await?).unwrap();
+        let outcome = self.cluster.client.register_dataset(id, &request, |_| {}).await;
+        outcome.map(|document| json!(document)).map_err(|error| error.to_string())
     }
 
     async fn clear_catalog(&self) {
@@ -152,13 +160,19 @@ async fn check_cases(mut cases: Vec<Case>, source: DataSource) {
     cases.retain(|case| {
         matches!(source, DataSource::Files | DataSource::BcfFiles) || case.definition["summaries"] != false
     });
+    cases.retain(|case| case.definition.get("expected_failure").is_none_or(|path| *path == json!(source)));
     let runner = Runner::start(source).await;
     let second_server = fedvar_site::Site::serve_directory(runner.get_directory(), Behavior::default()).await.unwrap();
     let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
     runner.cluster.client.put_site("s2", &request).await.unwrap();
     let mut failures = Vec::new();
     for case in &cases {
-        failures.extend(runner.run_case(case).await.iter().map(|failure| format!("{}: {failure}", case.name)));
+        let case_failures = runner.run_case(case).await;
+        if case.definition.get("expected_failure").is_none() {
+            failures.extend(case_failures.iter().map(|failure| format!("{}: {failure}", case.name)));
+        } else if case_failures.is_empty() {
+            failures.push(format!("{}: the case passes; remove expected_failure from its case.json", case.name));
+        }
         runner.clear_catalog().await;
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
@@ -193,6 +207,14 @@ async fn rule_cases_pass_from_file_summaries() {
 #[tokio::test(flavor = "multi_thread")]
 async fn rule_cases_pass_from_dataset_summaries() {
     check_cases(load_cases("tests/rule-cases"), DataSource::DatasetSummary).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rule_cases_pass_from_dataset_summaries_with_sheets() {
+    let mut cases = load_cases("tests/rule-cases");
+    let has_sheet = |step: &Value| step["body"].get("samples_path").is_some();
+    cases.retain(|case| case.definition["steps"].as_array().unwrap().iter().any(has_sheet));
+    check_cases(cases, DataSource::DatasetSummaryWithSheet).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
