@@ -112,7 +112,7 @@ impl<'a> RowKey<'a> {
     pub fn classify(&self) -> TypeSet {
         match pack_bases(self.reference, self.alternate) {
             Some(_) => VariantClass::Snv.into(),
-            None => VariantClass::classify_for_coverage(self.reference, self.alternate).into(),
+            None => TypeSet::for_coverage(self.reference, self.alternate),
         }
     }
 

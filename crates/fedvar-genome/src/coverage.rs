@@ -50,7 +50,7 @@ pub enum SpanKind {
 
 /// The kinds of record that a scan has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordKinds(u16);
+pub struct RecordKinds(u32);
 
 impl RecordKinds {
     pub const VARIANT: Self = Self(1);
@@ -63,6 +63,16 @@ impl RecordKinds {
     pub const COPY_NUMBER_BLOCK: Self = Self(1 << 5);
     /// A called allele or a CN value.
     pub const CALL: Self = Self(1 << 6);
+    /// A structural caller's deletion, duplication, `<CNV>` or breakend.
+    pub const COPY_NUMBER_VARIANT: Self = Self(1 << 16);
+    /// Any other variant of a structural caller, or a breakend.
+    pub const OTHER_STRUCTURAL_VARIANT: Self = Self(1 << 17);
+    /// A repeat genotyper's record.
+    pub const REPEAT: Self = Self(1 << 18);
+    /// A sample on a variant's line is called, and has no ALT.
+    pub const REFERENCE_CALL: Self = Self(1 << 19);
+    /// A sample on a variant's line has no call. It is measured only until there is a [`Self::REFERENCE_CALL`].
+    pub const MISSING_CALL: Self = Self(1 << 20);
     /// This kind and the next three describe a whole file: see [`crate::record_statistics::classify_file`].
     pub const CLASSIFIED: Self = Self(1 << 7);
     pub const ONLY_SNVS: Self = Self(1 << 8);

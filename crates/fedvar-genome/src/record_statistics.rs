@@ -1,6 +1,8 @@
 //! The types and the spacing of a file's small variants, which show what it was called for.
 
+use crate::contig::ContigKey;
 use crate::coverage::{MIN_GAP_LENGTH, RecordKinds};
+use crate::genotype_sample::GenotypeSample;
 use crate::survey::{ContigSurvey, RecordOutline};
 
 const BUCKET_COUNT: usize = MIN_GAP_LENGTH.ilog2() as usize + 1;
@@ -20,6 +22,7 @@ pub struct RecordStatistics {
     indel_count: u64,
     /// By binary logarithm, the distances of up to [`MIN_GAP_LENGTH`] between consecutive positions.
     distance_counts: [u64; BUCKET_COUNT],
+    genotypes: GenotypeSample,
 }
 
 impl RecordStatistics {
@@ -28,6 +31,7 @@ impl RecordStatistics {
     pub(crate) fn add_record(&mut self, record: &RecordOutline, previous_position: Option<u64>) {
         self.snv_count += u64::from(record.has_snv && !record.has_indel);
         self.indel_count += u64::from(record.has_indel && !record.has_snv);
+        self.genotypes.add_snv(record.span.start, record.snv_calls);
         let distance = previous_position.map_or(0, |position| record.span.start.saturating_sub(position));
         if (1..=MIN_GAP_LENGTH).contains(&distance) {
             self.distance_counts[distance.ilog2() as usize] += 1;
@@ -37,6 +41,7 @@ impl RecordStatistics {
     pub(crate) fn merge(&mut self, other: &Self) {
         self.snv_count += other.snv_count;
         self.indel_count += other.indel_count;
+        self.genotypes.merge(&other.genotypes);
         self.distance_counts.iter_mut().zip(other.distance_counts).for_each(|(total, count)| *total += count);
     }
 
@@ -52,6 +57,13 @@ impl RecordStatistics {
         distance_count >= MIN_DISTANCE_COUNT
             && 2 * lengths.clone().skip(median_bucket + LONG_DISTANCE_SHIFT).sum::<u64>() > lengths.sum()
     }
+}
+
+/// Returns the sample of the file that has `contigs`. It is empty if they were read from a summary.
+pub fn sample_genotypes<'a>(contigs: impl Iterator<Item = (&'a ContigKey, &'a ContigSurvey)>) -> GenotypeSample {
+    GenotypeSample::from_contigs(
+        contigs.filter_map(|(key, survey)| Some((key, &survey.statistics.as_ref()?.genotypes))),
+    )
 }
 
 /// Returns the kinds that only a whole file has. They are unknown if `surveys` are empty or were read from a summary.

@@ -6,6 +6,7 @@ use crate::assembly::HumanAssembly;
 use crate::breakend_link::BreakendLink;
 use crate::contig::ContigKey;
 use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
+use crate::genotype_sample::SnvCalls;
 use crate::interval::{Interval, MAX_POSITION, overlaps_any};
 use crate::pseudoautosomal::PseudoautosomalRegion;
 use crate::record_statistics::RecordStatistics;
@@ -30,6 +31,7 @@ pub struct RecordOutline {
     pub has_snv: bool,
     /// A spelled change of length.
     pub has_indel: bool,
+    pub snv_calls: SnvCalls,
     /// Whether REF starts with the reference's base, if both are A, C, G or T and no ALT is symbolic.
     pub matches_reference: Option<bool>,
     /// REF does not match, and an ALT does.

@@ -215,7 +215,9 @@ impl FromIterator<VariantClass> for TypeSet {
 
 impl TypeSet {
     pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self((2 << VariantClass::OtherSymbolic as u16) - 1);
+    pub const ALL: Self = Self(u16::MAX);
+    /// `<STRn>` and `<CNV:TR>`, which only [`Self::for_coverage`] tells from the other symbolic alleles.
+    pub const REPEATS: Self = Self(2 << VariantClass::OtherSymbolic as u16);
     pub const SMALL: Self = Self((2 << VariantClass::ShortComplex as u16) - 1);
     pub const SUBSTITUTIONS: Self = Self((2 << VariantClass::Mnv as u16) - 1);
     pub const SHORT_INDELS: Self = Self(Self::SMALL.0 & !Self::SUBSTITUTIONS.0);
@@ -249,6 +251,14 @@ impl TypeSet {
             _ => Self::from_types(&[variant_type]),
         };
         types.iter().map(from_type).fold(Self::NONE, Self::union)
+    }
+
+    /// Returns the one type that a file must cover to show the variant.
+    pub fn for_coverage(reference: &str, alternate: &str) -> Self {
+        match VariantClass::classify_for_coverage(reference, alternate) {
+            class if !class.is_spelled() && get_symbolic_id(alternate).is_some_and(is_tandem_repeat) => Self::REPEATS,
+            class => class.into(),
+        }
     }
 
     /// Returns the one class of a normalized variant.

@@ -13,7 +13,7 @@ use fedvar_genome::normalize::{
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_tandem_repeat};
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
@@ -22,6 +22,7 @@ use super::fields::{
     MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
     parse_symbolic_link, restore_brackets,
 };
+use super::outline::{CallOutliner, classify_typed_line, classify_variant, is_repeat_record};
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::line_overlaps::{LineOverlaps, ReferenceCalls};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
@@ -74,6 +75,7 @@ impl CurrentRecord {
             kinds,
             has_snv: false,
             has_indel: false,
+            snv_calls: Default::default(),
             matches_reference: None,
             is_exchanged: false,
             has_variant_span: false,
@@ -123,6 +125,7 @@ pub(super) struct RecordCollector<'a> {
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
+    call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
     /// By column, the called alleles of the current record.
@@ -148,6 +151,7 @@ impl<'a> RecordCollector<'a> {
             invariant_allele: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
+            call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
             called_counts: Vec::new(),
             last_span_indexes: Vec::new(),
@@ -182,7 +186,10 @@ impl<'a> RecordCollector<'a> {
         if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
             let has_type = site.get_info_text(FieldKey::Type).is_some();
             match parse_block_end(site).filter(|_| reference.len() == 1) {
-                _ if is_repeat_record(site) => record.outline.kinds.insert(RecordKinds::REFERENCE_REPEAT),
+                _ if is_repeat_record(site) => {
+                    record.outline.kinds.insert(NO_CALLER_KIND);
+                    record.outline.kinds.insert(RecordKinds::REPEAT);
+                }
                 Some(end) => {
                     record.is_reference_block = true;
                     record.outline.span.end = position.max(end + self.position_offset);
@@ -202,7 +209,7 @@ impl<'a> RecordCollector<'a> {
                 None => record.outline.kinds.insert(RecordKinds::SMALL),
             }
             if has_type && record.outline.span.base_count() > MIN_STRUCTURAL_CALLER_LENGTH && !is_repeat_record(site) {
-                record.outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+                classify_typed_line(site, &mut record.outline.kinds);
             }
         }
         statistics.record_count += 1;
@@ -246,6 +253,7 @@ impl<'a> RecordCollector<'a> {
         let is_selected = !self.selected_alleles.is_empty();
         let needs_fields = record.keeps_span
             || self.seeks_call
+            || self.call_outliner.needs_genotypes(&record.outline)
             || is_invariant
             || !self.junctions.is_empty()
             || decoder.measures_spans && record.is_reference_block
@@ -362,7 +370,7 @@ impl<'a> RecordCollector<'a> {
             outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
             outline.span.end = outline.span.end.max(allele.variant.end);
             if decoder.measures_spans {
-                classify_variant(&allele.variant, site, outline);
+                classify_variant(&allele.variant, fields.attributes, site, outline);
                 self.store_breakend_link(site, &allele.variant, fields.attributes);
             }
             if self.record.has_symbolic_allele {
@@ -441,6 +449,12 @@ impl<'a> RecordCollector<'a> {
             // Nothing is counted from this record, so a malformed GT is merely no call.
             Err(_) => false,
         };
+        if has_genotypes
+            && self.call_outliner.needs_genotypes(&record.outline)
+            && let Some(outline) = self.outlines.last_mut()
+        {
+            self.call_outliner.add_genotypes(site, self.genotypes, outline);
+        }
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
             self.read_other_fields(site, samples, has_genotypes)?;
         } else {
@@ -660,30 +674,6 @@ fn is_segment_without_copy_number(site: &impl SiteFields, samples: &impl SampleF
         || site.reference() != b"N" && has_any_key(&[Genotype, LocalGenotype])
         || has_any_key(&[Depth, MinDepth, GenotypeQuality, BlockLength]);
     (!calls_bases || site.get_info_text(Type).is_some()) && !samples.has_key(CopyNumber)
-}
-
-/// A repeat genotyper examines only the loci of its catalog, so its records show no kind of caller and are no blocks.
-fn is_repeat_record(site: &impl SiteFields) -> bool {
-    [FieldKey::RepeatId, FieldKey::ExpansionId].into_iter().any(|key| site.get_info_text(key).is_some())
-}
-
-fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut RecordOutline) {
-    if get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat) || is_repeat_record(site) {
-        return;
-    }
-    let class = VariantClass::from_variant(variant, VariantAttributes::default());
-    let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
-    outline.has_snv |= class == VariantClass::Snv;
-    outline.has_indel |= class.is_spelled() && length_change > 0;
-    // A structural caller also reports some shorter variants, with SVTYPE, and finds no SNV.
-    if !class.is_small() {
-        outline.kinds.insert(RecordKinds::STRUCTURAL);
-    } else if class == VariantClass::Snv || site.get_info_text(FieldKey::Type).is_none() {
-        outline.kinds.insert(RecordKinds::SMALL);
-    }
-    if !class.is_spelled() || length_change >= MIN_STRUCTURAL_CALLER_LENGTH {
-        outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
-    }
 }
 
 /// Returns `text` if it is UTF-8. Most alleles are one letter, for which a call of the validator is the main cost.

@@ -5,6 +5,7 @@ mod calls;
 mod collector;
 mod columns;
 mod fields;
+mod outline;
 mod pieces;
 mod stream;
 mod vcf;

@@ -1,0 +1,127 @@
+//! What one record shows about the caller that wrote it.
+
+use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds};
+use fedvar_genome::coverage_class::CoverageClass;
+use fedvar_genome::genotype_sample::{MAX_SAMPLED_COLUMN_COUNT, SnvCalls};
+use fedvar_genome::normalize::get_symbolic_id;
+use fedvar_genome::survey::RecordOutline;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::{VariantClass, is_tandem_repeat};
+use fedvar_protocol::file::FieldKey;
+
+use super::RecordDecoder;
+use super::fields::SiteFields;
+use crate::genotypes::{CallClass, Genotypes};
+
+/// A repeat genotyper examines only the loci of its catalog, so its records show no other caller and are no blocks.
+pub(super) fn is_repeat_record(site: &impl SiteFields) -> bool {
+    [FieldKey::RepeatId, FieldKey::ExpansionId].into_iter().any(|key| site.get_info_text(key).is_some())
+}
+
+pub(super) fn classify_variant(
+    variant: &Variant,
+    attributes: VariantAttributes,
+    site: &impl SiteFields,
+    outline: &mut RecordOutline,
+) {
+    if get_symbolic_id(&variant.alternate).is_some_and(is_tandem_repeat) || is_repeat_record(site) {
+        return outline.kinds.insert(RecordKinds::REPEAT);
+    }
+    let class = VariantClass::from_variant(variant, attributes);
+    let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
+    outline.has_snv |= class == VariantClass::Snv;
+    outline.has_indel |= class.is_spelled() && length_change > 0;
+    // A structural caller also reports some shorter variants, with SVTYPE, and finds no SNV.
+    let has_type = class != VariantClass::Snv && site.get_info_text(FieldKey::Type).is_some();
+    if !class.is_small() {
+        outline.kinds.insert(RecordKinds::STRUCTURAL);
+    } else if !has_type {
+        outline.kinds.insert(RecordKinds::SMALL);
+    }
+    let shows_structural_caller = !class.is_spelled() || length_change >= MIN_STRUCTURAL_CALLER_LENGTH;
+    if shows_structural_caller {
+        outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+    }
+    if shows_structural_caller || (has_type && !class.is_small()) {
+        add_structural_class(class, &mut outline.kinds);
+    }
+}
+
+/// Classifies a long line without a variant by its SVTYPE, such as a deletion whose unused ALT was trimmed.
+pub(super) fn classify_typed_line(site: &impl SiteFields, kinds: &mut RecordKinds) {
+    let name = site.get_info_text(FieldKey::Type).and_then(|text| str::from_utf8(text).ok());
+    kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+    add_structural_class(name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic), kinds);
+}
+
+fn add_structural_class(class: VariantClass, kinds: &mut RecordKinds) {
+    let is_copy_number = CoverageClass::from_types(class.into()) == CoverageClass::CopyNumber;
+    // A caller of breakends reports each deletion and duplication as a junction.
+    if is_copy_number || class == VariantClass::Breakend {
+        kinds.insert(RecordKinds::COPY_NUMBER_VARIANT);
+    }
+    if !is_copy_number {
+        kinds.insert(RecordKinds::OTHER_STRUCTURAL_VARIANT);
+    }
+}
+
+/// Adds what the genotypes show to the outlines of consecutive records.
+pub(super) struct CallOutliner {
+    /// No record so far has had a [`RecordKinds::REFERENCE_CALL`].
+    seeks_reference_call: bool,
+    samples_snvs: bool,
+    column_count: usize,
+}
+
+impl CallOutliner {
+    pub fn new(decoder: &RecordDecoder<'_>) -> Self {
+        let column_count = decoder.sample_count as usize;
+        let is_enabled = decoder.measures_spans && column_count > 0;
+        Self {
+            seeks_reference_call: is_enabled,
+            samples_snvs: is_enabled && column_count <= MAX_SAMPLED_COLUMN_COUNT,
+            column_count,
+        }
+    }
+
+    #[inline(always)]
+    pub fn needs_genotypes(&self, outline: &RecordOutline) -> bool {
+        (self.samples_snvs && outline.has_snv)
+            || (self.seeks_reference_call && outline.kinds.contains(RecordKinds::VARIANT))
+    }
+
+    /// `outline` is that of `site`, and [`Self::needs_genotypes`].
+    pub fn add_genotypes(&mut self, site: &impl SiteFields, genotypes: &Genotypes, outline: &mut RecordOutline) {
+        if self.seeks_reference_call && has_reference_call(genotypes, self.column_count) {
+            outline.kinds.insert(RecordKinds::REFERENCE_CALL);
+            self.seeks_reference_call = false;
+        }
+        if self.seeks_reference_call && genotypes.has_uncalled_sample() {
+            outline.kinds.insert(RecordKinds::MISSING_CALL);
+        }
+        if self.samples_snvs
+            && genotypes.carriers.is_empty()
+            && site.is_passing()
+            && let (&[_], Some(&[alternate])) = (site.reference(), site.alternates().next())
+        {
+            let codes = (0..self.column_count).map(|column| encode_call(genotypes, column) << (2 * column)).sum();
+            outline.snv_calls = SnvCalls { alternate: alternate.to_ascii_uppercase(), codes };
+        }
+    }
+}
+
+/// Returns false for a record on which somebody carries another ALT than the first.
+fn has_reference_call(genotypes: &Genotypes, column_count: usize) -> bool {
+    let classes = [CallClass::Heterozygous, CallClass::Homozygous, CallClass::Hemizygous, CallClass::Uncalled];
+    let words = classes.into_iter().flat_map(|class| genotypes.get_bitmap(class));
+    genotypes.carriers.is_empty() && words.map(|word| word.count_ones() as usize).sum::<usize>() < column_count
+}
+
+/// See [`SnvCalls`].
+fn encode_call(genotypes: &Genotypes, column: usize) -> u32 {
+    let get_bit = |class| (genotypes.get_bitmap(class)[0] >> column & 1) as u32;
+    match genotypes.get_called_count(column) {
+        2 => 1 + get_bit(CallClass::Heterozygous) + 2 * get_bit(CallClass::Homozygous),
+        _ => 0,
+    }
+}
