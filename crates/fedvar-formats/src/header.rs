@@ -210,8 +210,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
             return Err(FormatError::LimitExceeded { subject: "the header's key count", limit: MAX_KEY_COUNT as u64 });
         }
     }
-    let find_key = |name: &str| keys.indexes.get(name).copied();
-    let layout = if is_bcf { RecordLayout::from_bcf_dictionary(find_key) } else { RecordLayout::Vcf };
+    let layout = if is_bcf { RecordLayout::from_bcf_dictionary(&keys.indexes) } else { RecordLayout::Vcf };
     Ok(Header { layout, sample_names, contigs, caller, compressed_size, end })
 }
 

@@ -1,5 +1,7 @@
 //! What registration pins about one variant file.
 
+use std::collections::{BTreeSet, HashMap};
+
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -85,12 +87,19 @@ pub enum FieldKey {
     /// ExpansionHunter's name of a tandem repeat.
     ExpansionId,
     MateId,
+    AlleleDepths,
+    GenotypeProbabilities,
+    ImputedDosage,
 }
 
-const FIELD_NAMES: [&str; 20] = [
+const FIELD_NAMES: [&str; 23] = [
     "GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID",
-    "END2", "POS2", "REPID", "MATEID",
+    "END2", "POS2", "REPID", "MATEID", "AD", "GP", "DS",
 ];
+/// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
+const FIRST_SUBSET_COUNT_INDEX: usize = 64;
+/// The start of an INFO key that counts the alleles of some people, such as gnomAD's `AC_joint`.
+pub const SUBSET_COUNT_PREFIX: &str = "AC_";
 
 impl FieldKey {
     #[inline(always)]
@@ -100,10 +109,26 @@ impl FieldKey {
 }
 
 impl RecordLayout {
-    /// `find_index` returns the dictionary index of a key's name.
-    pub fn from_bcf_dictionary(find_index: impl Fn(&str) -> Option<u32>) -> Self {
-        let [genotype_key, end_key, length_key, allele_count_key, other_keys @ ..] = FIELD_NAMES.map(find_index);
-        Self::Bcf { genotype_key, end_key, length_key, allele_count_key, other_keys: other_keys.into() }
+    /// `indexes` has the dictionary index of each key's name.
+    pub fn from_bcf_dictionary(indexes: &HashMap<&str, u32>) -> Self {
+        let [genotype_key, end_key, length_key, allele_count_key, other_keys @ ..] =
+            FIELD_NAMES.map(|name| indexes.get(name).copied());
+        let mut other_keys = Vec::from(other_keys);
+        let count_keys = indexes.iter().filter(|(name, _)| name.starts_with(SUBSET_COUNT_PREFIX));
+        let count_keys: BTreeSet<_> = count_keys.map(|(_, &index)| Some(index)).collect();
+        if !count_keys.is_empty() {
+            other_keys.resize(FIRST_SUBSET_COUNT_INDEX, None);
+            other_keys.extend(count_keys);
+        }
+        Self::Bcf { genotype_key, end_key, length_key, allele_count_key, other_keys }
+    }
+
+    /// Returns whether the BCF key with `dictionary_index` starts with [`SUBSET_COUNT_PREFIX`].
+    pub fn is_subset_count(&self, dictionary_index: u32) -> bool {
+        let Self::Bcf { other_keys, .. } = self else { return false };
+        other_keys
+            .get(FIRST_SUBSET_COUNT_INDEX..)
+            .is_some_and(|keys| keys.binary_search(&Some(dictionary_index)).is_ok())
     }
 
     /// Returns the dictionary index of `key`, if this is a BCF file that declares it.

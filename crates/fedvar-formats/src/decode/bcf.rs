@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use fedvar_protocol::file::{FieldKey, RecordLayout};
+use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
 use super::fields::{
-    MAX_ALLELE_COUNT, SUPPORT_KEYS, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
+    MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
 };
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
@@ -86,8 +87,10 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
     let decoder = collector.decoder;
     let (mut shared, mut fields) = (Vec::new(), Vec::new());
     let has_key = |key| decoder.layout.get_bcf_key(key).is_some();
-    let (needs_fields, has_lengths) =
-        (has_key(FieldKey::LocalGenotype) || has_key(FieldKey::Depth), has_key(FieldKey::BlockLength));
+    let (needs_fields, has_lengths) = (
+        has_key(FieldKey::LocalGenotype) || ReadSupport::KEYS.into_iter().any(has_key),
+        has_key(FieldKey::BlockLength),
+    );
     while stream.read_until(PREFIX_SIZE)? {
         let reason = "a BCF record does not have the contig that the index names and the samples of the header";
         let prefix = RecordPrefix::parse(stream.data(), decoder).ok_or(FormatError::UnreadableRecord(reason))?;
@@ -234,16 +237,17 @@ impl SampleFields for BcfSamples<'_> {
         }
     }
 
-    fn for_each_zero(&self, key: FieldKey, mut visit: impl FnMut(usize)) {
-        self.for_each_number(key, |column, index, number| {
-            if index == 0 && number == 0.0 {
-                visit(column);
-            }
-        });
-    }
-
-    fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
-        SUPPORT_KEYS.into_iter().for_each(|key| self.for_each_zero(key, |column| called_counts[column] = 0));
+    fn for_each_sample_without_reads(&self, visit: impl FnMut(usize)) {
+        let mut samples = SmallVec::<[ReadSupport; 4]>::new();
+        for key in ReadSupport::KEYS {
+            self.for_each_number(key, |column, _, number| {
+                if column >= samples.len() {
+                    samples.resize(2 * column + 1, ReadSupport::default());
+                }
+                samples[column].add_value(key, number == 0.0);
+            });
+        }
+        (0..samples.len()).filter(|&column| samples[column].lacks_reads()).for_each(visit);
     }
 }
 
@@ -339,6 +343,12 @@ fn visit_numbers(value_type: ValueType, bytes: &[u8], mut visit: impl FnMut(usiz
     Some(())
 }
 
+fn parse_integers((value_type, bytes): (ValueType, &[u8])) -> Option<Vec<Option<i64>>> {
+    let mut values = Vec::new();
+    visit_numbers(value_type, bytes, |_, number| values.push(number.map(|number| number as i64)))?;
+    Some(values)
+}
+
 struct BcfSite<'a> {
     prefix: RecordPrefix,
     layout: &'a RecordLayout,
@@ -406,9 +416,15 @@ impl SiteFields for BcfSite<'_> {
     }
 
     fn parse_info_values(&self, key: FieldKey) -> Option<Vec<Option<i64>>> {
-        let ((value_type, bytes), mut values) = (self.find_info(key)?, Vec::new());
-        visit_numbers(value_type, bytes, |_, number| values.push(number.map(|number| number as i64)))?;
-        Some(values)
+        parse_integers(self.find_info(key)?)
+    }
+
+    fn for_each_subset_count(&self, visit: impl FnMut(Vec<Option<i64>>)) {
+        let mut reader = self.info;
+        let entries =
+            (0..self.prefix.info_count).map_while(|_| read_integer(&mut reader).zip(read_vector(&mut reader)));
+        let entries = entries.filter(|&(key, _)| self.layout.is_subset_count(key));
+        entries.filter_map(|(_, vector)| parse_integers(vector)).for_each(visit);
     }
 
     fn get_info_text(&self, key: FieldKey) -> Option<&[u8]> {

@@ -256,7 +256,7 @@ impl<'a> RecordCollector<'a> {
             || self.call_outliner.needs_genotypes(&record.outline)
             || is_invariant
             || !self.junctions.is_empty()
-            || decoder.measures_spans && record.is_reference_block
+            || decoder.measures_spans && (record.is_reference_block || has_variant)
             || is_selected && record.has_symbolic_allele;
         if !needs_fields && !is_selected {
             return Ok(NextStep::Skip);
@@ -356,7 +356,11 @@ impl<'a> RecordCollector<'a> {
                 }
                 let parse_info = || SymbolicInfo::parse(site, decoder.contig_name, self.position_offset);
                 let info = symbolic_info.take().map_or_else(parse_info, Ok)?;
-                fields = symbolic_info.insert(info).get_fields(id, index, self.record.alternate_count);
+                let info = symbolic_info.insert(info);
+                if info.is_copy_neutral(id, index, self.record.alternate_count) {
+                    continue;
+                }
+                fields = info.get_fields(id, index, self.record.alternate_count);
                 self.record.has_symbolic_allele = true;
             }
             let Some(mut allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
@@ -441,9 +445,12 @@ impl<'a> RecordCollector<'a> {
             self.complete_outline(record.get_span_kind(samples), false, false);
             return Ok(());
         }
+        // A whole read refuses each GT that a query could fail on.
+        let is_counted = !self.selected_alleles.is_empty()
+            || self.decoder.measures_spans && record.outline.kinds.contains(RecordKinds::VARIANT);
         let has_genotypes = match scan_calls(samples, self.genotypes) {
             Ok(has_genotypes) => has_genotypes,
-            Err(error) if !self.selected_alleles.is_empty() || matches!(error, GenotypeError::ColumnCount { .. }) => {
+            Err(error) if is_counted || matches!(error, GenotypeError::ColumnCount { .. }) => {
                 return Err(describe_invalid_record(site.position(), error));
             }
             // Nothing is counted from this record, so a malformed GT is merely no call.
@@ -458,7 +465,7 @@ impl<'a> RecordCollector<'a> {
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
             self.read_other_fields(site, samples, has_genotypes)?;
         } else {
-            if has_genotypes {
+            if has_genotypes && !self.decoder.intervals.is_empty() {
                 self.remove_calls_without_reads(samples);
             }
             self.store_alleles(site, has_genotypes)?;
@@ -469,11 +476,11 @@ impl<'a> RecordCollector<'a> {
         Ok(())
     }
 
-    /// A joint caller writes `0/0` with DP 0 for a sample without reads.
+    /// A joint caller writes `0/0` with DP 0 or GQ 0 for a sample without reads.
     #[inline]
     fn remove_calls_without_reads(&mut self, samples: &impl SampleFields) {
         let mut columns = Vec::new();
-        samples.for_each_zero(FieldKey::Depth, |column| columns.push(column));
+        samples.for_each_sample_without_reads(|column| columns.push(column));
         if !columns.is_empty() {
             self.genotypes.remove_reference_calls(&columns);
         }
@@ -569,7 +576,7 @@ impl<'a> RecordCollector<'a> {
             samples.for_each_block_length(|column, length| ends[column] = span.end.min(span.start + length - 1));
         }
         if kind != SpanKind::Line {
-            samples.remove_unsupported_calls(&mut self.called_counts);
+            samples.for_each_sample_without_reads(|column| self.called_counts[column] = 0);
         }
         self.last_span_indexes.resize(sample_count, usize::MAX);
         let is_structural =

@@ -34,6 +34,9 @@ pub(super) trait SiteFields {
 
     fn get_info_text(&self, key: FieldKey) -> Option<&[u8]>;
 
+    /// Passes the values of each numeric INFO key that starts with `AC_` to `visit`.
+    fn for_each_subset_count(&self, visit: impl FnMut(Vec<Option<i64>>));
+
     /// Returns INFO/END, unless it is missing or not a position.
     fn parse_end(&self) -> Option<u64>;
 
@@ -51,8 +54,8 @@ pub(super) trait SampleFields {
     /// Passes each number of `key` that is not missing to `visit`, after its column and its index in that column.
     fn for_each_number(&self, key: FieldKey, visit: impl FnMut(usize, usize, f64));
 
-    /// Passes the column of each sample whose value of `key` is 0 to `visit`.
-    fn for_each_zero(&self, key: FieldKey, visit: impl FnMut(usize));
+    /// Passes the column of each sample for which [`ReadSupport::lacks_reads`] holds to `visit`.
+    fn for_each_sample_without_reads(&self, visit: impl FnMut(usize));
 
     /// Passes each positive LEN to `visit`, after its column.
     fn for_each_block_length(&self, mut visit: impl FnMut(usize, u64)) {
@@ -66,13 +69,42 @@ pub(super) trait SampleFields {
         self.for_each_block_length(|_, length| max_length = max_length.max(Some(length)));
         max_length
     }
-
-    /// Sets the entry of `called_counts` to 0 for each sample with a value of 0 for one of [`SUPPORT_KEYS`].
-    fn remove_unsupported_calls(&self, called_counts: &mut [u8]);
 }
 
-/// A reference block is no call if one of these is 0.
-pub(super) const SUPPORT_KEYS: [FieldKey; 3] = [FieldKey::GenotypeQuality, FieldKey::Depth, FieldKey::MinDepth];
+/// What the FORMAT fields of one sample state about its reads.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReadSupport {
+    has_zero: bool,
+    has_depth: bool,
+    /// `None` without allele depths.
+    has_allele_reads: Option<bool>,
+    is_imputed: bool,
+}
+
+impl ReadSupport {
+    pub const KEYS: [FieldKey; 6] = {
+        use FieldKey::*;
+        [Depth, GenotypeQuality, MinDepth, AlleleDepths, GenotypeProbabilities, ImputedDosage]
+    };
+
+    /// Adds a value, which is not missing, of one of [`Self::KEYS`].
+    #[inline]
+    pub fn add_value(&mut self, key: FieldKey, is_zero: bool) {
+        match key {
+            FieldKey::AlleleDepths => self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero)),
+            FieldKey::GenotypeProbabilities | FieldKey::ImputedDosage => self.is_imputed = true,
+            _ => self.has_zero |= is_zero,
+        }
+        self.has_depth |= key == FieldKey::Depth;
+    }
+
+    /// Returns whether a reference call is only the caller's default. An imputed one needs no reads.
+    #[inline]
+    pub fn lacks_reads(self) -> bool {
+        let has_zero_allele_depth = !self.has_depth && self.has_allele_reads == Some(false);
+        (self.has_zero || has_zero_allele_depth) && !self.is_imputed
+    }
+}
 
 /// Returns `Some(None)` for a missing value, as VCF, R and Python write it, and `None` for other text.
 #[inline]
@@ -110,15 +142,21 @@ pub(super) fn restore_brackets<'a>(site: &impl SiteFields, alternate: &'a str) -
     if is_structural { format!("<{alternate}>").into() } else { alternate.into() }
 }
 
-/// Returns INFO/AC of a record whose calls are not counted. Tools derive AC=0 and AN=0 from missing genotypes, which
-/// is no count.
+/// Returns INFO/AC of a record whose calls are not counted, or else the highest count in any subset of its people.
+/// Tools derive AC=0 and AN=0 from missing genotypes, which is no count.
 pub(super) fn parse_allele_counts(site: &impl SiteFields) -> Vec<Option<i64>> {
     let parse_values = |key| site.parse_info_values(key).unwrap_or_default();
     if parse_values(FieldKey::AlleleNumber) == [Some(0)] {
         return Vec::new();
     }
+    let mut counts = parse_values(FieldKey::AlleleCount);
+    if counts.is_empty() {
+        site.for_each_subset_count(|subset_counts| {
+            counts.resize(counts.len().max(subset_counts.len()), None);
+            counts.iter_mut().zip(subset_counts).for_each(|(count, subset_count)| *count = subset_count.max(*count));
+        });
+    }
     // A tool that splits a record can copy all its values to each line.
-    let counts = parse_values(FieldKey::AlleleCount);
     let is_ambiguous = counts.len() > site.alternates().count() && counts.iter().any(|&count| count != Some(0));
     if is_ambiguous { Vec::new() } else { counts }
 }
@@ -154,6 +192,7 @@ pub(super) struct SymbolicInfo<'a> {
     end: Option<u64>,
     lengths: Vec<Option<i64>>,
     declared_type: Option<&'a str>,
+    copy_numbers: Vec<Option<i64>>,
 }
 
 impl<'a> SymbolicInfo<'a> {
@@ -171,7 +210,18 @@ impl<'a> SymbolicInfo<'a> {
             end: site.parse_end().filter(|_| ends_on_contig).map(|end| end + position_offset),
             lengths: parse_values(FieldKey::Length)?,
             declared_type: get_text(FieldKey::Type),
+            copy_numbers: site.parse_info_values(FieldKey::CopyNumber).unwrap_or_default(),
         })
+    }
+
+    /// Returns whether the ALT with the symbolic `id` is a `<CNV>` that has as many copies as the reference.
+    ///
+    /// INFO/CN counts the copies of one allele from VCF 4.4, and of both before. Only a list shows the former.
+    pub fn is_copy_neutral(&self, id: &str, alternate_index: usize, alternate_count: usize) -> bool {
+        let has_allele_copy_numbers =
+            self.copy_numbers.len() == alternate_count && self.copy_numbers.iter().any(|&number| number != Some(1));
+        let is_neutral_allele = has_allele_copy_numbers && self.copy_numbers[alternate_index] == Some(1);
+        id == "CNV" && (is_neutral_allele || matches!(self.declared_type, Some("NEUTR" | "NEUTRAL")))
     }
 
     /// Returns the values that apply to the ALT with the symbolic `id`.

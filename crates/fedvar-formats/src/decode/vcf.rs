@@ -1,13 +1,14 @@
 //! Frames and parses VCF lines.
 
 use fedvar_genome::interval::MAX_POSITION;
-use fedvar_protocol::file::FieldKey;
+use fedvar_protocol::file::{FieldKey, SUBSET_COUNT_PREFIX};
 use memchr::memchr;
+use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
 use super::columns::ColumnSplitter;
 use super::fields::{
-    SUPPORT_KEYS, SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position,
+    ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position,
 };
 use super::stream::DataStream;
 use crate::genotypes::{GenotypeError, Genotypes};
@@ -73,7 +74,7 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
         return Err(describe_invalid_record(position, "it has fewer than 8 columns"));
     };
     let (keys, sample_count) = (columns.next().unwrap_or_default(), collector.decoder.sample_count as usize);
-    let samples = VcfSamples { keys, columns: columns.remainder(), sample_count };
+    let samples = VcfSamples { keys, columns: strip_excess_tabs(columns.remainder(), sample_count), sample_count };
     // A whole read checks every line, and not only those whose samples it needs. Two records on one line would hide
     // the second from every query.
     if collector.decoder.measures_spans {
@@ -91,6 +92,17 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
         collector.read_samples(&site, &site.samples)?;
     }
     Ok(next_step)
+}
+
+/// Removes the tabs that end `columns`, except those of empty columns among the first `sample_count`.
+#[inline]
+fn strip_excess_tabs(columns: &[u8], sample_count: usize) -> &[u8] {
+    let trailing_count = columns.iter().rev().take_while(|&&byte| byte == b'\t').count();
+    if trailing_count == 0 {
+        return columns;
+    }
+    let excess_count = memchr::memchr_iter(b'\t', columns).count().saturating_sub(sample_count);
+    &columns[..columns.len() - trailing_count.min(excess_count)]
 }
 
 struct VcfSamples<'a> {
@@ -137,36 +149,28 @@ impl SampleFields for VcfSamples<'_> {
         }
     }
 
-    fn for_each_zero(&self, key: FieldKey, mut visit: impl FnMut(usize)) {
-        let Some(key_index) = self.find_key(key) else { return };
-        for (column, fields) in
-            ColumnSplitter::new(self.columns).into_iter().flatten().take(self.sample_count).enumerate()
-        {
-            if fields.split(|&byte| byte == b':').nth(key_index).is_some_and(is_zero) {
+    /// Most records get here, so it parses only the samples with a field that starts with 0, other than GT and PL.
+    fn for_each_sample_without_reads(&self, mut visit: impl FnMut(usize)) {
+        let find_key = |name: &[u8]| ReadSupport::KEYS.into_iter().find(|key| key.name().as_bytes() == name);
+        let mut keys: SmallVec<[_; 16]> = self.keys.split(|&byte| byte == b':').map(find_key).collect();
+        keys.truncate(keys.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
+        let samples = ColumnSplitter::new(self.columns).filter(|_| !keys.is_empty()).into_iter().flatten();
+        for (column, fields) in samples.take(self.sample_count).enumerate() {
+            let values = keys.iter().zip(fields.split(|&byte| byte == b':'));
+            let values = values.filter_map(|(&key, text)| Some((key?, text)));
+            if !values.clone().any(|(_, text)| text.starts_with(b"0")) {
+                continue;
+            }
+            let mut support = ReadSupport::default();
+            for (key, text) in values {
+                let numbers = text.split(|&byte| byte == b',').filter_map(|text| parse_number(text).flatten());
+                numbers.for_each(|number| support.add_value(key, number == 0.0));
+            }
+            if support.lacks_reads() {
                 visit(column);
             }
         }
     }
-
-    /// Most records of a gVCF get here, so it makes one pass over each column for all keys.
-    fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
-        let samples = ColumnSplitter::new(self.columns).into_iter().flatten();
-        for (fields, called_count) in samples.zip(called_counts) {
-            let is_support_key = |index| {
-                let name = self.keys.split(|&byte| byte == b':').nth(index);
-                SUPPORT_KEYS.iter().any(|key| Some(key.name().as_bytes()) == name)
-            };
-            let mut values = fields.split(|&byte| byte == b':').enumerate();
-            if values.any(|(index, text)| is_zero(text) && is_support_key(index)) {
-                *called_count = 0;
-            }
-        }
-    }
-}
-
-#[inline]
-fn is_zero(text: &[u8]) -> bool {
-    matches!(text, [b'0'] | [b'0', b'.' | b'0', ..]) && parse_number(text) == Some(Some(0.0))
 }
 
 /// Parses decimal digits, which can follow a plus sign.
@@ -220,6 +224,12 @@ impl SiteFields for VcfSite<'_> {
     fn get_info_text(&self, key: FieldKey) -> Option<&[u8]> {
         let mut entries = self.info.split(|&byte| byte == b';');
         entries.find_map(|entry| entry.strip_prefix(key.name().as_bytes())?.strip_prefix(b"="))
+    }
+
+    fn for_each_subset_count(&self, visit: impl FnMut(Vec<Option<i64>>)) {
+        let entries = self.info.split(|&byte| byte == b';');
+        let entries = entries.filter(|entry| entry.starts_with(SUBSET_COUNT_PREFIX.as_bytes()));
+        entries.filter_map(|entry| parse_number_list(&entry[memchr(b'=', entry)? + 1..])).for_each(visit);
     }
 
     fn parse_end(&self) -> Option<u64> {

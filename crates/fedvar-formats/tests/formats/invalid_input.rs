@@ -33,11 +33,11 @@ fn write_file(header: &[u8], records: &[(&[u8], Interval)], block_size: usize) -
     )
 }
 
-fn write_lines(lines: &str) -> IndexedFile {
+pub fn write_lines(lines: &str) -> IndexedFile {
     write_file(HEADER.as_bytes(), &[(lines.replace(' ', "\t").as_bytes(), Interval::new(1, 1))], 16)
 }
 
-fn decode_file(file: &IndexedFile) -> Result<Records> {
+pub fn decode_file(file: &IndexedFile) -> Result<Records> {
     let range = file.index.list_contigs()[0].range;
     file.create_decoder("1").decode_range(range, file.read_bytes(range)?)
 }

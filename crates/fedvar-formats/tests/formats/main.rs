@@ -12,4 +12,5 @@ mod people_model;
 mod properties;
 mod random_vcf;
 mod real_files;
+mod record_fields;
 mod summaries;

@@ -210,12 +210,12 @@ fn create_variant(position: u64, reference: &str, alternate: &str) -> Variant {
     Variant { position, reference: reference.into(), alternate: alternate.into(), end }
 }
 
-/// Returns the GT among a sample's `fields`. One without an ALT is missing if its DP is 0.
+/// Returns the GT among a sample's `fields`. One without an ALT is missing if its DP, GQ or MIN_DP is 0.
 fn parse_genotype<'a>(keys: &str, fields: &'a str) -> &'a str {
     let get_value = |key| keys.split(':').zip(fields.split(':')).find(|value| value.0 == key).map(|value| value.1);
     let genotype = get_value("GT").unwrap_or(".");
     let has_alternate = genotype.split(['/', '|']).any(|allele| !["", ".", "0"].contains(&allele));
-    if get_value("DP") == Some("0") && !has_alternate { "." } else { genotype }
+    if ["DP", "GQ", "MIN_DP"].map(get_value).contains(&Some("0")) && !has_alternate { "." } else { genotype }
 }
 
 /// Returns `<DUP>` for `G<DUP>`, and gives the chromosome of a breakend's mate the prefix `chr`.

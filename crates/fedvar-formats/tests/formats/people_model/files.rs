@@ -104,8 +104,8 @@ impl Call {
         }
     }
 
-    fn from_line(values: &SampleValues, keys: &[&str], alternates: &[&str]) -> Self {
-        let lacks_reads = keys.contains(&"DP") && values.quality == Some(0);
+    fn from_line(values: &SampleValues, alternates: &[&str]) -> Self {
+        let lacks_reads = values.quality == Some(0);
         let mut called_indexes = values.genotype.iter().flatten();
         match values.copy_number {
             _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => Self::from_alleles(&values.genotype),
@@ -189,7 +189,7 @@ impl Record {
             is_passing,
             variants: (1..).zip(alternates.iter().map(create_variant)).filter(|_| !is_ignored).collect(),
             is_uncounted_evidence: lacks_genotypes,
-            calls: values.iter().map(|values| Call::from_line(values, keys, alternates)).collect(),
+            calls: values.iter().map(|values| Call::from_line(values, alternates)).collect(),
             text: format!("{reference}\t{}\t.\t{filter}\t{info}{samples}", alternates.join(",")),
         }
     }
