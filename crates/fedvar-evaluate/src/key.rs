@@ -2,6 +2,7 @@
 //! and the alleles unless the flags hold them.
 
 use compact_str::CompactString;
+use fedvar_genome::ambiguity::select_affected_bases;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
@@ -47,6 +48,18 @@ impl<'a> RowKey<'a> {
     #[inline]
     pub fn new(variant: &'a Variant, attributes: VariantAttributes) -> Self {
         Self { span: variant.span(), reference: &variant.reference, alternate: &variant.alternate, attributes }
+    }
+
+    /// See [`fedvar_genome::ambiguity::compute_certain_interval`].
+    #[inline(always)]
+    pub fn get_certain_interval(&self) -> Interval {
+        self.attributes.extend_span(self.span)
+    }
+
+    /// See [`fedvar_genome::ambiguity::compute_affected_bases`].
+    #[inline]
+    pub fn get_affected_bases(&self) -> Interval {
+        select_affected_bases(self.get_certain_interval(), self.reference, self.alternate)
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 pub mod allele_spelling;
+pub mod ambiguity;
 pub mod assembly;
 pub mod assembly_names;
 pub mod bed;

@@ -1,16 +1,16 @@
 //! Decides which records are a queried variant, and which may be the same allele in another spelling.
 
+mod structural;
+
+pub(crate) use self::structural::MAX_BREAKPOINT_DISTANCE;
+use self::structural::{StructuralEvent, compute_max_shift, is_near, matches_structural_allele, widen_interval};
 use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
 use crate::interval::Interval;
-use crate::normalize::{
-    AlleleKind, ContigSequence, classify_allele, compute_search_interval, get_symbolic_id, is_base, matches_bases,
-};
+use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_spelled_inversion};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 
-/// The largest distance between two calls of one breakpoint.
-pub(crate) const MAX_BREAKPOINT_DISTANCE: u64 = 100;
 /// Bound the search for the start of a tandem repeat, where left-alignment puts the indels of that repeat.
 const MAX_REPEAT_PERIOD: u64 = 1000;
 const MAX_REPEAT_LENGTH: usize = 10_000;
@@ -129,20 +129,7 @@ impl<'a> VariantMatcher<'a> {
         if !is_on_contig {
             return None;
         }
-        let is_same_event = match StructuralEvent::from_variant(variant, class, attributes, self.sequence) {
-            Some(event) => self.is_same_event(variant, event, mate_position),
-            None => self.event.filter(|_| !self.class.is_spelled()).is_some_and(|mut event| {
-                // A query without a length includes the shortest structural variant of its type.
-                if event.length.is_none() {
-                    event.length = Some(MIN_STRUCTURAL_LENGTH);
-                    if event.event_type != EventType::Insertion {
-                        event.span = Interval::new(event.span.start, event.span.start + MIN_STRUCTURAL_LENGTH);
-                    }
-                }
-                let repeat_span = compute_repeat_span(variant, class, self.sequence);
-                Self::is_same_small_variant(variant, class, repeat_span, self.query, event)
-            }),
-        };
+        let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position);
         let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
         let is_indel_component = self.is_short_mnv()
             && matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion)
@@ -199,82 +186,6 @@ impl<'a> VariantMatcher<'a> {
             .iter()
             .all(|allele| allele.bytes().zip(variant.position..).all(is_valid))
     }
-
-    /// `mate_position` is that of a queried breakend whose mate is on its own contig.
-    fn is_same_event(&self, variant: &Variant, record: StructuralEvent, mate_position: Option<u64>) -> bool {
-        let Some(query) = self.event else {
-            return Self::is_same_small_variant(self.query, self.class, self.repeat_span, variant, record);
-        };
-        // Either can be written anywhere in its repeat, so each is also compared where a breakpoint is nearest.
-        let pairs = [
-            (query, record),
-            (query.shift_towards(record.span.start), record.shift_towards(query.span.start)),
-            (query.shift_towards(record.span.start.saturating_sub(query.span.base_count() - 1)), record),
-        ];
-        pairs.into_iter().any(|(query, record)| self.is_same_placed_event(variant, query, record, mate_position))
-    }
-
-    /// An imprecise call of a small variant can be longer than the true one, or symbolic.
-    fn is_same_small_variant(
-        small: &Variant,
-        class: VariantClass,
-        repeat_span: Interval,
-        structural: &Variant,
-        event: StructuralEvent,
-    ) -> bool {
-        let length = small.reference.len().abs_diff(small.alternate.len()) as u64;
-        let event_type = match (class, event.event_type) {
-            (VariantClass::Mnv, EventType::Inversion) => {
-                return event.length.is_some() && has_reciprocal_overlap(small.span(), event.span);
-            }
-            (VariantClass::ShortInsertion, EventType::Insertion) => {
-                return classify_allele(&structural.alternate) == AlleleKind::Symbolic
-                    && event.length.is_some_and(|inserted_length| inserted_length <= 2 * length)
-                    && event.span.overlaps(repeat_span);
-            }
-            (VariantClass::ShortDeletion, _) => EventType::Deletion,
-            (VariantClass::ShortInsertion, _) => EventType::Duplication,
-            _ => return false,
-        };
-        let max_start = repeat_span.end.saturating_sub(length).max(small.position);
-        let start = event.span.start.clamp(small.position, max_start);
-        [event_type, EventType::CopyNumber, EventType::Other].contains(&event.event_type)
-            && event.length.is_some()
-            && has_reciprocal_overlap(Interval::new(start, start + length), event.span)
-    }
-
-    fn is_same_placed_event(
-        &self,
-        variant: &Variant,
-        query: StructuralEvent,
-        record: StructuralEvent,
-        mate_position: Option<u64>,
-    ) -> bool {
-        use EventType::*;
-        let is_start_near = is_near(query.span.start, record.span.start);
-        let is_same_locus = match query.length.and(record.length) {
-            // A stated end can be in another unit or assembly, so it does not rule out a call at the same position.
-            Some(_) if self.stated_end.is_some() && variant.position == self.query.position => true,
-            Some(_) => has_reciprocal_overlap(query.span, record.span),
-            None => is_start_near,
-        };
-        match (query.event_type, record.event_type) {
-            (_, Breakend) => is_start_near || is_near(query.span.end, record.span.start),
-            (Breakend, _) => mate_position.is_some_and(|position| {
-                is_near(position.min(query.span.start), record.span.start)
-                    && is_near(position.max(query.span.start), record.span.end)
-            }),
-            (Insertion, Insertion) => is_start_near,
-            (Duplication, Insertion) => can_insert_copy(record, query),
-            (Insertion, Duplication) => can_insert_copy(query, record),
-            (Insertion, CopyNumber) => query.length.is_some() && can_insert_copy(query, record),
-            (Deletion | Duplication, CopyNumber) | (CopyNumber, Deletion | Duplication) => is_same_locus,
-            (Other, Other) => is_same_locus && get_type_name(self.query) == get_type_name(variant),
-            (Insertion, Other) => is_same_locus || query.length.is_some() && can_insert_copy(query, record),
-            (Other, _) | (_, Other) => is_same_locus,
-            (query_type, record_type) => is_same_locus && query_type == record_type,
-        }
-    }
 }
 
 /// Returns which of `components`, all of which exist and are a [`Relation::Component`] of `query`, are related:
@@ -308,67 +219,6 @@ fn is_balanced_pair(left: &Variant, right: &Variant) -> bool {
         && (left.position, &left.reference, &left.alternate) != (right.position, &right.alternate, &right.reference)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum EventType {
-    Deletion,
-    Duplication,
-    CopyNumber,
-    Insertion,
-    Inversion,
-    Breakend,
-    Other,
-}
-
-/// A structural variant, independent of whether it is symbolic or spelled out.
-#[derive(Clone, Copy)]
-struct StructuralEvent {
-    event_type: EventType,
-    span: Interval,
-    /// `None` for a symbolic allele without an end, or a symbolic insertion without SVLEN.
-    length: Option<u64>,
-    /// See [`compute_max_shift`].
-    max_shift: u64,
-}
-
-impl StructuralEvent {
-    fn from_variant(
-        variant: &Variant,
-        class: VariantClass,
-        attributes: VariantAttributes,
-        sequence: Option<&dyn ContigSequence>,
-    ) -> Option<Self> {
-        use VariantClass::*;
-        let span_length = Some(variant.end - variant.position).filter(|&length| length > 0);
-        let inserted_length = (variant.alternate.len() as u64).checked_sub(variant.reference.len() as u64);
-        let (event_type, length) = match class {
-            Mnv if is_spelled_inversion(&variant.reference, &variant.alternate) => (EventType::Inversion, span_length),
-            Snv | Mnv | ShortInsertion | ShortDeletion | ShortComplex => return None,
-            LongInsertion => (EventType::Insertion, inserted_length),
-            LongComplex if inserted_length.is_some() => (EventType::Insertion, inserted_length),
-            LongDeletion | LongComplex | SymbolicDeletion => (EventType::Deletion, span_length),
-            SymbolicInsertion => (EventType::Insertion, attributes.get_insertion_length()),
-            Duplication => (EventType::Duplication, span_length),
-            Inversion => (EventType::Inversion, span_length),
-            CopyNumber => (EventType::CopyNumber, span_length),
-            Breakend => (EventType::Breakend, None),
-            OtherSymbolic => (EventType::Other, span_length),
-        };
-        Some(Self { event_type, span: variant.span(), length, max_shift: compute_max_shift(variant, sequence) })
-    }
-
-    /// Returns the equivalent event whose start is nearest to `position`.
-    fn shift_towards(self, position: u64) -> Self {
-        let shift = position.saturating_sub(self.span.start).min(self.max_shift);
-        let span = Interval::new(self.span.start + shift, self.span.end + shift);
-        Self { span, max_shift: self.max_shift - shift, ..self }
-    }
-}
-
-/// Returns how much further right a left-aligned insertion or deletion can be written, and 0 for other variants.
-fn compute_max_shift(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> u64 {
-    compute_search_interval(variant, sequence).end.saturating_sub(variant.position + 1)
-}
-
 /// Returns the union of the spans of all spellings of `variant`. That of an insertion includes the next base.
 fn compute_repeat_span(variant: &Variant, class: VariantClass, sequence: Option<&dyn ContigSequence>) -> Interval {
     use VariantClass::*;
@@ -389,18 +239,6 @@ fn count_periodic_bases(sequence: &dyn ContigSequence, position: u64, period: u6
     (period + 1..position).rev().take(MAX_REPEAT_LENGTH).take_while(is_repeated).count() as u64
 }
 
-fn matches_structural_allele(query: &str, alternate: &str) -> bool {
-    if let Some((query_id, id)) = get_symbolic_id(query).zip(get_symbolic_id(alternate)) {
-        return id.strip_prefix(query_id).is_some_and(|subtype| subtype.is_empty() || subtype.starts_with(':'));
-    }
-    let parse = |allele| Breakend::parse(allele).filter(|_| classify_allele(allele) == AlleleKind::Breakend);
-    query == alternate || parse(query).zip(parse(alternate)).is_some_and(|(left, right)| left.is_equivalent(&right))
-}
-
-fn get_type_name(variant: &Variant) -> Option<&str> {
-    get_symbolic_id(&variant.alternate)?.split(':').next()
-}
-
 /// Returns whether the substitution `outer` writes the ALT of the substitution `inner` at its position.
 fn contains_substitution(outer: &Variant, inner: &Variant) -> bool {
     let offset = inner.position.checked_sub(outer.position);
@@ -415,22 +253,4 @@ fn has_equal_shared_bases(left: &Variant, right: &Variant) -> bool {
     let [left_bases, right_bases] =
         [left, right].map(|variant| variant.alternate.bytes().skip((start - variant.position) as usize));
     left_bases.zip(right_bases).all(|(left_base, right_base)| left_base == right_base)
-}
-
-fn can_insert_copy(insertion: StructuralEvent, duplication: StructuralEvent) -> bool {
-    let position = insertion.span.start;
-    let is_too_short = insertion.length.zip(duplication.length).is_some_and(|(inserted, copied)| 2 * inserted < copied);
-    widen_interval(duplication.span).contains(Interval::new(position, position)) && !is_too_short
-}
-
-fn has_reciprocal_overlap(left: Interval, right: Interval) -> bool {
-    left.intersect(right).is_some_and(|shared| 2 * shared.base_count() >= left.base_count().max(right.base_count()))
-}
-
-fn is_near(left: u64, right: u64) -> bool {
-    left.abs_diff(right) <= MAX_BREAKPOINT_DISTANCE
-}
-
-fn widen_interval(interval: Interval) -> Interval {
-    interval.extend_left(MAX_BREAKPOINT_DISTANCE).extend_right(MAX_BREAKPOINT_DISTANCE)
 }

@@ -3,6 +3,7 @@
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
+use crate::ambiguity::compute_repeat_extension;
 use crate::breakend::Breakend;
 use crate::interval::Interval;
 use crate::variant::{Variant, VariantAttributes};
@@ -81,6 +82,7 @@ pub struct SpanFields {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NormalizedAllele {
     pub variant: Variant,
+    pub attributes: VariantAttributes,
     /// The record's POS minus `variant.position`, or 0 if the variant did not move left of POS.
     pub left_shift: u64,
 }
@@ -114,9 +116,9 @@ pub fn normalize_allele(
     sequence: Option<&dyn ContigSequence>,
 ) -> Option<NormalizedAllele> {
     if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate.as_bytes()) {
-        return Some(NormalizedAllele { variant, left_shift: 0 });
+        return Some(NormalizedAllele { variant, attributes: VariantAttributes::default(), left_shift: 0 });
     }
-    let kind = classify_allele(alternate);
+    let (kind, mut attributes) = (classify_allele(alternate), span_fields.attributes);
     let mut variant = Variant {
         position,
         reference: CompactString::from(reference).to_ascii_uppercase(),
@@ -145,12 +147,14 @@ pub fn normalize_allele(
                 }
                 trim_alleles(&mut variant);
                 left_align(&mut variant, sequence);
+                attributes =
+                    VariantAttributes::from_repeat_extension(compute_repeat_extension(&variant, Some(sequence)));
             }
         }
         _ => {}
     }
     let left_shift = position.saturating_sub(variant.position);
-    Some(NormalizedAllele { variant, left_shift })
+    Some(NormalizedAllele { variant, attributes, left_shift })
 }
 
 /// Upper-cases the bases of a breakend and keeps the spelling of its mate.

@@ -22,7 +22,8 @@ impl Variant {
     }
 }
 
-/// What a record states about a symbolic ALT beyond its [`Variant`]. The default states nothing.
+/// What is known beyond a [`Variant`]: the INFO values of a symbolic ALT, or the repeat of an indel. The default
+/// states nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VariantAttributes(u32);
 
@@ -38,6 +39,8 @@ const DECLARED_CLASSES: [VariantClass; 6] = [
 /// The class is in the low bits, and the length of an insertion in the others.
 const CLASS_BIT_COUNT: u32 = 3;
 const CLASS_MASK: u32 = (1 << CLASS_BIT_COUNT) - 1;
+/// In place of a class: the other bits are a result of [`crate::ambiguity::compute_repeat_extension`].
+const REPEAT_TAG: u32 = CLASS_MASK;
 /// It exceeds every known length, so that the length of merged lines is unknown if that of one is.
 const UNKNOWN_LENGTH: u32 = u32::MAX >> CLASS_BIT_COUNT;
 
@@ -53,6 +56,24 @@ impl VariantAttributes {
             _ => 0,
         };
         Self(length << CLASS_BIT_COUNT | class_index.map_or(0, |index| index as u32 + 1))
+    }
+
+    pub fn from_repeat_extension(base_count: u64) -> Self {
+        match base_count.min(UNKNOWN_LENGTH.into()) as u32 {
+            0 => Self::default(),
+            base_count => Self(base_count << CLASS_BIT_COUNT | REPEAT_TAG),
+        }
+    }
+
+    /// Returns the certain interval of the variant with `span`.
+    #[inline(always)]
+    pub fn extend_span(self, span: Interval) -> Interval {
+        span.extend_right(if self.has_repeat() { (self.0 >> CLASS_BIT_COUNT).into() } else { 0 })
+    }
+
+    #[inline(always)]
+    pub fn has_repeat(self) -> bool {
+        self.0 & CLASS_MASK == REPEAT_TAG
     }
 
     pub fn to_bits(self) -> u64 {
@@ -73,6 +94,7 @@ impl VariantAttributes {
     }
 
     pub fn get_insertion_length(self) -> Option<u64> {
-        Some(self.0 >> CLASS_BIT_COUNT).filter(|length| (1..UNKNOWN_LENGTH).contains(length)).map(u64::from)
+        let length = self.0 >> CLASS_BIT_COUNT;
+        (!self.has_repeat() && (1..UNKNOWN_LENGTH).contains(&length)).then_some(length.into())
     }
 }

@@ -386,7 +386,7 @@ impl<'a> RecordCollector<'a> {
                 self.record.outline.junction_end = self.record.outline.junction_end.max(junction.end);
                 self.junctions.extend(overlaps_any(decoder.intervals, junction.span()).then_some(junction));
             }
-            self.add_variant(index, allele.variant, fields.attributes, site);
+            self.add_variant(index, allele.variant, allele.attributes, site);
         }
         Ok(())
     }

@@ -90,7 +90,9 @@ fn encode_chunk(start: u64, keys: &[Key<'_>], output: &mut Vec<u8>) {
 
 /// Writes an SNV, or an indel after its anchor, and returns false for any other variant.
 fn write_alleles(key: &RowKey<'_>, writer: &mut BitWriter) -> bool {
-    if key.span.base_count() != key.reference.len() as u64 || key.attributes != Default::default() {
+    // Keys answer only lookups, which do not depend on the repeat of a key.
+    let has_info = key.attributes != Default::default() && !key.attributes.has_repeat();
+    if key.span.base_count() != key.reference.len() as u64 || has_info {
         return false;
     }
     if let Some(bases) = pack_bases(key.reference, key.alternate).filter(|_| key.reference != key.alternate) {

@@ -1,0 +1,90 @@
+//! Where a variant is, given that an insertion or a deletion can be written anywhere in its repeat.
+
+use crate::interval::Interval;
+use crate::normalize::{ContigSequence, compute_search_interval};
+use crate::variant::{Variant, VariantAttributes};
+use crate::variant_type::VariantClass;
+
+/// Returns the bases by which the rightmost representation of the normalized `variant` ends after its own span.
+/// That of an insertion has its anchor after the inserted bases. Without `sequence`, a variant has one representation.
+pub fn compute_repeat_extension(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> u64 {
+    use VariantClass::*;
+    let last_start = compute_search_interval(variant, sequence).end;
+    match VariantClass::from_variant(variant, VariantAttributes::default()) {
+        ShortInsertion | LongInsertion => last_start - variant.position,
+        ShortDeletion | LongDeletion => last_start.saturating_sub(variant.position + 1),
+        _ => 0,
+    }
+}
+
+/// Returns the union of the spans of all representations of the normalized `variant`. The variant is in every region
+/// that overlaps it.
+pub fn compute_certain_interval(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Interval {
+    variant.span().extend_right(compute_repeat_extension(variant, sequence))
+}
+
+/// Returns the fully justified interval (GA4GH VRS) of the normalized `variant`, which lacks the anchor base.
+/// That of an insertion includes both adjacent bases.
+///
+/// ```
+/// use fedvar_genome::{ambiguity::compute_affected_bases, interval::Interval, variant::Variant};
+///
+/// let deletion = Variant { position: 2, reference: "CT".into(), alternate: "C".into(), end: 3 };
+/// assert_eq!(compute_affected_bases(&deletion, Some(&b"ACTTTG".to_vec())), Interval::new(3, 5));
+/// ```
+pub fn compute_affected_bases(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Interval {
+    select_affected_bases(compute_certain_interval(variant, sequence), &variant.reference, &variant.alternate)
+}
+
+/// Returns [`compute_affected_bases`] from the variant's `certain_interval` and its alleles.
+#[inline]
+pub fn select_affected_bases(certain_interval: Interval, reference: &str, alternate: &str) -> Interval {
+    use VariantClass::*;
+    let Interval { start, end } = certain_interval;
+    // At the start of a contig, an indel's anchor follows it, and can equal its first base.
+    let has_leading_anchor =
+        |long: &str, anchor: &str| long.starts_with(anchor) && (start > 1 || !long.ends_with(anchor));
+    match VariantClass::from_alleles(reference, alternate, VariantAttributes::default()) {
+        Snv | Mnv | ShortComplex | LongComplex | Breakend => certain_interval,
+        ShortInsertion | LongInsertion if !has_leading_anchor(alternate, reference) => {
+            certain_interval.extend_left((start > 1).into())
+        }
+        ShortInsertion | LongInsertion | SymbolicInsertion => Interval::new(start, end.max(start + 1)),
+        ShortDeletion | LongDeletion if !has_leading_anchor(reference, alternate) => {
+            Interval::new(start, end - u64::from(!reference.starts_with(alternate)))
+        }
+        _ => Interval::new(end.min(start + 1), end),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::normalize::{SpanFields, normalize_allele};
+
+    /// Compares each indel of up to three bases with all edits of its length that give the same sequence.
+    #[test]
+    fn intervals_unite_the_equivalent_edits() {
+        let text = "AACTTTGCAGCAGCATAC";
+        let sequence = text.as_bytes().to_vec();
+        let units = ["A", "T", "C", "TT", "CA", "CAG", "AGC", "GCA", "AC"];
+        let changes = (1..=3).map(|length| (length, "")).chain(units.map(|unit| (0, unit)));
+        let edits = changes
+            .flat_map(|(length, bases)| (0..text.len() - length).map(move |start| (start..start + length, bases)));
+        let edits = Vec::from_iter(
+            edits.map(|(range, bases)| ([&text[..range.start], bases, &text[range.end..]].concat(), range)),
+        );
+        for (haplotype, _) in edits.iter().filter(|(haplotype, _)| haplotype.ends_with("ATAC")) {
+            let ranges = Vec::from_iter(edits.iter().filter(|edit| edit.0 == *haplotype).map(|edit| &edit.1));
+            let margin = u64::from(ranges[0].is_empty());
+            let start = ranges.iter().map(|range| range.start as u64).min().unwrap();
+            let end = ranges.iter().map(|range| range.end as u64).max().unwrap() + margin;
+            let variant = normalize_allele(1, text, haplotype, SpanFields::default(), Some(&sequence)).unwrap().variant;
+            let affected_bases = compute_affected_bases(&variant, Some(&sequence));
+            assert_eq!(affected_bases, Interval::new((start + 1 - margin).max(1), end), "{variant:?}");
+            let certain_interval = compute_certain_interval(&variant, Some(&sequence));
+            assert_eq!(certain_interval, affected_bases.enclose(variant.span()), "{variant:?}");
+            assert_eq!(compute_certain_interval(&variant, None), variant.span());
+        }
+    }
+}
