@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    LegacySummary, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, TRAILER_SIZE,
+    PagePlan, PageSource, PagedContig, PagedSummary, PlanOutcome, Precision, Section, TRAILER_SIZE,
     find_keys,
 };
 use fedvar_fuzz::evaluation::Query;
@@ -26,13 +26,12 @@ fn answer_operation(
     let evaluator = query.create_evaluator();
     let mut precision = Precision::predict(&evaluator, operation);
     loop {
-        let plan = PagePlan::new(sources, &evaluator, operation, precision)?;
+        let plan = PagePlan::new(sources, &evaluator, operation, precision);
         let pages: Vec<_> =
             plan.reads.iter().map(|read| file.slice(read.range.start as usize..read.range.end as usize)).collect();
         match plan.answer(sources, &evaluator, operation, &pages).ok()? {
             PlanOutcome::Answer(answer) => return Some(answer),
             PlanOutcome::Replan(next_precision) => precision = next_precision,
-            PlanOutcome::NeedsSourceFiles => return None,
         }
     }
 }
@@ -52,7 +51,7 @@ fn run_operations(strata: Arc<Strata>, sources: &[PageSource<'_>], file: &Bytes)
 }
 
 /// Reads `contig` as the summary of one file, and of two with the same people.
-fn run_as_files(contig: SourceContig<'_>, column_count: u32, profile: FileProfile, bytes: &Bytes) {
+fn run_as_files(contig: &PagedContig, column_count: u32, profile: FileProfile, bytes: &Bytes) {
     let strata = Arc::new(Strata::from_file(profile, column_count));
     let numberings = [
         SampleNumbering::Consecutive { first_number: 0 },
@@ -76,28 +75,17 @@ fn run_paged_summary(mut bytes: Vec<u8>) -> Option<()> {
         }
         run_operations(
             contig.strata.clone(),
-            &[PageSource { contig: SourceContig::Paged(contig), file: None }],
+            &[PageSource { contig, file: None }],
             &bytes,
         );
         let mut profile = FileProfile::COHORT;
         profile.content.has_reference_blocks = size % 2 == 0;
-        run_as_files(SourceContig::Paged(contig), contig.strata.number_count(), profile, &bytes);
+        run_as_files(contig, contig.strata.number_count(), profile, &bytes);
     }
     Some(())
 }
 
-fn run_legacy_summary(mut bytes: Vec<u8>) -> Option<()> {
-    let head_size = LegacySummary::read_head_size(&bytes).ok()?;
-    let (content, checksum) = bytes.get_mut(..head_size)?.split_last_chunk_mut()?;
-    *checksum = libdeflater::crc32(content).to_le_bytes();
-    let summary = LegacySummary::parse(&bytes, bytes.len() as u64).ok()?;
-    let contig = ["1", "chr1"].into_iter().find_map(|name| summary.find_contig(name))?;
-    let column_count = Some(summary.source.sample_count).filter(|&count| count <= MAX_PERSON_COUNT)?;
-    run_as_files(SourceContig::Legacy(contig), column_count, FileProfile::COHORT, &bytes.into());
-    Some(())
-}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     run_paged_summary(input.to_vec());
-    run_legacy_summary(input.to_vec());
 });

@@ -134,15 +134,6 @@ impl Call {
         }
     }
 
-    /// Turns the person's own uncounted evidence into the [`LineFact::SharedEvidence`] of an unknown file.
-    pub(crate) fn share_evidence(&mut self) {
-        if self.bits & IS_EVIDENCE != 0 {
-            let fact = (LineFact::SharedEvidence { people_hash: 0 }, self.select_bits(true) & IS_EVIDENCE != 0);
-            self.facts = self.facts.iter().chain([fact]).collect();
-            self.bits &= !repeat_for_passing(IS_EVIDENCE);
-        }
-    }
-
     /// Withdraws the evidence of the files with one of the sorted `people_hashes`.
     #[inline]
     pub fn withdraw_evidence(&mut self, people_hashes: &[u64]) {

@@ -96,14 +96,6 @@ pub struct DatasetDescription {
     /// The hashes of the heads of the last versions before this one that knew all of its `people`, newest first.
     #[serde(default)]
     pub earlier_head_digests: Vec<Digest>,
-    /// By person number, and then for the sites-only files, the records in files without targets that the last
-    /// predecessor of version 3 had. It is 0 for people who had a coverage fault, and `u32::MAX` if all their files had
-    /// targets. Empty without such a predecessor.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub version_3_record_counts: Vec<u32>,
-    /// For each entry of `version_3_record_counts`, the number of its files and the sum of their sample columns.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub version_3_file_counts: Vec<(u32, u64)>,
 }
 
 /// A source file that registration can refuse.
@@ -117,9 +109,6 @@ pub struct FaultyFile {
     /// Without these people, the file has the same people as a whole genome's file, and so no fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub differing_people: Option<Vec<u32>>,
-    /// [`DatasetDescription::version_3_record_counts`] show that its people had no such fault.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_new_since_version_3: bool,
 }
 
 /// Identifies a source file without its path, which can name a patient.

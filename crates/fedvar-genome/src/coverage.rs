@@ -84,13 +84,6 @@ impl RecordKinds {
     pub const SEGMENT: Self = Self(1 << 14);
     /// A [`Self::SEGMENT`] on which a GT is missing.
     pub const UNCALLED_SEGMENT: Self = Self(1 << 15);
-    /// Marks a file that was inspected by this release's rules. Move it to the next bit if an inspection measures more.
-    pub const CURRENT_INSPECTION: Self = Self(1 << 12);
-
-    /// Returns the kinds that version 0.2 can decode.
-    pub fn remove_classification(self) -> Self {
-        Self(self.0 & (Self::CLASSIFIED.0 - 1))
-    }
 
     #[inline]
     pub fn insert(&mut self, other: Self) {

@@ -296,9 +296,8 @@ impl Catalog {
             CatalogChange::PutAssembly(assembly) => drop(self.assemblies.insert(assembly.id.clone(), assembly)),
             CatalogChange::DeleteAssembly(id) => drop(self.assemblies.remove(&id)),
             CatalogChange::PutDataset(mut dataset, mut files) => {
-                if let Some(assembly) = self.assemblies.get(&dataset.assembly) {
-                    upgrade_dataset(Arc::make_mut(&mut dataset), &mut files, assembly);
-                }
+                let assembly = self.assemblies.get(&dataset.assembly).map(Arc::as_ref);
+                upgrade_dataset(Arc::make_mut(&mut dataset), &mut files, assembly);
                 Arc::make_mut(&mut dataset).version = version;
                 self.dataset_files.insert(dataset.id.clone(), files);
                 self.datasets.insert(dataset.id.clone(), dataset);

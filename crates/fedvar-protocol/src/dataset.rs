@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::request_order::RequestArrival;
 use crate::version::AddedIn;
@@ -12,7 +13,10 @@ use crate::{Digest, Name};
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::VariantType;
+use fedvar_genome::variant_type::{TypeSet, VariantType};
+
+/// The first byte of [`DatasetFiles::registration_record`]. MessagePack with field names follows it.
+pub const REGISTRATION_RECORD_VERSION: u8 = 4;
 
 /// The catalog version that registered a dataset. It identifies immutable content.
 pub type DatasetVersion = u64;
@@ -72,6 +76,9 @@ pub struct Dataset {
     /// Every file was read whole, by registration or for its summary.
     #[serde(default)]
     pub is_verified: bool,
+    /// That of the dataset's summary, or the lowest of its files.
+    #[serde(default)]
+    pub evidence_version: EvidenceVersion,
     /// The contigs with records that the reference lacks or contradicts, as the files spell them.
     #[serde(default)]
     pub ignored_contigs: Vec<String>,
@@ -105,6 +112,16 @@ pub struct Dataset {
 impl Dataset {
     pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
         self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
+    }
+
+    /// Returns the types of the variants that the dataset can hold on its contigs without a hit.
+    pub fn get_unverified_types(&self) -> TypeSet {
+        if self.is_verified { self.evidence_version.get_outdated_types() } else { TypeSet::ALL }
+    }
+
+    /// Returns whether the dataset is unverified for some type.
+    pub fn is_unverified(&self) -> bool {
+        self.get_unverified_types() != TypeSet::NONE
     }
 
     /// Returns the number of people who can be in an answer.

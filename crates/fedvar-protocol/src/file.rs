@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
+use crate::evidence_version::EvidenceVersion;
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::FileContent;
@@ -193,6 +194,9 @@ pub struct FileEntry {
     /// The file's own targets, as a key of [`crate::dataset::DatasetFiles::targets`].
     #[serde(default)]
     pub targets: Option<Digest>,
+    /// That of the file's summary, or else of its inspection.
+    #[serde(default)]
+    pub evidence_version: EvidenceVersion,
 }
 
 impl FileEntry {

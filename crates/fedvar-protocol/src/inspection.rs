@@ -13,12 +13,12 @@ use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
+use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::file_coverage::CallerSignature;
 use crate::method::Method;
 use crate::survey::FileSurvey;
 use crate::task::TaskError;
-use crate::version::OmittedBefore;
 use crate::{Digest, Name};
 
 /// An entry of a dataset's `files`, or a row of its manifest. It has no `Debug` implementation, which keeps
@@ -115,7 +115,6 @@ pub struct SampleList {
     pub digest: Digest,
     pub name_hashes: Vec<NameHash>,
     /// A hash of the sample names in the header, which `person` and `sample_prefix` do not change.
-    #[serde(with = "OmittedBefore::<3>")]
     pub header_hash: Option<NameHash>,
 }
 
@@ -133,8 +132,8 @@ pub struct InspectedFile {
     pub is_reused: bool,
 }
 
-/// What registration needs of a file beyond its entry. A registration record stores it, so a change of any type
-/// in it needs a new version of that record.
+/// What registration needs of a file beyond its entry. A registration record stores it with its field
+/// names, so a new field of any type in it needs `#[serde(default)]`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileMeasurements {
     /// One for each of the entry's contigs.
@@ -144,11 +143,8 @@ pub struct FileMeasurements {
     /// `survey` describes every record.
     pub is_verified: bool,
     pub survey: FileSurvey,
-    /// Only a coordinator of version 0.2 sets and reads it.
-    pub exonic_counts: (u64, u64),
     /// `survey` lacks clusters of records that other files of the dataset made redundant.
     pub omits_clusters: bool,
-    #[serde(with = "OmittedBefore::<3>")]
     pub caller: CallerSignature,
 }
 
@@ -195,6 +191,7 @@ pub struct InspectedSummary {
     /// The bytes from this offset to the end hold the description and the head.
     pub description_offset: u64,
     pub person_count: u32,
+    pub evidence_version: EvidenceVersion,
     /// The extent of each contig's variants, and the sizes of its reads.
     pub contigs: BTreeMap<ContigKey, (Option<Interval>, ReadSizes)>,
 }

@@ -8,6 +8,7 @@ pub mod coverage_check;
 pub mod dataset;
 pub mod dataset_layout;
 mod dataset_upgrade;
+pub mod evidence_version;
 pub mod fair_queue;
 pub mod file;
 pub mod file_coverage;

@@ -111,14 +111,7 @@ pub struct DatasetPage {
     pub files: DatasetFiles,
     /// `None` on the last page.
     pub next_offset: Option<u64>,
-    /// False from a coordinator of protocol version 2, whose catalog lacks the derived gaps and the moved contigs of
-    /// datasets that earlier releases registered.
-    #[serde(with = "crate::version::OmittedBefore::<UPGRADED_DATASET_VERSION>")]
-    pub is_upgraded: bool,
 }
-
-/// The first protocol version whose coordinators set [`DatasetPage::is_upgraded`].
-pub const UPGRADED_DATASET_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FetchDatasetError {

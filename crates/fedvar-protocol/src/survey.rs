@@ -12,10 +12,9 @@ use fedvar_genome::record_statistics::classify_file;
 use fedvar_genome::survey::{
     ContigDetails, ContigSurvey, MAX_SAMPLED_POSITION_COUNT, MIN_COMPARED_COUNT, PositionSample, ReferenceComparison,
 };
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::inspection::{FileDefinition, NameHash, hash_person_name};
-use crate::version::{OmittedBefore, get_message_version};
 
 /// Files with more samples are a cohort's, whose names are not a caller's defaults.
 const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
@@ -83,7 +82,7 @@ struct StoredContig {
     name: String,
     key: ContigKey,
     survey: ContigSurvey,
-    #[serde(default, with = "OmittedBefore::<3>")]
+    #[serde(default)]
     details: Option<ContigDetails>,
 }
 
@@ -146,20 +145,10 @@ pub struct FileSurvey {
     /// The names of the others, which the reference lacks, or which are mitochondrial and contradict it.
     pub ignored_contigs: Vec<String>,
     /// Over all records of the file.
-    #[serde(serialize_with = "serialize_file_kinds")]
     pub kinds: RecordKinds,
 }
 
-fn serialize_file_kinds<S: Serializer>(kinds: &RecordKinds, serializer: S) -> Result<S::Ok, S::Error> {
-    if get_message_version() >= 3 { *kinds } else { kinds.remove_classification() }.serialize(serializer)
-}
-
 impl FileSurvey {
-    /// Returns false if the scan of an earlier release lacks [`classify_file`].
-    pub fn is_classified(&self) -> bool {
-        self.contigs.is_empty() || self.kinds.contains(RecordKinds::CLASSIFIED)
-    }
-
     /// Fails if `contigs` belong to another assembly. `is_known` is true for each contig of the reference, and
     /// for every contig if there is no reference. `get_length` returns a contig's length in the assembly.
     pub fn new(

@@ -1,6 +1,4 @@
-//! A dataset that an earlier release registered gets today's coverage.
-
-use std::collections::BTreeMap;
+//! A dataset that an earlier release registered is converted.
 
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -24,14 +22,10 @@ fn load_catalog() -> Catalog {
 }
 
 #[test]
-fn dataset_of_version_0_2_gets_the_gaps_of_each_file() {
+fn dataset_of_version_0_2_is_unverified() {
     let mut catalog = load_catalog();
     let (dataset, files) = (catalog.datasets["lab"].clone(), catalog.dataset_files["lab"].clone());
-    let gaps: Vec<_> = files.files.iter().map(|file| files.targets.get(&file.compute_gaps_key()).cloned()).collect();
-    let missing_shard = Some(Interval::new(100_001, 199_999));
-    let expected = [missing_shard, missing_shard, None, Some(Interval::WHOLE_CONTIG)];
-    assert_eq!(gaps, expected.map(|gap| Some(BTreeMap::from([(ContigKey::new("1"), vec![gap?])]))));
-    assert!(dataset.is_verified);
+    assert!(dataset.is_unverified());
 
     catalog.apply_change(2, CatalogChange::PutDataset(dataset, files.clone()));
     assert_eq!(catalog.dataset_files["lab"], files);

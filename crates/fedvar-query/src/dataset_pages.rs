@@ -62,6 +62,5 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
         assembly: catalog.assemblies.get(&dataset.assembly)?.clone(),
         files: page,
         next_offset: (!is_last).then_some(next_offset as u64),
-        is_upgraded: true,
     })
 }

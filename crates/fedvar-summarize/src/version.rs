@@ -11,6 +11,7 @@ use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE, Version3File, decode_version_3_files};
 use fedvar_protocol::Digest;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use tempfile::NamedTempFile;
 
 use crate::local_file::read_range;
@@ -25,7 +26,7 @@ pub struct Version {
     file: File,
     pub head: PagedSummary,
     pub description: DatasetDescription,
-    /// Empty if the summary has another [`crate::state::STATE_VERSION`].
+    /// Empty if the summary has another evidence version or [`crate::state::STATE_VERSION`].
     pub files: Vec<FileState>,
     /// Empty in version 4.
     pub version_3_files: Vec<Version3File>,
@@ -62,17 +63,15 @@ impl Version {
         };
         let state = read_page(&file, &head.update_state)?;
         let mut version_3_files = Vec::new();
-        if head.is_version_3 {
+        if head.evidence_version == EvidenceVersion::BEFORE_0_3 {
             // Version 3 shows a withdrawal only as an excluded person who has a file.
             let files = decode_version_3_files(&state, head.number_count)?;
             let people: SampleSet = files.iter().flat_map(Version3File::iter_people).map(|person| person.0).collect();
             let excluded_people = description.excluded_people.iter().copied();
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
-            let metadata = read_range(&file, head.get_metadata_range())?;
-            head.count_version_3_records(&metadata, &mut description)?;
             version_3_files = files;
         }
-        let files = decode_files(&state)?;
+        let files = if head.evidence_version == EvidenceVersion::CURRENT { decode_files(&state)? } else { Vec::new() };
         Ok(Self { path: path.into(), file, head, description, files, version_3_files })
     }
 

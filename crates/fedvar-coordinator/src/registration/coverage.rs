@@ -8,6 +8,7 @@ use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::merge_intervals;
 use fedvar_protocol::coverage_check::{CoverageFindings, DensityCounter, DensityFault, PositionSamples, shows_density};
 use fedvar_protocol::dataset::Targets;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
 use fedvar_protocol::inspection::NameHash;
@@ -184,8 +185,7 @@ impl DatasetDraft {
             let is_unchanged = match faults.is_mistargeted {
                 true => had_targets && self.can_have_previous_fault(),
                 // A known file that had no fault gets one if its people lose another file.
-                false => is_known_identity(identity)
-                    .map_or(!file.is_new_since_version_3, |is_known| is_known && self.can_have_previous_fault()),
+                false => is_known_identity(identity).is_none_or(|is_known| is_known && self.can_have_previous_fault()),
             };
             let has_lost_targets = had_targets && !faults.is_mistargeted;
             let known_path = description.file_hashes.get(*manifest_index).filter(|path| is_known_path(path));
@@ -200,7 +200,7 @@ impl DatasetDraft {
         };
         let findings = (0..3).filter_map(find_fault).map(|file| (file.manifest_index, file.faults)).collect();
         let new_files_message = self.check_findings(&findings, &samples, describe_manifest_file).err();
-        let lacks_predecessor = identities.is_none() && description.version_3_record_counts.is_empty();
+        let lacks_predecessor = identities.is_none();
         let has_unknown_history = self
             .previous
             .as_ref()
@@ -307,6 +307,6 @@ impl DatasetDraft {
             || self
                 .previous
                 .as_ref()
-                .is_some_and(|(_, files)| !RegistrationRecord::is_current(&files.registration_record))
+                .is_some_and(|(dataset, _)| dataset.evidence_version == EvidenceVersion::BEFORE_0_3)
     }
 }

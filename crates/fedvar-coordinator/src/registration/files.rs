@@ -7,6 +7,7 @@ use fedvar_genome::breakend_link::{BreakendLink, MAX_UNPAIRED_LINK_COUNT, collap
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash};
 use fedvar_protocol::survey::{DatasetSurvey, SampleNameChecker};
 use fedvar_protocol::{Digest, codec};
@@ -69,6 +70,8 @@ pub async fn add_files(
         set_contigs(&mut draft, &inspected.files, survey)?;
         draft.dataset.scanned_size += inspected.scanned_size;
         draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
+        let evidence_versions = inspected.files.iter().map(|file| file.entry.evidence_version);
+        draft.dataset.evidence_version = evidence_versions.fold(EvidenceVersion::CURRENT, Ord::min);
         for (index, file) in inspected.files.into_iter().enumerate() {
             draft.record.paths.push(draft.record.create_pseudonym(&hash_path(&file.entry.data.path)));
             draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));

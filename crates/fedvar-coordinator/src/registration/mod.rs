@@ -160,8 +160,7 @@ async fn validate_dataset(
         file_contig_limit,
     };
     let (dataset, files, sources) = validator.validate_definition(definition).await?;
-    // A missing `arrival` identifies an entry from which version 0.2 dropped the links.
-    let files = Arc::new(DatasetFiles { arrival: arrival.or(Some(RequestArrival::UNKNOWN)), ..files });
+    let files = Arc::new(DatasetFiles { arrival, ..files });
     Ok(ValidatedDataset {
         dataset: Arc::new(dataset),
         files,

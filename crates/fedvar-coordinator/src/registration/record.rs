@@ -7,16 +7,13 @@ use fedvar_formats::description::hash_path;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
-use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles};
+use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles, REGISTRATION_RECORD_VERSION};
 use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
-use fedvar_protocol::version::{AddedIn, run_with_version};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
 use super::clusters::{ClusterLayers, extend_clusters};
 
-/// The protocol version whose fields the record has. The files of an earlier record are inspected again.
-const FORMAT_VERSION: u8 = 3;
 /// Beyond this many clusters of all files, the record omits the redundant ones.
 const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
 /// The files share this many sampled positions, which a later registration compares with its targets.
@@ -26,7 +23,9 @@ const MIN_FILE_POSITION_COUNT: usize = 32;
 /// A keyed hash of a person's name or of a path.
 pub type Pseudonym = [u8; 8];
 
+/// It is stored with its field names. The catalog converts the records of earlier releases.
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct RegistrationRecord {
     /// Drawn at the dataset's first registration.
     key: Digest,
@@ -46,10 +45,8 @@ pub struct RegistrationRecord {
     pub summary_description_offset: Option<u64>,
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`]. It also has the
     /// [`Self::identify_columns`] of each multi-sample file with a coverage fault.
-    #[serde(with = "AddedIn::<3>")]
     pub file_identities: Option<Vec<Pseudonym>>,
     /// See [`super::exclusivity::SourceHashes::header_hashes`].
-    #[serde(with = "AddedIn::<3>")]
     pub header_hashes: Vec<Pseudonym>,
 }
 
@@ -63,26 +60,18 @@ impl RegistrationRecord {
         }
     }
 
-    fn decode_with_version(bytes: &[u8]) -> Option<(u8, Self)> {
-        let (&version, content) = bytes.split_first().filter(|(version, _)| (2..=FORMAT_VERSION).contains(version))?;
-        Some((version, run_with_version(version.into(), || codec::decode(content)).ok()?))
-    }
-
-    /// Returns whether `bytes` hold a record of [`FORMAT_VERSION`].
-    pub fn is_current(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&FORMAT_VERSION)
-    }
-
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (version, record) = Self::decode_with_version(bytes)?;
-        Some(if version == FORMAT_VERSION { record } else { Self { measurements: Vec::new(), ..record } })
+        codec::decode_named(bytes.strip_prefix(&[REGISTRATION_RECORD_VERSION])?).ok()
     }
 
-    /// Returns the record in `bytes` in the same version, without its hashes of sample names.
+    fn to_bytes(&self) -> Bytes {
+        [&[REGISTRATION_RECORD_VERSION][..], &codec::encode_named(self)].concat().into()
+    }
+
+    /// Returns the record in `bytes` without its hashes of sample names.
     pub fn remove_people(bytes: &Bytes) -> Bytes {
-        let Some((version, record)) = Self::decode_with_version(bytes) else { return bytes.clone() };
-        let record = Self { people: Vec::new(), header_hashes: Vec::new(), ..record };
-        run_with_version(version.into(), || codec::encode_after(vec![version], &record)).into()
+        let Some(record) = Self::decode(bytes) else { return bytes.clone() };
+        Self { people: Vec::new(), header_hashes: Vec::new(), ..record }.to_bytes()
     }
 
     /// Returns whether this record of `dataset` has passed through [`Self::remove_people`].
@@ -97,7 +86,7 @@ impl RegistrationRecord {
             let mut surveys: Vec<_> = file.survey.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
             ContigSurvey::thin_samples(&mut surveys, position_count);
         }
-        codec::encode_after(vec![FORMAT_VERSION], &self).into()
+        self.to_bytes()
     }
 
     fn omit_redundant_clusters(&mut self) {
@@ -132,10 +121,6 @@ impl RegistrationRecord {
 
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.
     pub fn take_inspections<'a>(&mut self, files: &'a DatasetFiles) -> HashMap<&'a str, InspectedFile> {
-        // Version 0.2 dropped the links of these entries, and `summary_links` are only their substitutes.
-        if files.arrival.is_none() && !files.summary_links.is_empty() {
-            return HashMap::new();
-        }
         let mut inspections = HashMap::new();
         for (entry, measurements) in files.files.iter().zip(std::mem::take(&mut self.measurements)) {
             if let Some(measurements) = measurements {

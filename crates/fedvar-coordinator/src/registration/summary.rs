@@ -164,6 +164,7 @@ fn apply_description(
     draft.earlier_head_digests = description.earlier_head_digests;
     draft.record.summary_description_offset = Some(summary.description_offset);
     draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
+    draft.dataset.evidence_version = summary.evidence_version;
     (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));
     Ok(())
 }

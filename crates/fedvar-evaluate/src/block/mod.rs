@@ -6,7 +6,6 @@ mod callability;
 mod refinement;
 mod row;
 mod slices;
-mod spelling;
 
 use std::sync::Arc;
 

@@ -15,17 +15,14 @@ use fedvar_evaluate::{
 use fedvar_genome::interval::{Interval, merge_intervals};
 
 use super::head::describe_invalid_summary;
-use super::legacy::lines::LegacyLine;
 use super::plan::{InnerTotals, SourcePlan};
-use super::{Dosages, PagePlan, PageRead, PageSource, Precision, SourceContig};
+use super::{Dosages, PagePlan, PageRead, PageSource, Precision};
 use crate::Result;
 
 pub enum PlanOutcome {
     Answer(TaskAnswer),
     /// The pages did not suffice. A plan with this precision reads more.
     Replan(Precision),
-    /// A summary of an earlier version lacks what the answer needs.
-    NeedsSourceFiles,
 }
 
 impl PagePlan {
@@ -48,9 +45,6 @@ impl PagePlan {
             Err(EvaluateError::NeedsDetail(_)) if precision.detail < Detail::Calls => {
                 Ok(PlanOutcome::Replan(Precision { detail: Detail::Calls, ..precision }))
             }
-            Err(EvaluateError::NeedsDetail(_)) if sources.iter().all(|source| source.file.is_some()) => {
-                Ok(PlanOutcome::NeedsSourceFiles)
-            }
             Err(error) => Err(describe_invalid_summary(error)),
         }
     }
@@ -70,16 +64,12 @@ impl<'a> LoadedPlan<'a> {
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
         let mut blocks = match dataset_plan {
             None => self.merge_files(operation)?,
-            Some(plan) => match self.open_blocks(0) {
-                // Such a plan reads Counts pages at any precision.
-                Err(EvaluateError::NeedsDetail(_)) if plan.has_all_carriers => return Ok(None),
-                blocks => blocks?,
-            },
+            Some(_) => self.open_blocks(0),
         };
         for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
             block.slice_totals.clone_from(totals);
         }
-        if let (Some(plan), [PageSource { contig: SourceContig::Paged(contig), .. }]) = (dataset_plan, self.sources)
+        if let (Some(plan), [PageSource { contig, .. }]) = (dataset_plan, self.sources)
             && evaluator.strata.is_refined
         {
             let intervals = merge_intervals(plan.selections.iter().map(|selection| selection.interval).collect());
@@ -91,7 +81,7 @@ impl<'a> LoadedPlan<'a> {
             let mut answer = evaluator.evaluate(operation, &blocks)?;
             if let (Operation::Rows(selection), TaskAnswer::Region(answer), None) =
                 (operation, &mut answer, evaluator.groups)
-                && let [PageSource { contig: SourceContig::Paged(contig), file: None }] = self.sources
+                && let [PageSource { contig, file: None }] = self.sources
             {
                 answer.saturated_intervals =
                     contig.list_saturated_intervals(selection.interval, evaluator.options.pass_only);
@@ -128,46 +118,28 @@ impl<'a> LoadedPlan<'a> {
         &self.pages[index.expect("the page was planned")]
     }
 
-    fn open_blocks(&self, source_index: usize) -> Result<Vec<Block>, EvaluateError> {
+    fn open_blocks(&self, source_index: usize) -> Vec<Block> {
         let plan = &self.plan.source_plans[source_index];
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
-        let PageSource { contig, file } = self.sources[source_index];
         let blocks = (plan.pages.iter())
             .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
-        match contig {
-            SourceContig::Paged(contig) if !contig.has_canonical_alleles => {
-                let has_withdrawals =
-                    self.evaluator.groups.is_some() || file.is_some_and(FileColumns::has_excluded_people);
-                blocks.map(|block| block.upgrade_rows(&contig.strata, has_withdrawals)).collect()
-            }
-            _ => Ok(blocks.collect()),
-        }
+        blocks.collect()
     }
 
     /// Merges the selected rows of all files into one block.
     fn merge_files(&self, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
-        let file_blocks: Vec<_> =
-            (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect::<Result<_, _>>()?;
+        let file_blocks: Vec<_> = (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect();
         let (decoder, mut lines, mut spans) = (RefCell::default(), Vec::new(), Vec::new());
         for (source_index, (source, plan)) in self.sources.iter().zip(&self.plan.source_plans).enumerate() {
             let (file, blocks) = (source.file.expect("only a sole source has no file"), &file_blocks[source_index]);
-            let mut push_line = |row| lines.push(StoredLine { row, file, decoder: &decoder });
             for &selection in &plan.selections {
-                if let SourceContig::Legacy(contig) = source.contig {
-                    let (get_page, pass_only) =
-                        (|range| self.get_page(source_index, &range), self.evaluator.options.pass_only);
-                    contig.visit_lines(selection, plan.detail, pass_only, get_page, |line| {
-                        push_line(StoredRow::Legacy(line))
-                    })?;
-                    continue;
-                }
                 let blocks = &blocks[blocks.partition_point(|block| block.interval.end < selection.interval.start)..];
                 let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
                 // A line without an ALT applies to every base of its REF, even if it starts before `min_position`.
                 let min_position = if selection == plan.selections[0] { 0 } else { selection.min_position };
                 visit_rows(blocks, Selection { min_position, ..selection }, |row| {
                     if row.key.is_invariant() || selection.selects(row.key.span) {
-                        push_line(StoredRow::Paged(row));
+                        lines.push(StoredLine { row, file, decoder: &decoder });
                     }
                     Ok(ControlFlow::Continue(()))
                 })?;
@@ -180,9 +152,6 @@ impl<'a> LoadedPlan<'a> {
                     spans.push(PersonSpan { person: file.numbering.get_person(span.person.0), ..span });
                 }
             }
-        }
-        if lines.iter().any(|line| matches!(&line.row, StoredRow::Legacy(line) if line.needs_source())) {
-            return Err(EvaluateError::NeedsDetail(Detail::Calls));
         }
         let intervals = self.evaluator.list_intervals(operation);
         let Some(interval) = intervals.into_iter().reduce(Interval::enclose) else { return Ok(Vec::new()) };
@@ -204,14 +173,13 @@ impl<'a> LoadedPlan<'a> {
             }
             None => evaluator.add_totals(totals, answer),
         };
-        match (totals, source.contig) {
-            (InnerTotals::Known(totals), _) => add_columns(totals),
-            (InnerTotals::Dosages(reads), SourceContig::Paged(contig)) => {
+        match totals {
+            InnerTotals::Known(totals) => add_columns(totals),
+            InnerTotals::Dosages(reads) => {
                 let [start, end] =
-                    reads.each_ref().map(|read| Dosages::decode(get_page(read), contig.strata.number_count()));
+                    reads.each_ref().map(|read| Dosages::decode(get_page(read), source.contig.strata.number_count()));
                 return Some(self.add_dosages(source, &start?, &end?, answer));
             }
-            _ => unreachable!("totals are planned for the version of their summary"),
         }
         Some(true)
     }
@@ -236,24 +204,16 @@ impl<'a> LoadedPlan<'a> {
     }
 }
 
-enum StoredRow<'a> {
-    Paged(Row<'a>),
-    Legacy(LegacyLine<'a>),
-}
-
 /// A row of one file's summary.
 struct StoredLine<'a> {
-    row: StoredRow<'a>,
+    row: Row<'a>,
     file: &'a FileColumns,
     decoder: &'a RefCell<SetDecoder>,
 }
 
 impl Line for StoredLine<'_> {
     fn key(&self) -> RowKey<'_> {
-        match &self.row {
-            StoredRow::Paged(row) => row.key,
-            StoredRow::Legacy(line) => line.key,
-        }
+        self.row.key
     }
 
     fn file(&self) -> &FileColumns {
@@ -261,10 +221,7 @@ impl Line for StoredLine<'_> {
     }
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
-        match &self.row {
-            StoredRow::Paged(row) => row.sites_only_evidence,
-            StoredRow::Legacy(line) => SitesOnlyEvidence::new(line.has_uncounted_evidence, true),
-        }
+        self.row.sites_only_evidence
     }
 
     fn visit_calls(
@@ -273,11 +230,6 @@ impl Line for StoredLine<'_> {
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
         let (column_count, decoder) = (self.file.column_count, &mut self.decoder.borrow_mut());
-        match &self.row {
-            StoredRow::Paged(row) => row.visit_members(detail, column_count, decoder, |class, count, members| {
-                visit(class.call, count, members)
-            }),
-            StoredRow::Legacy(line) => line.visit_calls(detail, column_count, decoder, visit),
-        }
+        self.row.visit_members(detail, column_count, decoder, |class, count, members| visit(class.call, count, members))
     }
 }

@@ -10,10 +10,11 @@ use fedvar_evaluate::{Strata, StrataGaps};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::codec;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use serde::{Deserialize, Serialize};
 
 use super::head::describe_invalid_summary;
-use super::{ContigIndex, FilesPage, PageLocation, PagedContig, PagedSummary};
+use super::{ContigIndex, PageLocation, PagedContig, PagedSummary};
 use crate::Result;
 
 /// The names in [`StoredHead::required_features`] that this release implements.
@@ -23,6 +24,7 @@ const SUPPORTED_FEATURES: [&str; 0] = [];
 struct StoredHead {
     /// The encodings and rules without which a reader would misread the summary.
     required_features: BTreeSet<String>,
+    evidence_version: EvidenceVersion,
     number_count: u32,
     contigs: BTreeMap<ContigKey, StoredContig>,
     other_strata: StoredStrata,
@@ -69,10 +71,7 @@ impl StoredContig {
             strata: StoredStrata::new(&contig.strata),
             extent: contig.extent,
             sections: contig.index.encode_sections(),
-            files_page: match &contig.files_page {
-                Some(FilesPage::Stored(location)) => Some(location.clone()),
-                _ => None,
-            },
+            files_page: contig.files_page.clone(),
             tables: contig.tables.clone(),
         }
     }
@@ -81,7 +80,7 @@ impl StoredContig {
         Ok(PagedContig {
             extent: self.extent,
             index: ContigIndex::decode_sections(&self.sections).map_err(describe_invalid_summary)?,
-            files_page: self.files_page.map(FilesPage::Stored),
+            files_page: self.files_page,
             tables: self.tables,
             ..PagedContig::new(self.strata.into_strata()?)
         })
@@ -91,6 +90,7 @@ impl StoredContig {
 pub(super) fn encode_head(summary: &PagedSummary) -> Vec<u8> {
     codec::encode_named(&StoredHead {
         required_features: SUPPORTED_FEATURES.map(String::from).into(),
+        evidence_version: EvidenceVersion::CURRENT,
         number_count: summary.number_count,
         contigs: summary.contigs.iter().map(|(key, contig)| (key.clone(), StoredContig::new(contig))).collect(),
         other_strata: StoredStrata::new(&summary.other_strata),
@@ -107,6 +107,7 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
     }
     let contigs = head.contigs.into_iter().map(|(key, contig)| Ok((key, contig.into_contig()?)));
     Ok(PagedSummary {
+        evidence_version: head.evidence_version,
         number_count: head.number_count,
         contigs: contigs.collect::<Result<_>>()?,
         other_strata: head.other_strata.into_strata()?,

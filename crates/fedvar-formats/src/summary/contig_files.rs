@@ -13,17 +13,8 @@ use fedvar_protocol::file_extents::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::PageLocation;
 use super::head::describe_invalid_summary;
 use crate::Result;
-
-/// The result of [`encode_files_page`].
-#[derive(Clone, Debug)]
-pub enum FilesPage {
-    Stored(PageLocation),
-    /// From the update state of version 3.
-    Derived(Bytes),
-}
 
 /// A file with a record on the contig. Postcard depends on the order of fields, so never edit this type.
 #[derive(Serialize, Deserialize)]

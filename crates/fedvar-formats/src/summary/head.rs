@@ -7,19 +7,20 @@ use std::sync::Arc;
 use fedvar_evaluate::{Strata, StrataGaps};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{ContigIndex, FilesPage, PageLocation, Section, container};
+use super::{ContigIndex, PageLocation, Section, container};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
 pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
 pub const FORMAT_VERSION: u32 = 5;
-pub const FIRST_PAGED_VERSION: u32 = 3;
+/// An earlier summary of one file is ignored, and the file is read instead.
+pub const MIN_FILE_SUMMARY_VERSION: u32 = 4;
 /// The names in [`HeadExtension::required_features`] that this release implements.
-const SUPPORTED_FEATURES: [&str; 2] = [CANONICAL_ALLELES, "line-facts"];
-const CANONICAL_ALLELES: &str = "canonical-alleles";
+const SUPPORTED_FEATURES: [&str; 2] = ["canonical-alleles", "line-facts"];
 /// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
@@ -36,15 +37,9 @@ pub struct PagedContig {
     /// Contains the span of every variant. `None` if there is none.
     pub extent: Option<Interval>,
     pub index: ContigIndex,
-    /// Its rows need no [`fedvar_evaluate::Block::upgrade_rows`]. [`PagedSummary::parse`] sets it.
-    #[serde(skip)]
-    pub has_canonical_alleles: bool,
     /// `None` if no withdrawal can open a gap.
     #[serde(skip)]
-    pub files_page: Option<FilesPage>,
-    /// The gaps and the Files page are estimates, which a [`super::ClusterScan`] replaces.
-    #[serde(skip)]
-    pub needs_cluster_scan: bool,
+    pub files_page: Option<PageLocation>,
     /// The optional pages that describe the whole contig, by name.
     #[serde(skip)]
     pub tables: BTreeMap<String, PageLocation>,
@@ -53,15 +48,7 @@ pub struct PagedContig {
 impl PagedContig {
     /// Returns a contig of the current version without pages.
     pub fn new(strata: Arc<Strata>) -> Self {
-        Self {
-            strata,
-            extent: None,
-            index: ContigIndex::default(),
-            has_canonical_alleles: true,
-            files_page: None,
-            needs_cluster_scan: false,
-            tables: BTreeMap::new(),
-        }
+        Self { strata, extent: None, index: ContigIndex::default(), files_page: None, tables: BTreeMap::new() }
     }
 
     /// Returns intervals, ending in `interval`, for which everybody carries a variant that starts there.
@@ -109,9 +96,9 @@ pub struct PagedSummary {
     pub description: PageLocation,
     /// What the next run of `fedvar summarize` needs.
     pub update_state: PageLocation,
-    /// Its strata have no gaps until [`Self::derive_version_3_coverage`].
+    /// [`Self::parse`] sets it, and [`Self::encode`] writes the current one.
     #[serde(skip)]
-    pub is_version_3: bool,
+    pub evidence_version: EvidenceVersion,
     /// The last bytes of the file, with the head's checksum. [`Self::parse`] sets them.
     #[serde(skip)]
     pub trailer: [u8; TRAILER_SIZE],
@@ -187,7 +174,7 @@ impl PagedSummary {
     fn decode_version_4(content: &[u8]) -> Result<Self> {
         let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
         match extension {
-            [] => summary.is_version_3 = true,
+            [] => summary.evidence_version = EvidenceVersion::BEFORE_0_3,
             _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,
         }
         Ok(summary)
@@ -198,9 +185,9 @@ impl PagedSummary {
         {
             return Err(describe_invalid_summary(format!("it needs the feature {name:?} of a later release")));
         }
+        self.evidence_version = EvidenceVersion::RELEASE_0_3;
         for (key, contig) in &mut self.contigs {
-            contig.files_page = extension.files_pages.get(key).cloned().map(FilesPage::Stored);
-            contig.has_canonical_alleles = extension.required_features.contains(CANONICAL_ALLELES);
+            contig.files_page = extension.files_pages.get(key).cloned();
         }
         let other_gaps = Some(extension.other_gaps).filter(StrataGaps::is_valid);
         Arc::make_mut(&mut self.other_strata).gaps =
@@ -218,7 +205,7 @@ impl PagedSummary {
         let is_contig_valid = |contig: &PagedContig| {
             contig.index.is_valid(head_offset)
                 && contig.extent.iter().all(is_bounded)
-                && !matches!(&contig.files_page, Some(FilesPage::Stored(page)) if !page.is_within(head_offset))
+                && contig.files_page.iter().all(|page| page.is_within(head_offset))
                 && contig.tables.values().all(|page| page.is_within(head_offset))
                 && contig.strata.number_count() <= self.number_count
         };
@@ -235,10 +222,8 @@ impl PagedSummary {
     }
 
     pub fn memory_size(&self) -> usize {
-        let measure_contig = |contig: &PagedContig| {
-            let page_size = if let Some(FilesPage::Derived(page)) = &contig.files_page { page.len() } else { 0 };
-            size_of::<PagedContig>() + contig.index.memory_size() + contig.strata.memory_size() + page_size
-        };
+        let measure_contig =
+            |contig: &PagedContig| size_of::<PagedContig>() + contig.index.memory_size() + contig.strata.memory_size();
         let targets = self.targets.values().flat_map(BTreeMap::values).map(|intervals| size_of_val(&**intervals));
         size_of::<Self>() + self.contigs.values().map(measure_contig).chain(targets).sum::<usize>()
     }

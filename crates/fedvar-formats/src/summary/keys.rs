@@ -152,25 +152,6 @@ pub fn find_keys(
     Some(())
 }
 
-/// Appends the symbolic variants, and the breakends with a mate, that start in `content`, the Keys page of `interval`. Returns `None` if it is malformed.
-pub fn find_structural_variants(interval: Interval, mut content: &[u8], variants: &mut Vec<Variant>) -> Option<()> {
-    let has_bracket = |text: &[u8]| text.iter().any(|byte| matches!(byte, b'[' | b']' | b'<'));
-    let (table, mut offset) = (read_byte_string(&mut content)?.as_chunks::<TABLE_ENTRY_SIZE>().0, 0);
-    for entry in table {
-        let end_offset = u32::from_le_bytes(entry.as_chunks().0[2]) as usize;
-        let chunk = content.get(std::mem::replace(&mut offset, end_offset)..end_offset)?;
-        let mut other_keys = chunk;
-        (0..3).try_for_each(|_| read_varint(&mut other_keys).map(drop))?;
-        if has_bracket(read_byte_string(&mut other_keys)?) {
-            let (start, mut keys) = (get_chunk_start(interval, entry), Vec::new());
-            decode_chunk(start, chunk, Selection::starting_in(Interval { start, end: interval.end }), &mut keys)?;
-            variants
-                .extend(keys.into_iter().map(|key| key.variant).filter(|key| has_bracket(key.alternate.as_bytes())));
-        }
-    }
-    Some(())
-}
-
 fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut Vec<ListedKey>) -> Option<()> {
     let (key_count, mut position) = (read_varint(&mut chunk)?, start.checked_sub(read_varint(&mut chunk)?)?);
     let distance_width = read_varint(&mut chunk).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;

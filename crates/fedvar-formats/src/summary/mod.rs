@@ -4,7 +4,6 @@
 
 mod answer;
 mod bits;
-mod cluster_scan;
 mod container;
 mod contig_files;
 mod dosages;
@@ -12,7 +11,6 @@ mod head;
 mod index;
 mod key_search;
 mod keys;
-mod legacy;
 mod page;
 mod part;
 mod plan;
@@ -23,18 +21,16 @@ mod version_3;
 mod writer;
 
 pub use self::answer::PlanOutcome;
-pub use self::cluster_scan::ClusterScan;
-pub use self::contig_files::{ContigFile, FilesPage, derive_remaining_strata, encode_files_page, has_known_people};
+pub use self::contig_files::{ContigFile, derive_remaining_strata, encode_files_page, has_known_people};
 pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{
-    FIRST_PAGED_VERSION, FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets,
+    FORMAT_VERSION, MIN_FILE_SUMMARY_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets,
     encode_prefix, read_format_version,
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::key_search::search_keys;
-pub use self::keys::{find_keys, find_structural_variants};
-pub use self::legacy::*;
-pub use self::page::{AnySummary, PageRead, PageSource, SourceContig};
+pub use self::keys::find_keys;
+pub use self::page::{PageRead, PageSource};
 pub use self::part::{DosageCheckpoint, EncodedPart};
 pub use self::plan::{PagePlan, Precision};
 pub use self::source::{

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, SliceTotals, Totals};
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
-use super::{Page, PageRead, PageSource, PagedContig, Section, SourceContig};
+use super::{Page, PageRead, PageSource, PagedContig, Section};
 
 /// How much a plan reads. The first plan is the cheapest that is likely to suffice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +45,7 @@ pub(super) struct SourcePlan {
     pub selections: Vec<Selection>,
     /// The detail with which they are read.
     pub detail: Detail,
-    /// The distinct pages of `selections`, unless the summary is of an earlier version.
+    /// The distinct pages of `selections`.
     pub pages: Vec<Page>,
     pub totals: Vec<InnerTotals>,
     /// `totals` make everybody a carrier.
@@ -64,35 +64,15 @@ pub struct PagePlan {
 
 impl PagePlan {
     /// Plans `operation` over `sources`, which are all summaries of a dataset whose extent it overlaps.
-    ///
-    /// Returns `None` if a summary of an earlier version lacks what the answer needs.
     pub fn new(
         sources: &[PageSource<'_>],
         evaluator: &Evaluator<'_>,
         operation: &Operation,
         precision: Precision,
-    ) -> Option<Self> {
-        Self::with_shared_positions(sources, evaluator, operation, precision, &[])
-    }
-
-    /// Like [`Self::new`], but a count uses no totals of `shared_positions`, where two rows can be one variant.
-    pub fn with_shared_positions(
-        sources: &[PageSource<'_>],
-        evaluator: &Evaluator<'_>,
-        operation: &Operation,
-        precision: Precision,
-        shared_positions: &[Interval],
-    ) -> Option<Self> {
+    ) -> Self {
         let is_count = matches!(operation, Operation::Count(_));
-        let shared_intervals = if is_count && precision.uses_totals {
-            merge_intervals([&find_shared_intervals(sources), shared_positions].concat())
-        } else {
-            Vec::new()
-        };
-        let is_selected = |position: &Interval| {
-            operation.get_selection().is_some_and(|selection| selection.interval.overlaps(*position))
-        };
-        let merges_rows = shared_positions.iter().any(is_selected);
+        let shared_intervals =
+            if is_count && precision.uses_totals { find_shared_intervals(sources) } else { Vec::new() };
         let mut plan = Self {
             reads: Vec::new(),
             precision,
@@ -100,7 +80,7 @@ impl PagePlan {
             source_plans: Vec::with_capacity(sources.len()),
         };
         for (source_index, &source) in sources.iter().enumerate() {
-            let planner = SourcePlanner { source_index, source, evaluator, is_count, merges_rows };
+            let planner = SourcePlanner { source_index, source, evaluator, is_count };
             let mut source_plan = SourcePlan {
                 selections: Vec::new(),
                 detail: if source.file.is_some_and(FileColumns::needs_calls) {
@@ -124,12 +104,12 @@ impl PagePlan {
                     }
                 }
             }
-            planner.list_reads(&mut source_plan, &mut plan.reads)?;
+            planner.list_reads(&mut source_plan, &mut plan.reads);
             plan.source_plans.push(source_plan);
         }
         plan.reads.sort_unstable_by_key(|read| (read.source_index, read.range.start, read.range.end));
         plan.reads.dedup();
-        Some(plan)
+        plan
     }
 
     /// Lets a count from a dataset's summary use and fill what `find_totals` returns for the range of a Calls page.
@@ -155,8 +135,6 @@ struct SourcePlanner<'a> {
     source: PageSource<'a>,
     evaluator: &'a Evaluator<'a>,
     is_count: bool,
-    /// Counts pages lack the people by which rows are merged.
-    merges_rows: bool,
 }
 
 impl SourcePlanner<'_> {
@@ -201,8 +179,8 @@ impl SourcePlanner<'_> {
 
     /// Returns everybody with records, if the page index shows that they are the carriers of a count of `selection`.
     fn find_all_carriers(&self, selection: Selection) -> Option<SampleSet> {
-        let SourceContig::Paged(contig) = self.source.contig else { return None };
-        if !self.is_count || self.is_masked() || self.merges_rows {
+        let contig = self.source.contig;
+        if !self.is_count || self.is_masked() {
             return None;
         }
         let start = selection.interval.start.max(selection.min_position);
@@ -212,14 +190,11 @@ impl SourcePlanner<'_> {
 
     /// Returns the totals of the variants that start in some part of `positions`, and that part.
     fn plan_totals(&self, positions: Interval, lacks_carriers: bool) -> Option<(Interval, InnerTotals)> {
-        let (is_masked, needs_carriers) = (self.is_masked(), self.is_count && lacks_carriers);
-        match self.source.contig {
-            SourceContig::Paged(contig) if is_masked => self.plan_dosages(contig, positions),
-            SourceContig::Paged(contig) => self
-                .find_indexed_totals(contig, positions, needs_carriers)
-                .or_else(|| self.plan_dosages(contig, positions)),
-            SourceContig::Legacy(_) => None,
+        let (contig, needs_carriers) = (self.source.contig, self.is_count && lacks_carriers);
+        if self.is_masked() {
+            return self.plan_dosages(contig, positions);
         }
+        self.find_indexed_totals(contig, positions, needs_carriers).or_else(|| self.plan_dosages(contig, positions))
     }
 
     /// The page index knows the carriers of whole Counts pages only if there are none.
@@ -262,33 +237,19 @@ impl SourcePlanner<'_> {
         saves_bytes.then_some((positions, InnerTotals::Dosages(reads)))
     }
 
-    fn list_reads(&self, plan: &mut SourcePlan, reads: &mut Vec<PageRead>) -> Option<()> {
-        match self.source.contig {
-            SourceContig::Paged(contig) => {
-                let section = if plan.detail == Detail::Counts { Section::Counts } else { Section::Calls };
-                for selection in &plan.selections {
-                    plan.pages.extend(contig.index.list_pages(section, selection.interval));
-                }
-                plan.pages.dedup();
-                reads.extend(plan.pages.iter().map(|page| PageRead::new(self.source_index, page.location.clone())));
-            }
-            SourceContig::Legacy(contig) => {
-                let file = self.source.file?;
-                if file.profile.has_blocks() || (plan.detail == Detail::Calls && file.column_count > 1) {
-                    return None;
-                }
-                for &selection in &plan.selections {
-                    contig.plan_rows(self.source_index, selection, plan.detail, reads);
-                }
-            }
+    fn list_reads(&self, plan: &mut SourcePlan, reads: &mut Vec<PageRead>) {
+        let section = if plan.detail == Detail::Counts { Section::Counts } else { Section::Calls };
+        for selection in &plan.selections {
+            plan.pages.extend(self.source.contig.index.list_pages(section, selection.interval));
         }
+        plan.pages.dedup();
+        reads.extend(plan.pages.iter().map(|page| PageRead::new(self.source_index, page.location.clone())));
         for totals in &plan.totals {
             match totals {
                 InnerTotals::Known(_) => {}
                 InnerTotals::Dosages(dosage_reads) => reads.extend_from_slice(dosage_reads),
             }
         }
-        Some(())
     }
 }
 
@@ -309,14 +270,7 @@ fn find_inner_pages(contig: &PagedContig, section: Section, positions: Interval)
 
 /// Returns the positions at which a person can have one variant in two columns, so that totals would count it twice.
 fn find_shared_intervals(sources: &[PageSource<'_>]) -> Vec<Interval> {
-    let mut files = Vec::new();
-    for source in sources {
-        let positions = match source.contig {
-            SourceContig::Paged(contig) => contig.extent,
-            SourceContig::Legacy(contig) => contig.get_positions(),
-        };
-        files.extend(positions.zip(source.file));
-    }
+    let mut files = Vec::from_iter(sources.iter().filter_map(|source| source.contig.extent.zip(source.file)));
     files.sort_unstable_by_key(|&(positions, _)| positions);
     let (mut shared_intervals, mut remaining_files) = (Vec::new(), &files[..]);
     while let Some(&(first_positions, _)) = remaining_files.first() {

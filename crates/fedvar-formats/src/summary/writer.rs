@@ -176,7 +176,7 @@ impl<W: Write> SummaryWriter<W> {
     /// `page` is the result of [`super::encode_files_page`] for the current contig.
     pub fn write_files_page(&mut self, page: &[u8]) -> io::Result<()> {
         let writer = self.contig.as_mut().expect("a contig was started");
-        writer.contig.files_page = Some(super::FilesPage::Stored(self.output.write_page(page)?));
+        writer.contig.files_page = Some(self.output.write_page(page)?);
         Ok(())
     }
 

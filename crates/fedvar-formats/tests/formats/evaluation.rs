@@ -8,8 +8,7 @@ use fedvar_evaluate::{
     FileColumns, Group, Lookup, Operation, RegionAnswer, Strata, TaskAnswer, VariantCounts,
 };
 use fedvar_formats::summary::{
-    EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SourceContig, SummaryMetadata,
-    SummaryWriter,
+    EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SummaryMetadata, SummaryWriter,
 };
 use fedvar_formats::{Result, SortedLines};
 use fedvar_genome::contig::ContigKey;
@@ -60,30 +59,29 @@ impl Query {
     }
 
     /// Answers from `sources`, whose bytes are `files`. Also returns the last plan.
-    pub fn answer_from_pages(
+    fn answer_from_pages(
         &self,
         sources: &[PageSource<'_>],
         files: &[Bytes],
         operation: &Operation,
-    ) -> Result<Option<(TaskAnswer, PagePlan)>> {
+    ) -> Result<(TaskAnswer, PagePlan)> {
         let evaluator = self.create_evaluator();
         let mut precision = Precision::predict(&evaluator, operation);
-        while let Some(plan) = PagePlan::new(sources, &evaluator, operation, precision) {
+        loop {
+            let plan = PagePlan::new(sources, &evaluator, operation, precision);
             let mut pages = Vec::new();
             for read in &plan.reads {
                 pages.push(files[read.source_index].slice(read.range.start as usize..read.range.end as usize));
                 read.verify(&pages[pages.len() - 1])?;
             }
             match plan.answer(sources, &evaluator, operation, &pages)? {
-                PlanOutcome::Answer(answer) => return Ok(Some((answer, plan))),
+                PlanOutcome::Answer(answer) => return Ok((answer, plan)),
                 PlanOutcome::Replan(next_precision) => precision = next_precision,
-                PlanOutcome::NeedsSourceFiles => break,
             }
         }
-        Ok(None)
     }
 
-    /// Answers from summaries of the current version: one for each of `columns`, or one for the dataset.
+    /// Answers from summaries: one for each of `columns`, or one for the dataset.
     pub fn answer_from_summaries(
         &self,
         files: &[Bytes],
@@ -94,10 +92,10 @@ impl Query {
         let heads = heads.collect::<Result<Vec<_>>>()?;
         let mut sources = Vec::new();
         for (index, head) in heads.iter().enumerate() {
-            let contig = SourceContig::Paged(&head.contigs[&self.contig]);
+            let contig = &head.contigs[&self.contig];
             sources.push(PageSource { contig, file: columns.map(|columns| &columns[index]) });
         }
-        Ok(self.answer_from_pages(&sources, files, operation)?.expect("the current version answers everything"))
+        self.answer_from_pages(&sources, files, operation)
     }
 
     /// Returns the rows of `answer` with their baselines, or `None` for a row whose baseline the answer lacks.

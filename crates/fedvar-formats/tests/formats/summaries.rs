@@ -5,7 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use fedvar_formats::Result;
 use fedvar_formats::description::{FileDescription, SummaryDescription};
-use fedvar_formats::summary::{AnySummary, FORMAT_VERSION, PageSource, PagedSummary, read_format_version};
+use fedvar_formats::summary::{PagedSummary, read_format_version};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer};
@@ -55,33 +55,18 @@ fn answer_operation(
     files: &[Bytes],
     contig: &str,
     operation: &Operation,
-) -> Result<(Option<TaskAnswer>, usize)> {
-    let summaries = files.iter().map(parse_head).collect::<Result<Vec<_>>>()?;
+) -> Result<(TaskAnswer, usize)> {
+    files.iter().try_for_each(|bytes| read_format_version(bytes).map(drop))?;
     let (query, columns) = dataset.create_query(contig);
-    let sources: Vec<_> = (summaries.iter().zip(&columns))
-        .map(|(summary, file)| PageSource {
-            contig: summary.find_contig(&query.contig, contig).unwrap(),
-            file: Some(file),
-        })
-        .collect();
-    let outcome = query.answer_from_pages(&sources, files, operation)?;
-    Ok(outcome.map_or((None, 0), |(answer, plan)| (Some(answer), plan.reads.len())))
+    let (answer, plan) = query.answer_from_summaries(files, Some(&columns), operation)?;
+    Ok((answer, plan.reads.len()))
 }
 
-fn parse_head(bytes: &Bytes) -> Result<AnySummary> {
-    let size = bytes.len() as u64;
-    let offset =
-        if read_format_version(bytes)? == FORMAT_VERSION { PagedSummary::locate_head(bytes, size)?.start } else { 0 };
-    AnySummary::parse(&bytes[offset as usize..], offset, size)
-}
-
-/// Checks random operations. Only a summary of an earlier version may leave one to the source files.
+/// Checks random operations.
 pub fn check_summaries(dataset: &TestDataset, files: &[Bytes], random: &mut ChaCha8Rng, contig: &str) {
     for operation in dataset.generate_operations(random, contig, 20) {
-        match answer_operation(dataset, files, contig, &operation).unwrap().0 {
-            Some(answer) => dataset.check_answer(contig, &operation, answer),
-            None => assert_ne!(read_format_version(&files[0]), Ok(FORMAT_VERSION), "{operation:?}"),
-        }
+        let (answer, _) = answer_operation(dataset, files, contig, &operation).unwrap();
+        dataset.check_answer(contig, &operation, answer);
     }
 }
 
@@ -167,59 +152,16 @@ fn bit_flip_or_truncation_of_a_summary_is_never_wrong() {
 fn check_damaged_summaries(dataset: &TestDataset, bytes: &Bytes, step: usize) {
     let (operations, mut error_count) = (dataset.generate_operations(&mut ChaCha8Rng::seed_from_u64(0), "1", 3), 0);
     for bit in (0..8 * bytes.len()).step_by(step) {
-        assert!(parse_head(&bytes.slice(..bit / 8)).is_err(), "bit {bit}");
+        assert!(PagedSummary::parse(&bytes[..bit / 8], bit as u64 / 8).is_err(), "bit {bit}");
         let mut damaged = bytes.to_vec();
         damaged[bit / 8] ^= 1 << (bit % 8);
         let files = [damaged.into()];
         for operation in &operations {
             match answer_operation(dataset, &files, "1", operation) {
-                Ok((Some(answer), _)) => dataset.check_answer("1", operation, answer),
-                Ok((None, _)) => {}
+                Ok((answer, _)) => dataset.check_answer("1", operation, answer),
                 Err(_) => error_count += 1,
             }
         }
     }
     assert!(error_count > 4 * bytes.len() / step, "{error_count}");
-}
-
-/// Release 8b0b9a7 wrote both from the random records of `records.vcf.gz`; for version 2, with IDs of 3,500 bytes.
-fn read_legacy_summaries() -> [Bytes; 2] {
-    [&include_bytes!("../legacy-summaries/version1.fvs")[..], include_bytes!("../legacy-summaries/version2.fvs")]
-        .map(Bytes::from_static)
-}
-
-/// Returns `file_count` copies of the file of the legacy summaries, with different people.
-fn create_legacy_dataset(file_count: u32, pass_only: bool) -> TestDataset {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/legacy-summaries/records.vcf.gz");
-    let output = std::process::Command::new("bgzip").args(["-dc", path]).output().unwrap();
-    let (text, mut dataset) = (String::from_utf8(output.stdout).unwrap(), TestDataset::new(None, pass_only));
-    for index in 0..file_count {
-        let file = IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap();
-        dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 5 * index });
-    }
-    dataset
-}
-
-#[test]
-fn summaries_of_versions_1_and_2_equal_a_full_scan() {
-    for_each_seed(8, |random| {
-        let dataset = create_legacy_dataset(random.random_range(1..=2), random.random());
-        let files = &read_legacy_summaries()[..dataset.files.len()];
-        check_summaries(&dataset, files, random, "1");
-        let is_answered =
-            |operation: &Operation| answer_operation(&dataset, files, "1", operation).unwrap().0.is_some();
-        assert!(dataset.generate_operations(random, "1", 20).iter().any(is_answered));
-        assert!(
-            !is_answered(&Operation::Count(WHOLE_CONTIG)),
-            "the contig has symbolic rows, which need the source file"
-        );
-    });
-}
-
-#[test]
-fn damaged_or_truncated_summary_of_version_1_or_2_is_never_wrong() {
-    let dataset = create_legacy_dataset(1, false);
-    for bytes in read_legacy_summaries() {
-        check_damaged_summaries(&dataset, &bytes, 777);
-    }
 }

@@ -90,6 +90,7 @@ fn list_changes() -> Vec<CatalogChange> {
         }],
         content: Default::default(),
         is_one_person: false,
+        evidence_version: Default::default(),
         lacks_genotypes: false,
         targets: None,
     };

@@ -285,7 +285,7 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             },
             evidence: None,
             is_inconclusive: false,
-            is_unverified: !planned.dataset.is_verified,
+            is_unverified: planned.dataset.is_unverified(),
             lift_index: planned.lift_index,
         });
         SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect(), data_age_s: 0 }

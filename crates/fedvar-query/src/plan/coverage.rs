@@ -57,7 +57,7 @@ impl PlannedDataset {
     /// Returns whether the dataset can hold the target although it has no hit. Without a whole read, neither the
     /// spans and types of its records nor its genotypes are known, so that holds anywhere on its contigs.
     pub fn may_hide_target(&self) -> bool {
-        !self.dataset.is_verified && !self.tasks.is_empty()
+        self.dataset.is_unverified() && !self.tasks.is_empty()
     }
 }
 

@@ -11,6 +11,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::task::{Operation, Selection, Task, TaskOutput};
 
 #[derive(Clone, Debug)]
@@ -94,6 +95,7 @@ impl ModelDataset {
         let sample_count = records.iter().filter_map(|record| Some(record.dosages.as_ref()?.len() as u32)).max();
         let dataset = Dataset {
             is_verified: true,
+            evidence_version: EvidenceVersion::CURRENT,
             id: id.into(),
             site: site.into(),
             assembly: "GRCh38".into(),

@@ -160,20 +160,7 @@ pub fn summarize_dataset(
         None => {
             let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
             let head_digests = previous.as_ref().map(|version| version.list_head_digests(people.names.len()));
-            let (mut version_3_record_counts, mut version_3_file_counts) =
-                previous.as_ref().map(|version| &version.description).map_or_else(Default::default, |description| {
-                    (description.version_3_record_counts.clone(), description.version_3_file_counts.clone())
-                });
-            // The summary keeps no measurement of an excluded person.
-            version_3_file_counts.resize(version_3_record_counts.len(), (0, 0));
-            for person in (0..version_3_record_counts.len()).dropping_back(1) {
-                if !included_people.contains(person as u32) {
-                    (version_3_record_counts[person], version_3_file_counts[person]) = Default::default();
-                }
-            }
             let description = DatasetDescription {
-                version_3_record_counts,
-                version_3_file_counts,
                 earlier_head_digests: head_digests.transpose()?.unwrap_or_default(),
                 reference_digest: sources.reference_digest,
                 people: people.names,

@@ -146,7 +146,7 @@ impl People {
         let former_files = previous.version_3_files.iter();
         let former_files: HashSet<_> =
             former_files.map(|file| self.list_columns(file.iter_people(), &file.ungenotyped_people)).collect();
-        let former_people: HashSet<u32> = match previous.head.is_version_3 {
+        let former_people: HashSet<u32> = match !previous.version_3_files.is_empty() {
             true => former_files.iter().flatten().copied().collect(),
             false => (0..previous.description.people.len() as u32).collect(),
         };
@@ -160,7 +160,7 @@ impl People {
         let remaining_files = compared_paths.filter_map(|path| columns_by_path.get(path));
         let has_new_name = |columns: &&Vec<u32>| columns.iter().any(|person| !former_people.contains(person));
         let changed_files = remaining_files.filter(has_new_name).unique().collect_vec();
-        if !previous.head.is_version_3 && !changed_files.is_empty() {
+        if previous.version_3_files.is_empty() && !changed_files.is_empty() {
             return former_people.into_iter().collect();
         }
         let column_counts: HashSet<_> = changed_files.iter().map(|columns| columns.len()).collect();

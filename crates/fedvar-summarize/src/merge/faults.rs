@@ -24,7 +24,7 @@ struct PeopleGroup<'a> {
 
 impl Merge<'_> {
     /// Returns [`DatasetDescription::faulty_files`].
-    /// `description` has its `file_hashes` and its counts of version 3, and `targets` are the files' own.
+    /// `description` has its `file_hashes`, and `targets` are the files' own.
     pub fn collect_faults(&self, description: &DatasetDescription, targets: &TargetSets) -> Vec<FaultyFile> {
         let mut samples = HashMap::<_, PositionSamples>::new();
         for file in self.iter_files().filter(|file| !file.is_excluded(self.excluded_people)) {
@@ -36,7 +36,6 @@ impl Merge<'_> {
             return Vec::new();
         }
         let mut differing_people = self.compare_people(|index| faults.contains_key(&index));
-        let degraded_files = self.find_degraded_files(description);
         let manifest_indexes: HashMap<_, _> = description.file_hashes.iter().zip(0..).collect();
         let files = self.iter_files().enumerate().filter_map(|(index, file)| {
             Some(FaultyFile {
@@ -45,7 +44,6 @@ impl Merge<'_> {
                 identity: file.get_whole_path_identity(),
                 column_count: file.column_count,
                 differing_people: differing_people.remove(&index),
-                is_new_since_version_3: degraded_files.contains(&index),
             })
         });
         files.sorted_by_key(|file| file.manifest_index).collect()
@@ -90,41 +88,5 @@ impl Merge<'_> {
             }
         }
         differences
-    }
-
-    /// Returns the indexes of the files with a person who has lost over a tenth of their
-    /// [`DatasetDescription::version_3_record_counts`], unless the erasure of another person's data explains that.
-    fn find_degraded_files(&self, description: &DatasetDescription) -> BTreeSet<usize> {
-        let earlier_counts = &description.version_3_record_counts;
-        let Some((sites_only_count, earlier_counts)) = earlier_counts.split_last() else { return BTreeSet::new() };
-        let list_owners = |file: &FileState| match file.column_count {
-            0 => vec![None],
-            _ => self.list_people(file).into_iter().map(Some).collect(),
-        };
-        let iter_files = || self.iter_files().enumerate().filter(|(_, file)| file.profile.targets.is_none());
-        let mut totals = HashMap::<_, (u64, u32, u64)>::new();
-        for (_, file) in iter_files() {
-            let own_record_count: u64 = file.contigs.iter().map(|contig| contig.record_count).sum();
-            for owner in list_owners(file) {
-                let (record_count, file_count, column_count) = totals.entry(owner).or_default();
-                *record_count += own_record_count;
-                *file_count += u32::from(!file.is_withdrawn);
-                *column_count += u64::from(file.column_count);
-            }
-        }
-        let check_loss = |owner: Option<u32>| {
-            let earlier_count = owner.map_or(Some(sites_only_count), |person| earlier_counts.get(person as usize))?;
-            let index = owner.map_or(earlier_counts.len(), |person| person as usize);
-            let (earlier_file_count, earlier_column_count) = *description.version_3_file_counts.get(index)?;
-            let (record_count, file_count, column_count) = totals[&owner];
-            let has_erasure = match owner {
-                Some(_) => file_count >= earlier_file_count && column_count < earlier_column_count,
-                None => file_count < earlier_file_count,
-            };
-            Some(!has_erasure && 10 * record_count < 9 * u64::from(*earlier_count))
-        };
-        // A file of only new people is new, whatever its path.
-        let is_degraded = |file| list_owners(file).into_iter().filter_map(check_loss).max().unwrap_or(true);
-        iter_files().filter(|(_, file)| is_degraded(file)).map(|(index, _)| index).collect()
     }
 }

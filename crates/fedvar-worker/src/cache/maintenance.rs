@@ -112,7 +112,7 @@ async fn maintain_keys(worker: &Arc<Worker>, version: DatasetVersion) -> Result<
 }
 
 async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<DatasetAccess, TaskError> {
-    let dataset = worker.datasets.get_dataset(version, false).await?;
+    let dataset = worker.datasets.get_dataset(version).await?;
     Ok(DatasetAccess { site: SiteAccess::new(worker.clone(), &dataset.definition.site, BACKGROUND_CONTEXT)?, dataset })
 }
 
@@ -171,7 +171,6 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
     match key {
         CacheKey::Index { .. }
         | CacheKey::SummaryHead { .. }
-        | CacheKey::Breakends { .. }
         | CacheKey::EmptyFileGaps
         | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet => worker

@@ -53,10 +53,6 @@ pub(crate) enum CacheKey {
         offset: u64,
         pass_only: bool,
     },
-    Breakends {
-        file_number: u32,
-        contig_number: u32,
-    },
     /// Identifies only a load, whose result the dataset keeps.
     RemainingStrata {
         contig_number: u32,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fedvar_formats::Index;
-use fedvar_formats::summary::AnySummary;
+use fedvar_formats::summary::PagedSummary;
 use fedvar_protocol::Digest;
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_protocol::task::WorkClass;
@@ -22,7 +22,7 @@ pub(super) struct IndexHandover {
     pub candidates: Vec<DatasetVersion>,
     start_time: Instant,
     indexes: HashMap<Digest, Arc<Index>>,
-    summary_heads: HashMap<Digest, Arc<AnySummary>>,
+    summary_heads: HashMap<Digest, Arc<PagedSummary>>,
 }
 
 impl IndexHandover {

@@ -113,19 +113,12 @@ pub(crate) struct LoadedDataset {
     pub reference: Option<Arc<Reference>>,
     /// Sorted by key.
     pub contigs: Vec<LoadedContig>,
-    /// The catalog has links, or `version_3_links` can have some.
     pub has_breakend_links: bool,
-    /// The file numbers of the summaries that can have breakends.
-    pub structural_summaries: Vec<u32>,
-    /// Derived when a query of a summary of version 3 first needs them.
-    pub version_3_links: OnceLock<LinkIndex>,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
     pub interpolation_credit: AtomicI32,
     pub files: DatasetFiles,
-    /// Each of its pages had [`fedvar_protocol::protocol::DatasetPage::is_upgraded`].
-    pub is_upgraded: bool,
     /// Tasks share an index or a head that is in use even if it does not fit in the cache.
     pub shared_indexes: Mutex<foldhash::HashMap<CacheKey, Weak<dyn Any + Send + Sync>>>,
     is_unloaded: AtomicBool,
@@ -149,11 +142,7 @@ impl LoadedDataset {
         let mut links_by_contig = index_links(files.iter_breakend_links().map(|(file_number, contig, link)| {
             LinkedRecord { contig: contig.clone(), link: link.clone(), file_number }
         }));
-        let summarized_files =
-            (0..).zip(&files.files).filter(|(_, file)| file.summary.is_some() && file.content.covers_structural);
-        let structural_summaries =
-            Vec::from_iter(summarized_files.map(|(number, _)| number).chain(files.summary.is_some().then_some(0)));
-        let has_breakend_links = !links_by_contig.is_empty() || !structural_summaries.is_empty();
+        let has_breakend_links = !links_by_contig.is_empty();
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
@@ -195,8 +184,6 @@ impl LoadedDataset {
             load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
             contigs: contigs.collect(),
             has_breakend_links,
-            structural_summaries,
-            version_3_links: OnceLock::new(),
             definition,
             reference,
             versions: FileVersions::new(
@@ -207,7 +194,6 @@ impl LoadedDataset {
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),
             files,
-            is_upgraded: false,
             is_unloaded: AtomicBool::new(false),
         }
     }

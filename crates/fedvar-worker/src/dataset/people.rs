@@ -1,6 +1,6 @@
 //! The people of one contig of a dataset: their strata, and what each stratum covers.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use fedvar_evaluate::{
     ContigCoverage, Declarations, FileColumns, FileProfile, Group, SampleNumbering, SampleSet, Strata, StrataBuilder,
@@ -25,7 +25,6 @@ pub(crate) struct ContigPeople {
     pub withdrawn_people: Option<Arc<Group>>,
     /// By file number, for the files with a record on the contig.
     file_columns: Vec<Option<Arc<FileColumns>>>,
-    old_summary_strata: OnceLock<Strata>,
 }
 
 impl ContigPeople {
@@ -74,7 +73,6 @@ impl ContigPeople {
             remaining_people: None,
             withdrawn_people: None,
             file_columns: identities.iter().map(|identity| columns_by_identity[identity].clone()).collect(),
-            old_summary_strata: OnceLock::new(),
         }
     }
 
@@ -128,17 +126,7 @@ impl ContigPeople {
             remaining_people: remaining_people.map(|group| [group.with_withdrawn(withdrawn_people.clone())].into()),
             withdrawn_people,
             file_columns: Vec::new(),
-            old_summary_strata: OnceLock::new(),
         }
-    }
-
-    /// Returns `strata` with [`Strata::has_calls_without_reads`], for files' summaries before version 4.
-    pub fn get_old_summary_strata(&self) -> &Strata {
-        self.old_summary_strata.get_or_init(|| {
-            let mut strata = Strata::clone(&self.strata);
-            strata.has_calls_without_reads = true;
-            strata
-        })
     }
 
     /// # Panics

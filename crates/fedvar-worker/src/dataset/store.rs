@@ -44,9 +44,8 @@ fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
     version <= catalog.version && !catalog.dataset_versions.contains_key(&version)
 }
 
-fn needs_reload(dataset: &LoadedDataset, requires_upgrade: bool) -> bool {
-    (requires_upgrade && !dataset.is_upgraded)
-        || dataset.reference.as_ref().is_some_and(|reference| reference.is_stale())
+fn needs_reload(dataset: &LoadedDataset) -> bool {
+    dataset.reference.as_ref().is_some_and(|reference| reference.is_stale())
 }
 
 pub(crate) struct DatasetStore {
@@ -58,7 +57,7 @@ pub(crate) struct DatasetStore {
     state: RwLock<StoreState>,
     /// With the time at which it was fetched.
     placement: tokio::sync::Mutex<(Option<Instant>, ReaderPlacement)>,
-    loads: SingleFlight<(DatasetVersion, bool), Result<Arc<LoadedDataset>, TaskError>>,
+    loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
 }
 
 impl DatasetStore {
@@ -80,26 +79,17 @@ impl DatasetStore {
         self.keeper.get_or_init(|| keeper);
     }
 
-    /// With `requires_upgrade`, a definition that lacks [`DatasetPage::is_upgraded`] is fetched again.
-    pub async fn get_dataset(
-        self: &Arc<Self>,
-        version: DatasetVersion,
-        requires_upgrade: bool,
-    ) -> Result<Arc<LoadedDataset>, TaskError> {
+    pub async fn get_dataset(self: &Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
         {
             let state = self.state.read();
-            if let Some(dataset) =
-                state.datasets.get(&version).filter(|dataset| !needs_reload(dataset, requires_upgrade))
-            {
+            if let Some(dataset) = state.datasets.get(&version).filter(|dataset| !needs_reload(dataset)) {
                 return Ok(dataset.clone());
             }
             if is_retired(&state.catalog, version) {
                 return Err(TaskError::DatasetRetired(version));
             }
         }
-        self.loads
-            .join_detached_load((version, requires_upgrade), || self.clone().load_dataset(version, requires_upgrade))
-            .await
+        self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
     }
 
     pub fn list_datasets_with_ttl(&self) -> HashMap<LoadId, (Arc<LoadedDataset>, Duration)> {
@@ -172,15 +162,10 @@ impl DatasetStore {
         self.remove_expired_handovers();
     }
 
-    async fn load_dataset(
-        self: Arc<Self>,
-        version: DatasetVersion,
-        requires_upgrade: bool,
-    ) -> Result<Arc<LoadedDataset>, TaskError> {
-        let (mut files, mut offset, mut is_upgraded) = (DatasetFiles::default(), 0, true);
+    async fn load_dataset(self: Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
+        let (mut files, mut offset) = (DatasetFiles::default(), 0);
         let (definition, assembly) = loop {
-            let page = self.fetch_page(FetchDataset { version, offset }, requires_upgrade).await?;
-            is_upgraded &= page.is_upgraded;
+            let page = self.fetch_page(FetchDataset { version, offset }).await?;
             files.append(page.files);
             match page.next_offset {
                 Some(next_offset) => offset = next_offset,
@@ -192,13 +177,12 @@ impl DatasetStore {
         let dataset =
             tokio::task::spawn_blocking(move || LoadedDataset::new(definition, files, reference, max_shard_shift));
         let mut dataset = dataset.await.map_err(|_| describe_panic())?;
-        dataset.is_upgraded = is_upgraded;
         let mut state = self.state.write();
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));
         }
         dataset.versions.changed_objects = state.changed_objects.entry(version).or_default().clone();
-        let is_stale = state.datasets.get(&version).is_some_and(|loaded| needs_reload(loaded, is_upgraded));
+        let is_stale = state.datasets.get(&version).is_some_and(|loaded| needs_reload(loaded));
         let stale_dataset = is_stale.then(|| state.datasets.remove(&version)).flatten();
         let dataset = state.datasets.entry(version).or_insert(Arc::new(dataset)).clone();
         drop(state);
@@ -222,11 +206,8 @@ impl DatasetStore {
         })
     }
 
-    async fn fetch_page(&self, request: FetchDataset, requires_upgrade: bool) -> Result<DatasetPage, TaskError> {
+    async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {
         let accept_response = |response| match response {
-            Ok(DatasetPage { is_upgraded: false, .. }) if requires_upgrade => {
-                Err("only a coordinator of an earlier release responded".to_owned())
-            }
             Ok(page) => Ok(Ok(page)),
             Err(FetchDatasetError::Retired) => Ok(Err(TaskError::DatasetRetired(request.version))),
             Err(FetchDatasetError::Unavailable(message)) => Err(message),
@@ -260,53 +241,5 @@ impl DatasetStore {
             }
         }
         Err(cause)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering};
-
-    use fedvar_rpc::Router;
-    use fedvar_storage::Storage;
-
-    use super::*;
-
-    /// Returns the address of a coordinator of `protocol_version`, which serves a dataset while `is_available` is true.
-    async fn start_coordinator(protocol_version: u32, is_available: Arc<AtomicBool>) -> String {
-        let router = Router::new().add_unary(move |_: FetchDataset| {
-            let (dataset, assembly, files) = Default::default();
-            std::future::ready(match is_available.load(Ordering::SeqCst) {
-                true => Ok(DatasetPage { dataset, assembly, files, next_offset: None, is_upgraded: true }),
-                false => Err(FetchDatasetError::Unavailable("restarting".into())),
-            })
-        });
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        tokio::spawn(async move {
-            Transport::plain().with_protocol_version(protocol_version).serve(listener, router).await
-        });
-        address
-    }
-
-    #[tokio::test]
-    async fn definition_from_protocol_version_2_is_fetched_again() {
-        let is_available = Arc::new(AtomicBool::new(false));
-        let addresses =
-            vec![start_coordinator(2, Arc::new(true.into())).await, start_coordinator(3, is_available.clone()).await];
-        let references = ReferenceStore::new(std::path::PathBuf::from("unused"));
-        let store = Arc::new(DatasetStore::new(Transport::plain(), references, Arc::new(Cache::new(1 << 20)), 20));
-        let storage = Storage::new(&Default::default(), &mut Default::default());
-        store.set_keeper(LeaseKeeper::start_with_id(1, storage, Transport::plain(), addresses, String::new(), |_| {}));
-
-        let earlier = store.get_dataset(1, false).await.unwrap();
-        assert!(!earlier.is_upgraded);
-        assert!(store.get_dataset(1, true).await.is_err());
-        is_available.store(true, Ordering::SeqCst);
-        let upgraded = store.get_dataset(1, true).await.unwrap();
-        assert!(upgraded.is_upgraded && earlier.is_unloaded());
-        for requires_upgrade in [false, true] {
-            assert!(Arc::ptr_eq(&store.get_dataset(1, requires_upgrade).await.unwrap(), &upgraded));
-        }
     }
 }

@@ -122,7 +122,7 @@ impl ContigInspector<'_> {
                 entry.left_margin = scan.left_margin;
                 apply_junctions(entry, survey, scan.junctions);
             }
-            Evidence::Summary(FileSummary::Paged { head, contigs, .. }) => {
+            Evidence::Summary(FileSummary { head, contigs, .. }) => {
                 let described =
                     contigs.iter().find(|contig| contig.name == name).ok_or_else(describe_missing_contig)?;
                 // The index was not checked, so it can store any part of a span.
@@ -133,17 +133,10 @@ impl ContigInspector<'_> {
                 entry.extent.end = entry.extent.end.max(row_extent.map_or(0, |extent| extent.end));
                 apply_summary_sizes(head, &entry.key, sizes);
             }
-            Evidence::Samples | Evidence::Summary(FileSummary::Legacy(_)) if is_large => {
+            Evidence::Samples if is_large => {
                 (*survey, entry.extent) = sample_contig(decoder, contig).await?;
             }
-            _ => {}
-        }
-        if let Evidence::Summary(FileSummary::Legacy(summary)) = self.evidence {
-            let summarized = summary.find_contig(name).ok_or_else(describe_missing_contig)?;
-            let measurements = &summarized.measurements;
-            (entry.extent, entry.left_margin, entry.max_left_shift) =
-                (measurements.extent, measurements.left_margin, Some(measurements.max_left_shift));
-            (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
+            Evidence::Samples => {}
         }
         let mut reports = vec![report];
         for region in self.list_moved_regions(&reports[0]) {
@@ -224,7 +217,7 @@ impl ContigInspector<'_> {
             |key| self.inspection.assembly.get_expected_length(key),
         );
         let mut survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
-        if let Evidence::Summary(FileSummary::Paged { classification, .. }) = self.evidence {
+        if let Evidence::Summary(FileSummary { classification, .. }) = self.evidence {
             survey.kinds.insert(*classification);
         }
         let ignored_names: BTreeSet<_> = survey.ignored_contigs.iter().collect();
@@ -279,7 +272,7 @@ impl ContigInspector<'_> {
 impl Evidence {
     /// Returns whether it describes every record of the file.
     pub fn is_exhaustive(&self) -> bool {
-        matches!(self, Self::Scan | Self::Summary(FileSummary::Paged { .. }))
+        matches!(self, Self::Scan | Self::Summary(FileSummary { .. }))
     }
 }
 

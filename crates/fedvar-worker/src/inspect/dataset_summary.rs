@@ -56,6 +56,7 @@ async fn inspect_version(
         description,
         description_offset: head.description.range.start,
         person_count: head.number_count,
+        evidence_version: head.evidence_version,
         contigs,
     })
 }

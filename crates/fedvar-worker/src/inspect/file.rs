@@ -2,7 +2,7 @@
 
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
 use fedvar_formats::{Header, Index, VirtualOffset};
-use fedvar_genome::coverage::RecordKinds;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::{FileEntry, PinnedObject};
 use fedvar_protocol::inspection::{
     FileDefinition, FileMeasurements, FileRequest, InspectedFile, InspectionOptions, SampleList,
@@ -78,6 +78,7 @@ pub(super) async fn inspect_file(
     if let Some(path) = &definition.summary_path
         && let Some((pin, summary)) = inspect_file_summary(inspection, path, &entry).await?
     {
+        entry.evidence_version = summary.head.evidence_version;
         (entry.summary, evidence) = (Some(pin), Evidence::Summary(summary));
     }
     let scan_size = if matches!(evidence, Evidence::Scan) { entry.data.version.size } else { 0 };
@@ -90,50 +91,31 @@ pub(super) async fn inspect_file(
         sample_digest: header.compute_sample_digest(),
         evidence: &evidence,
     };
-    let (contigs, mut survey) =
+    let (contigs, survey) =
         inspector.inspect_contigs().await.map_err(|error| error.into_task_error(&definition.path))?;
     let (is_verified, read_sizes);
     ((entry.contigs, read_sizes), is_verified) = (contigs.into_iter().unzip(), evidence.is_exhaustive());
     if is_verified {
         (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
-        // The default kinds identify a file without records.
-        if survey.kinds != RecordKinds::default() {
-            survey.kinds.insert(RecordKinds::CURRENT_INSPECTION);
-        }
     }
     let header_size = header.compressed_size;
-    let measurements = FileMeasurements {
-        read_sizes,
-        header_size,
-        is_verified,
-        survey,
-        exonic_counts: (0, 0),
-        omits_clusters: false,
-        caller: header.caller,
-    };
+    let measurements =
+        FileMeasurements { read_sizes, header_size, is_verified, survey, omits_clusters: false, caller: header.caller };
     Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
 }
 
 /// Returns whether `previous` would be the result for `definition` if no object has changed.
 fn is_reusable(inspection: &Inspection, definition: &FileDefinition, previous: &InspectedFile) -> bool {
     let entry = &previous.entry;
-    is_thorough(&previous.measurements, entry.summary.is_some(), inspection.options)
+    !entry.evidence_version.is_outdated()
+        && is_thorough(&previous.measurements, entry.summary.is_some(), inspection.options)
         && definition.index_path.as_ref().is_none_or(|path| *path == entry.index.path)
         && definition.summary_path.as_ref() == entry.summary.as_ref().map(|summary| &summary.object.path)
 }
 
 /// Returns whether `measurements` have all that an inspection with `options` would measure.
 fn is_thorough(measurements: &FileMeasurements, has_summary: bool, options: InspectionOptions) -> bool {
-    let (survey, is_verified) = (&measurements.survey, measurements.is_verified);
-    let is_current = survey.kinds == RecordKinds::default() || survey.kinds.contains(RecordKinds::CURRENT_INSPECTION);
-    match has_summary {
-        // An earlier release measured less of its records.
-        _ if is_verified && !is_current => false,
-        true => !options.compares_content,
-        false if is_verified && !survey.is_classified() => false,
-        false if survey.contigs.iter().any(|contig| contig.survey.details.is_none()) => false,
-        false => is_verified != options.trusts_index,
-    }
+    if has_summary { !options.compares_content } else { measurements.is_verified != options.trusts_index }
 }
 
 /// Makes one request for each object of `file`, and returns `None` if one of them has changed or is gone.
@@ -207,6 +189,7 @@ async fn open_file(access: &SiteAccess, paths: &FileDefinition) -> Result<OpenFi
         is_one_person: false,
         lacks_genotypes: false,
         targets: None,
+        evidence_version: EvidenceVersion::CURRENT,
     };
     Ok(OpenFile { entry, header, index, permit })
 }
@@ -289,32 +272,4 @@ async fn check_file_end(access: &SiteAccess, object: &PinnedObject, last_end: Vi
         Ok(())
     };
     access.run_job(check_tail).await
-}
-
-#[cfg(test)]
-mod tests {
-    use fedvar_protocol::survey::FileSurvey;
-
-    use super::*;
-
-    #[test]
-    fn inspection_by_earlier_rules_is_repeated() {
-        let mut measurements = FileMeasurements {
-            read_sizes: Vec::new(),
-            header_size: 0,
-            is_verified: true,
-            survey: FileSurvey { kinds: RecordKinds::SMALL, ..FileSurvey::default() },
-            exonic_counts: (0, 0),
-            omits_clusters: false,
-            caller: Default::default(),
-        };
-        let options = InspectionOptions { trusts_index: false, compares_content: false };
-        for (kind, expected) in [(RecordKinds::CLASSIFIED, false), (RecordKinds::CURRENT_INSPECTION, true)] {
-            measurements.survey.kinds.insert(kind);
-            assert_eq!(
-                [false, true].map(|has_summary| is_thorough(&measurements, has_summary, options)),
-                [expected; 2]
-            );
-        }
-    }
 }

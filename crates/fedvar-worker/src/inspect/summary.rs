@@ -7,9 +7,8 @@ use bytes::Bytes;
 use fedvar_formats::FormatError;
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{
-    FIRST_PAGED_VERSION, LegacySummary, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent,
-    SourceIdentity, TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges,
-    read_format_version,
+    MAX_WHOLLY_SAMPLED_SIZE, MIN_FILE_SUMMARY_VERSION, PREFIX_SIZE, PagedSummary, SourceContent, SourceIdentity,
+    TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges, read_format_version,
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
@@ -24,25 +23,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inspection;
 use crate::error::{FileError, retry_corruption};
-use crate::source::indexes::read_summary_head;
 use crate::source::site_access::SiteAccess;
 
 /// A file of up to this size is always hashed whole.
 const MAX_HASHED_FILE_SIZE: u64 = 256 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 
-pub(super) enum FileSummary {
-    /// Versions 1 and 2, which have no surveys.
-    Legacy(Box<LegacySummary>),
-    Paged {
-        head: Box<PagedSummary>,
-        contigs: Vec<SurveyedContig>,
-        classification: RecordKinds,
-    },
+pub(super) struct FileSummary {
+    pub head: Box<PagedSummary>,
+    pub contigs: Vec<SurveyedContig>,
+    pub classification: RecordKinds,
 }
 
-/// Returns `None` if the summary has merged contigs that the assembly keeps apart, so that the file must be scanned.
-/// `source` needs no `contigs` yet.
+/// Returns `None` if the file must be scanned, because the summary precedes [`MIN_FILE_SUMMARY_VERSION`], or has merged
+/// contigs that the assembly keeps apart. `source` needs no `contigs` yet.
 pub(super) async fn inspect_file_summary(
     inspection: &Inspection,
     path: &str,
@@ -52,15 +46,10 @@ pub(super) async fn inspect_file_summary(
     let object = access.reader.pin_object(path, access.context).await?;
     let prefix = access.read_range(&object, 0..object.version.size.min(PREFIX_SIZE as u64)).await;
     let prefix = prefix.map_err(describe_error)?.to_vec();
-    let identity = compute_identity(inspection, source).await?;
-    if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < FIRST_PAGED_VERSION {
-        let head_size = LegacySummary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
-        let (summary, head_digest) = read_summary_head(access, &object, head_size, None).await?;
-        summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
-        compare_content(inspection, &source.data, &object, summary.source_content.as_ref(), None).await?;
-        let pin = PinnedSummary { object, head_offset: 0, head_size, head_digest };
-        return Ok(Some((pin, FileSummary::Legacy(summary.into()))));
+    if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < MIN_FILE_SUMMARY_VERSION {
+        return Ok(None);
     }
+    let identity = compute_identity(inspection, source).await?;
     let (pin, head, description) = read_paged_head(access, object, None).await.map_err(describe_error)?;
     let description = SummaryDescription::decode(&description).map_err(|error| describe_error(error.into()))?;
     let SummaryDescription::File(description) = description else {
@@ -77,7 +66,7 @@ pub(super) async fn inspect_file_summary(
     let is_usable = description.contigs.iter().all(is_resolved_equally);
     let FileDescription { mut contigs, classification, unpaired_links, .. } = description;
     contigs.iter_mut().zip(unpaired_links).for_each(|(contig, links)| contig.survey.breakend_links = links);
-    Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs, classification })))
+    Ok(is_usable.then(|| (pin, FileSummary { head: head.into(), contigs, classification })))
 }
 
 /// Returns the pin, the head and the verified description of a paged summary. If `tail_offset` is the

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{SampleSet, Strata};
 use fedvar_formats::Index;
-use fedvar_formats::summary::{
-    AnySummary, FilesPage, LegacySummary, PagedContig, PagedSummary, derive_remaining_strata,
-};
+use fedvar_formats::summary::{PagedSummary, derive_remaining_strata};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Digest;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_summarize::{derive_empty_file_gaps, has_empty_file};
@@ -24,7 +23,6 @@ use crate::dataset::people::ContigPeople;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::{FileError, describe_panic, retry_corruption};
 use crate::source::site_access::SiteAccess;
-use crate::source::summary::clusters::recover_clusters;
 use crate::source::versions::DatasetAccess;
 
 /// Above the compressed size of any index that [`Index::parse`] accepts in practice.
@@ -59,17 +57,12 @@ impl DatasetAccess {
     }
 
     /// The summary of a whole dataset has the file number 0.
-    pub async fn get_summary_head(&self, file_number: u32) -> Result<Arc<AnySummary>, TaskError> {
+    pub async fn get_summary_head(&self, file_number: u32) -> Result<Arc<PagedSummary>, TaskError> {
         let load_head = move |access: Self| async move {
             let PinnedSummary { object, head_offset, head_size, head_digest } = access.dataset.get_summary(file_number);
             let (range, size) = (*head_offset..head_offset + head_size, object.version.size);
-            let parse = move |bytes: &Bytes| Ok(AnySummary::parse(bytes, range.start, size)?);
-            let head = match parse_range(&access.site, object, range, Some(*head_digest), parse).await?.0 {
-                AnySummary::Paged(head) if head.is_version_3 && access.dataset.has_dataset_summary() => {
-                    AnySummary::Paged(access.derive_version_3_coverage(object, head).await?)
-                }
-                head => head,
-            };
+            let parse = move |bytes: &Bytes| Ok(PagedSummary::parse(bytes, size)?);
+            let (head, _) = parse_range(&access.site, object, range, Some(*head_digest), parse).await?;
             Ok(access.store_index(CacheKey::SummaryHead { file_number }, head.memory_size(), head))
         };
         match self.find_index(CacheKey::SummaryHead { file_number }) {
@@ -80,23 +73,6 @@ impl DatasetAccess {
                     .await
             }
         }
-    }
-
-    async fn derive_version_3_coverage(
-        &self,
-        object: &PinnedObject,
-        head: PagedSummary,
-    ) -> Result<PagedSummary, TaskError> {
-        let attempt = || async {
-            let metadata = self.site.read_range(object, head.get_metadata_range()).await?;
-            let (mut head, dataset) = (head.clone(), self.dataset.clone());
-            let derive_coverage = move || {
-                head.derive_version_3_coverage(&metadata, |key| dataset.get_reference_length(key))?;
-                Ok(head)
-            };
-            self.site.run_job(derive_coverage).await
-        };
-        retry_corruption(attempt).await.map_err(|error| error.into_task_error(&object.path))
     }
 
     /// Returns the people of a contig, which derive from the files' entries or from the summary's head.
@@ -121,7 +97,7 @@ impl DatasetAccess {
                     definition,
                     files,
                     &contig.key,
-                    summary.expect_paged(),
+                    summary,
                     remaining_strata,
                     Option::as_ref(&empty_file_gaps),
                 )
@@ -134,11 +110,10 @@ impl DatasetAccess {
     }
 
     /// See [`derive_empty_file_gaps`].
-    async fn load_empty_file_gaps(&self, summary: &Arc<AnySummary>) -> Result<Arc<Option<Strata>>, TaskError> {
-        let (head, key) = (summary.expect_paged(), CacheKey::EmptyFileGaps);
-        let range = head.update_state.range.clone();
+    async fn load_empty_file_gaps(&self, summary: &Arc<PagedSummary>) -> Result<Arc<Option<Strata>>, TaskError> {
+        let (range, key) = (summary.update_state.range.clone(), CacheKey::EmptyFileGaps);
         if self.dataset.files.withdrawn.is_empty()
-            || head.is_version_3
+            || summary.evidence_version == EvidenceVersion::BEFORE_0_3
             || range.end - range.start > MAX_UPDATE_STATE_SIZE
         {
             return Ok(Arc::default());
@@ -153,14 +128,14 @@ impl DatasetAccess {
             let arguments = (summary, SampleSet::from_iter(access.dataset.files.withdrawn.iter().copied()));
             let attempt = || async {
                 let (summary, withdrawn) = arguments.clone();
-                if !access.site.run_job(move || Ok(has_empty_file(summary.expect_paged(), &withdrawn))).await? {
+                if !access.site.run_job(move || Ok(has_empty_file(&summary, &withdrawn))).await? {
                     return Ok(None);
                 }
                 let state = access.site.read_range(object, range.clone()).await?;
                 let (summary, withdrawn) = arguments.clone();
                 let derive_gaps = move || {
-                    summary.expect_paged().update_state.verify(&state)?;
-                    derive_empty_file_gaps(summary.expect_paged(), &state, &withdrawn, declared_types)
+                    summary.update_state.verify(&state)?;
+                    derive_empty_file_gaps(&summary, &state, &withdrawn, declared_types)
                         .map_err(|error| FileError::Invalid(format!("its update state is malformed: {error}")))
                 };
                 access.site.run_job(derive_gaps).await
@@ -171,40 +146,25 @@ impl DatasetAccess {
         self.join_load(key, load_gaps).or_else(|error| self.check_file_after_failure(0, error)).await
     }
 
-    /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig,
-    /// or `summary` omits clusters on which its gaps depend.
+    /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig.
     async fn load_remaining_strata(
         &self,
-        summary: &Arc<AnySummary>,
+        summary: &Arc<PagedSummary>,
         contig_number: u32,
     ) -> Result<Option<Strata>, TaskError> {
         let (dataset, key) = (&self.dataset, &self.dataset.contigs[contig_number as usize].key);
-        let (head, has_withdrawals) = (summary.expect_paged(), !dataset.files.withdrawn.is_empty());
-        let applies =
-            |contig: &PagedContig| contig.needs_cluster_scan || has_withdrawals && contig.files_page.is_some();
-        if dataset.definition.targets.is_some() || !head.contigs.get(key).is_some_and(applies) {
+        if dataset.definition.targets.is_some() || dataset.files.withdrawn.is_empty() {
             return Ok(None);
         }
-        let (base_count, number_count) = (dataset.get_reference_length(key), head.number_count);
-        let (summary, key) = (summary.clone(), key.clone());
+        let Some(contig) = summary.contigs.get(key) else { return Ok(None) };
+        let Some(location) = contig.files_page.clone() else { return Ok(None) };
+        let (base_count, number_count) = (dataset.get_reference_length(key), summary.number_count);
+        let strata = contig.strata.clone();
         let load_strata = move |access: Self| async move {
-            let (files_page, strata) = match &summary.expect_paged().contigs[&key] {
-                contig if contig.needs_cluster_scan => {
-                    let contig = recover_clusters(&access, &summary, &key).await?;
-                    (contig.files_page, contig.strata)
-                }
-                contig => (contig.files_page.clone(), contig.strata.clone()),
-            };
-            let Some(page) = files_page.filter(|_| has_withdrawals) else { return Ok(strata) };
             let object = &access.dataset.get_summary(0).object;
             let attempt = || async {
-                let page = match &page {
-                    FilesPage::Derived(page) => page.clone(),
-                    FilesPage::Stored(location) => {
-                        let page = access.site.read_range(object, location.range.clone()).await?;
-                        location.verify(&page).map(|()| page)?
-                    }
-                };
+                let page = access.site.read_range(object, location.range.clone()).await?;
+                location.verify(&page)?;
                 let (dataset, strata) = (access.dataset.clone(), strata.clone());
                 let derive_strata = move || {
                     Ok(derive_remaining_strata(&page, &strata, &dataset.files.withdrawn, number_count, base_count)?)
@@ -265,20 +225,6 @@ pub(crate) async fn read_index(
         return Err(FileError::Invalid(reason).into_task_error(&object.path));
     }
     parse_range(access, object, 0..size, expected_digest, |bytes| Ok(Index::parse(bytes)?)).await
-}
-
-/// Returns the parsed head and the digest of its bytes.
-pub(crate) async fn read_summary_head(
-    access: &SiteAccess,
-    object: &PinnedObject,
-    head_size: u64,
-    expected_digest: Option<Digest>,
-) -> Result<(LegacySummary, Digest), TaskError> {
-    let size = object.version.size;
-    parse_range(access, object, 0..head_size.min(size), expected_digest, move |bytes| {
-        Ok(LegacySummary::parse(bytes, size)?)
-    })
-    .await
 }
 
 /// Returns what `parse` makes of `range`, and the digest of its bytes.

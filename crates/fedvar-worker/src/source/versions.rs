@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use fedvar_formats::summary::{AnySummary, TRAILER_SIZE};
+use fedvar_formats::summary::TRAILER_SIZE;
 use fedvar_protocol::file::PinnedObject;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
@@ -212,10 +212,8 @@ impl DatasetAccess {
     /// Returns `None` unless the dataset has a summary, whose pin has only a size.
     async fn load_summary_trailer(&self) -> Result<Option<[u8; TRAILER_SIZE]>, TaskError> {
         let trailer = &self.dataset.versions.summary_trailer;
-        if self.dataset.has_dataset_summary()
-            && trailer.get().is_none()
-            && let AnySummary::Paged(head) = &*self.get_summary_head(0).await?
-        {
+        if self.dataset.has_dataset_summary() && trailer.get().is_none() {
+            let head = self.get_summary_head(0).await?;
             trailer.get_or_init(|| head.trailer);
         }
         Ok(trailer.get().copied())

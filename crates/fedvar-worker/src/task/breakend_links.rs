@@ -20,7 +20,6 @@ use super::context::TaskContext;
 use super::execute::Execution;
 use super::split::answer_operation;
 use crate::dataset::LinkedRecord;
-use crate::source::summary::mates::{load_version_3_links, needs_other_summaries};
 
 const JUNCTION_CLASSES: [VariantClass; 3] =
     [VariantClass::SymbolicDeletion, VariantClass::Duplication, VariantClass::Inversion];
@@ -40,9 +39,7 @@ fn enclose_checks(checks: &[Check]) -> Check {
 }
 
 fn find_links(context: &TaskContext, interval: Interval) -> Vec<LinkedRecord> {
-    let contig = context.get_contig();
-    let derived_links = context.access.dataset.version_3_links.get().and_then(|index| index.get(&contig.key));
-    derived_links.into_iter().chain([&contig.breakend_links]).flat_map(|tree| tree.find_overlapping(interval)).collect()
+    context.get_contig().breakend_links.find_overlapping(interval)
 }
 
 /// The links whose mate, or whose junction, the filter of `context` can keep in `selection`.
@@ -60,10 +57,8 @@ pub(super) fn select_links(context: &TaskContext, selection: Selection) -> LinkS
 }
 
 impl LinkSelection<'_> {
-    /// Considers only the loaded links, and returns false if loading the others would read further files.
     pub(super) fn is_empty(&self) -> bool {
         self.list_records(self.context.options.get_types()).is_empty()
-            && !needs_other_summaries(self.context, self.selection.interval)
     }
 
     /// Unknown links apply only if `queried_types` are not all types, or every region without a hit would be inconclusive.
@@ -117,7 +112,6 @@ impl Execution<'_> {
             if result.counts.exists() || TypeSet::SMALL.contains(types) {
                 continue;
             }
-            let has_all_links = load_version_3_links(&context, lookup.interval, self.link_deadline).await?;
             let mut links = find_links(&context, lookup.interval);
             let matcher = VariantMatcher::new(key, &lookup.variant, lookup.other_reading.as_deref(), None);
             links.retain(|LinkedRecord { link, .. }| {
@@ -130,7 +124,7 @@ impl Execution<'_> {
                     .iter()
                     .any(|mate| matcher.matches(mate) || matcher.relate(key, mate, Default::default()).is_some())
             });
-            if !has_all_links || self.has_carried_record(&context, links).await? {
+            if self.has_carried_record(&context, links).await? {
                 let related = RelatedVariant::from_withdrawn_evidence(&lookup.variant);
                 result.details.get_or_insert_default().related_variants.push(related);
             }
@@ -141,11 +135,6 @@ impl Execution<'_> {
 
     /// Returns whether one of the task's people may carry one of `links`.
     pub(super) async fn has_carried_link(&self, links: LinkSelection<'_>) -> Result<bool, TaskError> {
-        if (links.keeps_mates || links.junction_types != TypeSet::NONE)
-            && !load_version_3_links(links.context, links.selection.interval, self.link_deadline).await?
-        {
-            return Ok(true);
-        }
         self.has_carried_record(links.context, links.list_records(self.task.options.get_types())).await
     }
 
@@ -186,7 +175,7 @@ impl Execution<'_> {
         let summary = if dataset.has_dataset_summary() { Some(self.access.get_summary_head(0).await?) } else { None };
         let (mut read_size, mut read_count) = (0, 0);
         for (key, interval) in contigs.iter().copied().map(enclose_checks) {
-            if let Some(contig) = summary.as_ref().and_then(|summary| summary.expect_paged().contigs.get(&key)) {
+            if let Some(contig) = summary.as_ref().and_then(|summary| summary.contigs.get(&key)) {
                 read_size += contig.index.sum_sizes(Section::Calls);
                 read_count += 1;
             } else if let Some(number) = dataset.find_contig_number(&key) {

@@ -43,10 +43,9 @@ pub(crate) async fn execute_task(
     query_id: u128,
     task: Task,
     read_context: ReadContext,
-    requires_upgrade: bool,
     link_deadline: Instant,
 ) -> Result<TaskOutput, TaskError> {
-    let dataset = worker.datasets.get_dataset(task.dataset, requires_upgrade).await?;
+    let dataset = worker.datasets.get_dataset(task.dataset).await?;
     let access = DatasetAccess { site: SiteAccess::new(worker, &dataset.definition.site, read_context)?, dataset };
     if access.dataset.versions.has_changed_object() {
         Box::pin(access.confirm_changed_objects()).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
-use fedvar_protocol::protocol::{PingWorker, RunTasks, UPGRADED_DATASET_VERSION, WorkerCapacity};
+use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
 use fedvar_protocol::task::{Operation, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
@@ -67,8 +67,7 @@ async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSen
 
 async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
     let (query_id, context) = (request.query_id, ReadContext { class: request.class, user: request.user });
-    let requires_upgrade = sender.get_protocol_version() >= UPGRADED_DATASET_VERSION;
     let link_deadline = compute_link_deadline(request.timeout_ms);
-    let run_task = |task| execute_task(worker.clone(), query_id, task, context, requires_upgrade, link_deadline);
+    let run_task = |task| execute_task(worker.clone(), query_id, task, context, link_deadline);
     worker.calls.run_call(request, sender, run_task).await;
 }

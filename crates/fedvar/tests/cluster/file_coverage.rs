@@ -343,13 +343,14 @@ async fn two_records_on_one_line_are_refused() {
 
 /// Release 4ad21c7 wrote the summary from the files of [`Fixture::write_shards`], with C withdrawn.
 #[tokio::test(flavor = "multi_thread")]
-async fn summary_of_version_3_gets_its_gaps_and_keeps_its_withdrawals() {
+async fn summary_of_version_3_supports_no_absence_and_keeps_its_withdrawals() {
     let fixture = Fixture::start(None).await;
     let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3.fvs");
     run_script(&fixture.site.directory, r#"mkdir summary; cp "$0" summary/00000001.fvs"#, path.to_str().unwrap());
     let expectations =
         [("chr1:50:A:G", "present", 2), ("chr1:25:A:G", "absent", 2), ("chr1:150025:A:G", "inconclusive", 0)];
-    fixture.check_source(("summary_path", "summary/00000001.fvs"), &json!({}), &expectations).await;
+    let old_expectations = [("chr1:50:A:G", "present", 2), ("chr1:25:A:G", "inconclusive", 2)];
+    fixture.check_source(("summary_path", "summary/00000001.fvs"), &json!({}), &old_expectations).await;
     fixture.write_shards();
     fixture.write_sources("first third whole", "");
     fixture.check_source(("summary_path", "summary/00000002.fvs"), &json!({}), &expectations).await;
@@ -475,28 +476,6 @@ async fn summary_with_moved_records_needs_an_assembly_that_moves_them() {
     fixture.admin.assert_refusal(PUT_DATASET, body, 422, "pseudoautosomal").await;
 }
 
-/// Release 4ad21c7 wrote the summary from one file each of A, B and C, with an SNV at every 100th base, and with REF
-/// and ALT exchanged at every 1,000th. The file of C ends at 150,000.
-#[tokio::test(flavor = "multi_thread")]
-async fn summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file() {
-    let fixture = Fixture::start(Some(300_000)).await;
-    let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3-array.fvs");
-    run_script(&fixture.site.directory, r#"mkdir summary; cp "$0" summary/00000001.fvs"#, path.to_str().unwrap());
-    let (source, settings) = (
-        ("summary_path", "summary/00000001.fvs"),
-        json!({"samples_path": "samples.csv", "queryable_columns": ["batch"]}),
-    );
-    fs::write(fixture.site.directory.join("samples.csv"), "sample,batch\nA,long\nB,long\nC,short\n").unwrap();
-    fixture.check_source(source, &settings, &[("chr1:501:A:T", "absent", 3)]).await;
-    let mut query = json!({"kind": "count", "assembly": "GRCh38", "target": "chr1:200001:A:T"});
-    fixture.check_source(source, &settings, &[("chr1:200001:A:T", "absent", 2)]).await;
-    query["people"] = json!({"batch": ["long"]});
-    let result = fixture.cluster.fetch_result(query.clone()).await;
-    assert_eq!((&result["verdict"], &result["sample_count"]), (&json!("absent"), &json!(2)));
-    query["people"] = json!({"batch": ["short"]});
-    assert_eq!(fixture.cluster.fetch_result(query).await["verdict"], "inconclusive");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn indel_shard_with_a_multiallelic_snv_is_not_missing() {
     let fixture = Fixture::start(None).await;
@@ -515,16 +494,4 @@ async fn indel_shard_with_a_multiallelic_snv_is_not_missing() {
     for paths in ["snvs0 snvs1 snvs2 snvs3", "snvs"] {
         fixture.check_answers(&format!("{paths} indels0 indels1 indels3"), json!({}), &expectations).await;
     }
-}
-
-/// Release 4ad21c7 wrote the summary from one file for each person: A has an SNV at 50, B has no record, and C has
-/// only a `<DEL>`.
-#[tokio::test(flavor = "multi_thread")]
-async fn empty_file_in_summary_of_version_3_covers_snvs_despite_a_structural_file() {
-    let fixture = Fixture::start(None).await;
-    let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3-panel.fvs");
-    run_script(&fixture.site.directory, r#"mkdir summary; cp "$0" summary/00000001.fvs"#, path.to_str().unwrap());
-    fs::write(fixture.site.directory.join("panel.bed"), "chr1\t0\t100000\n").unwrap();
-    let (source, settings) = (("summary_path", "summary/00000001.fvs"), json!({"targets_path": "panel.bed"}));
-    fixture.check_source(source, &settings, &[("chr1:50:A:G", "present", 2)]).await;
 }

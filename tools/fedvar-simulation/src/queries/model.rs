@@ -6,6 +6,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -37,6 +38,7 @@ pub fn create_dataset(site_index: usize, generation: u32) -> Dataset {
     };
     Dataset {
         is_verified: true,
+        evidence_version: EvidenceVersion::CURRENT,
         id: get_site_id(site_index).into(),
         site: get_site_id(site_index).into(),
         assembly: ASSEMBLY.into(),

@@ -5,7 +5,6 @@ use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 
 use crate::source::summary::answer_from_parts;
-use crate::source::summary::breakends::has_version_3_junction;
 use crate::task::context::TaskContext;
 
 /// Returns whether somebody may carry such a junction of `selection` that the filter can keep.
@@ -19,7 +18,7 @@ pub(crate) async fn has_distant_junction(context: &TaskContext, selection: Selec
     // Each of them overlaps the first base.
     let position = selection.interval.start;
     let selection = Selection { interval: Interval::new(position, position), ..selection };
-    Ok(has_summarized_junction(context, selection).await? || has_version_3_junction(context, selection).await?)
+    has_summarized_junction(context, selection).await
 }
 
 /// A file with a summary links no such junctions, and is read by its index beside a file without one.
@@ -34,7 +33,7 @@ async fn has_summarized_junction(context: &TaskContext, selection: Selection) ->
         return Ok(false);
     }
     let answer = Box::pin(answer_from_parts(context, parts, &Operation::Exists(selection))).await?;
-    Ok(answer.as_ref().is_some_and(may_have_junction))
+    Ok(may_have_junction(&answer))
 }
 
 /// An answer with a hit was not searched for junctions.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::summary::{AnySummary, Page, PageRead, PagedContig, Section, SourceContig, search_keys};
+use fedvar_formats::summary::{Page, PageRead, PagedContig, PagedSummary, Section, search_keys};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::grants::WorkerId;
@@ -25,10 +25,10 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
 /// the summary's version.
 pub(super) fn look_up_in_keys(
     context: &TaskContext,
-    summary: &AnySummary,
+    summary: &PagedSummary,
     lookups: &[Lookup],
 ) -> Vec<(usize, Option<LookupResult>)> {
-    let Some(SourceContig::Paged(contig)) = summary.find_contig(&context.get_contig().key, "") else {
+    let Some(contig) = summary.contigs.get(&context.get_contig().key) else {
         return vec![(lookups.len(), None)];
     };
     let get_page = |page: &Page| {
@@ -71,7 +71,7 @@ impl RunAssignment {
 /// Loads the missing pages of this worker's runs, as far as they fit in the cache, and removes those of other runs.
 pub(crate) async fn load_keys(access: &DatasetAccess, assignment: &RunAssignment) -> Result<(), TaskError> {
     let (cache, dataset, mut reads) = (&access.site.worker.cache, &access.dataset, Vec::new());
-    let AnySummary::Paged(summary) = &*access.get_summary_head(0).await? else { return Ok(()) };
+    let summary = access.get_summary_head(0).await?;
     for (contig_key, contig) in &summary.contigs {
         for (read, is_own) in assignment.list_pages(&dataset.definition, contig_key, contig) {
             let key = CacheKey::KeysPage { offset: read.range.start };

@@ -1,21 +1,16 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
-pub(crate) mod breakends;
-pub(crate) mod clusters;
 pub(crate) mod keys;
-pub(crate) mod mates;
 mod pages;
 
 use std::sync::Arc;
 
-use fedvar_evaluate::Evaluator;
-use fedvar_formats::summary::{AnySummary, PagePlan, PageSource, PlanOutcome, Precision};
+use fedvar_formats::summary::{PagePlan, PageSource, PagedSummary, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, TaskAnswer, TaskError, WorkClass};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use self::breakends::list_shared_positions;
 use self::keys::look_up_in_keys;
 use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
@@ -28,13 +23,13 @@ const TYPICAL_PAGE_SIZE: u64 = 16 << 10;
 /// A region whose pages have more bytes is answered in halves, one after the other.
 const MAX_PLAN_SIZE: u64 = 32 << 20;
 
-/// Returns `None` if one of the files has no summary, or an old summary lacks what the answer needs.
+/// Returns `None` if one of the files has no summary.
 pub(crate) async fn answer_from_summaries(
     context: &TaskContext,
     operation: &Operation,
 ) -> Result<Option<PartAnswer>, TaskError> {
     let answer = if context.access.dataset.has_dataset_summary() {
-        answer_from_dataset_summary(context, operation).await?
+        Some(answer_from_dataset_summary(context, operation).await?)
     } else if context.get_contig().has_summaries {
         Box::pin(answer_from_file_summaries(context, operation)).await?
     } else {
@@ -44,10 +39,7 @@ pub(crate) async fn answer_from_summaries(
 }
 
 /// Reads pages only for the lookups that the resident keys leave open.
-async fn answer_from_dataset_summary(
-    context: &TaskContext,
-    operation: &Operation,
-) -> Result<Option<TaskAnswer>, TaskError> {
+async fn answer_from_dataset_summary(context: &TaskContext, operation: &Operation) -> Result<TaskAnswer, TaskError> {
     let summary = context.access.get_summary_head(0).await?;
     let create_set = |summary| Arc::new(SummarySet { summaries: vec![(None, summary)], has_permit: false });
     let Operation::Lookup(lookups) = operation else {
@@ -68,8 +60,8 @@ async fn answer_from_dataset_summary(
         Vec::new()
     } else {
         match answer_from_pages(context, &create_set(summary), &Operation::Lookup(open_lookups)).await? {
-            Some(TaskAnswer::Lookup(results)) => results.into_vec(),
-            _ => unreachable!("a dataset's summary answers every lookup"),
+            TaskAnswer::Lookup(results) => results.into_vec(),
+            _ => unreachable!("a lookup has results"),
         }
     };
     let (mut results, mut read_results) = (LookupResults::default(), read_results.into_iter());
@@ -79,7 +71,7 @@ async fn answer_from_dataset_summary(
             None => read_results.by_ref().take(length).for_each(|result| results.push_run(1, result)),
         }
     }
-    Ok(Some(TaskAnswer::Lookup(results)))
+    Ok(TaskAnswer::Lookup(results))
 }
 
 async fn answer_from_file_summaries(
@@ -96,7 +88,7 @@ async fn answer_from_file_summaries(
     if !parts.iter().all(|&part| dataset.is_summarized(part)) {
         return Ok(None);
     }
-    answer_from_parts(context, parts, operation).await
+    answer_from_parts(context, parts, operation).await.map(Some)
 }
 
 /// Answers `operation` from only the summaries of `parts`.
@@ -104,7 +96,7 @@ pub(crate) async fn answer_from_parts(
     context: &TaskContext,
     mut parts: Vec<FilePart>,
     operation: &Operation,
-) -> Result<Option<TaskAnswer>, TaskError> {
+) -> Result<TaskAnswer, TaskError> {
     parts.sort_unstable();
     parts.dedup();
     // The permit bounds the head loads and version checks, and lets the operation find the pages that earlier
@@ -128,37 +120,22 @@ pub(crate) async fn answer_from_parts(
 /// The summaries that an operation overlaps.
 struct SummarySet {
     /// Each with its file, or `None` for the dataset's own summary.
-    summaries: Vec<(Option<FilePart>, Arc<AnySummary>)>,
+    summaries: Vec<(Option<FilePart>, Arc<PagedSummary>)>,
     /// The operation already holds a job permit.
     has_permit: bool,
 }
 
 impl SummarySet {
-    fn has_version_3(&self) -> bool {
-        self.summaries.iter().any(|(_, summary)| matches!(&**summary, AnySummary::Paged(head) if head.is_version_3))
-    }
-
-    /// A summary before version 4 holds `0/0` with DP 0 as a call.
-    fn create_evaluator<'a>(&self, context: &'a TaskContext) -> Evaluator<'a> {
-        let is_current = |summary: &AnySummary| matches!(summary, AnySummary::Paged(head) if !head.is_version_3);
-        let mut evaluator = context.create_evaluator();
-        if self.summaries.iter().any(|(part, summary)| part.is_some() && !is_current(summary)) {
-            evaluator.strata = context.people.get_old_summary_strata();
-        }
-        evaluator
-    }
-
     /// Returns the summaries that have the contig of `context`, and their file numbers.
     fn list_sources<'a>(&'a self, context: &'a TaskContext) -> (Vec<PageSource<'a>>, Vec<u32>) {
         let (mut sources, mut file_numbers) = (Vec::new(), Vec::new());
         for (part, summary) in &self.summaries {
             let file_number = part.map_or(0, |part| part.file_number);
-            // A paged summary has one contig for all the names that its file has for it.
-            if matches!(**summary, AnySummary::Paged(_)) && file_numbers.last() == Some(&file_number) {
+            // A summary has one contig for all the names that its file has for it.
+            if file_numbers.last() == Some(&file_number) {
                 continue;
             }
-            let name = part.map_or("", |part| &context.access.dataset.get_file_contig(part).name);
-            if let Some(contig) = summary.find_contig(&context.get_contig().key, name) {
+            if let Some(contig) = summary.contigs.get(&context.get_contig().key) {
                 sources.push(PageSource {
                     contig,
                     file: part.map(|part| context.people.get_file_columns(part.file_number)),
@@ -176,24 +153,12 @@ fn answer_from_pages<'a>(
     context: &'a TaskContext,
     set: &'a Arc<SummarySet>,
     operation: &'a Operation,
-) -> BoxFuture<'a, Result<Option<TaskAnswer>, TaskError>> {
+) -> BoxFuture<'a, Result<TaskAnswer, TaskError>> {
     let answer = async move {
-        let ((sources, file_numbers), evaluator) = (set.list_sources(context), set.create_evaluator(context));
+        let ((sources, file_numbers), evaluator) = (set.list_sources(context), context.create_evaluator());
         let mut precision = Precision::predict(&evaluator, operation);
-        let mut shared_positions = Vec::new();
-        while let Some(mut plan) =
-            PagePlan::with_shared_positions(&sources, &evaluator, operation, precision, &shared_positions)
-        {
-            if matches!(operation, Operation::Count(_))
-                && plan.has_totals()
-                && shared_positions.is_empty()
-                && set.has_version_3()
-            {
-                shared_positions = Box::pin(list_shared_positions(context, &file_numbers)).await?;
-                if !shared_positions.is_empty() {
-                    continue;
-                }
-            }
+        loop {
+            let mut plan = PagePlan::new(&sources, &evaluator, operation, precision);
             let size = plan.measure_size();
             if let Some(halves) = split_in_halves(context, operation).filter(|_| size > MAX_PLAN_SIZE) {
                 return answer_halves(context, set, halves).await;
@@ -209,19 +174,17 @@ fn answer_from_pages<'a>(
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
             let (set, operation) = (set.clone(), operation.clone());
             let outcome = context.run_computation(size as usize, move |context| {
-                plan.answer(&set.list_sources(context).0, &set.create_evaluator(context), &operation, &pages)
+                plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
             });
             match outcome.await? {
-                Ok(PlanOutcome::Answer(answer)) => return Ok(Some(answer)),
+                Ok(PlanOutcome::Answer(answer)) => return Ok(answer),
                 Ok(PlanOutcome::Replan(next_precision)) => precision = next_precision,
-                Ok(PlanOutcome::NeedsSourceFiles) => break,
                 Err(error) => {
                     let dataset = context.access.dataset.definition.id.to_string();
                     return Err(DataFailure::InvalidSummary { dataset, cause: error.to_string() }.into());
                 }
             }
         }
-        Ok(None)
     };
     answer.boxed()
 }
@@ -242,11 +205,11 @@ async fn answer_halves(
     context: &TaskContext,
     set: &Arc<SummarySet>,
     [first_half, second_half]: [Operation; 2],
-) -> Result<Option<TaskAnswer>, TaskError> {
-    let Some(mut answer) = answer_from_pages(context, set, &first_half).await? else { return Ok(None) };
+) -> Result<TaskAnswer, TaskError> {
+    let mut answer = answer_from_pages(context, set, &first_half).await?;
     if !answer.decides(&first_half) {
-        let Some(second_answer) = answer_from_pages(context, set, &second_half).await? else { return Ok(None) };
+        let second_answer = answer_from_pages(context, set, &second_half).await?;
         answer.append(second_answer);
     }
-    Ok(Some(answer))
+    Ok(answer)
 }
