@@ -8,14 +8,15 @@ mod hgvs;
 mod identifier;
 mod pasted;
 mod region;
-mod row_error;
+
+pub use fedvar_syntax::row_error::RowError;
+pub use fedvar_syntax::{MAX_OTHER_SPELLING_COUNT, MAX_TARGET_LENGTH, OTHER_SPELLING_PREFIX};
 
 use self::edit::{Edit, Replacement};
 pub use self::hgvs::{TranscriptText, is_name_separator};
 pub use self::identifier::IdentifierText;
 pub use self::pasted::PastedTarget;
 pub use self::region::{RegionText, parse_region};
-pub use self::row_error::RowError;
 use crate::assembly_names::AssemblyConflict;
 use crate::interval::MAX_POSITION;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele};
@@ -26,13 +27,6 @@ use crate::variant_type::VariantClass;
 
 /// What spreadsheets, pandas and R write for an empty cell, and the unknown base.
 const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
-
-/// The longest target text, and the most bases that an HGVS or SPDI range can name.
-pub const MAX_TARGET_LENGTH: usize = 100_000;
-
-/// Precedes each further notation of one variant, as in `17-101-A-G ALSO=rs11`.
-pub const OTHER_SPELLING_PREFIX: &str = " ALSO=";
-pub const MAX_OTHER_SPELLING_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TargetError {

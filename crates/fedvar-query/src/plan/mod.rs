@@ -41,6 +41,8 @@ pub(crate) use self::task::TaskBuilder;
 use crate::QueryError;
 
 const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Added for each entry of a list, whose cost on the coordinator and the workers does not depend on the bytes read.
+const LIST_ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
 const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
 const TASK_MEMORY_SIZE: u64 = 160;
 /// The memory for the totals and the result of one variant, and for one dataset's encoded answer to it.
@@ -178,7 +180,9 @@ impl Planner<'_> {
         plan.class = classify_cost(&site_byte_counts, costs, self.tuning.negligible_plan_kib << 10);
         let is_small =
             plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(self.decode_thread_count) < 1.0;
-        let default_timeout = if is_small { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
+        let entry_count = plan.echo.variants.as_ref().or(plan.echo.regions.as_ref()).map_or(0, Vec::len);
+        let default_timeout =
+            if is_small { SMALL_PLAN_TIMEOUT + LIST_ENTRY_TIMEOUT * entry_count as u32 } else { LARGE_PLAN_TIMEOUT };
         plan.timeout = plan.echo.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
         if let Some(frequency_plan) = &plan.frequency_plan {
             (plan.class, plan.timeout) =

@@ -233,6 +233,12 @@ impl Annotation {
         find_name(&self.alias_indexes, alias).map(|index| &self.loci[index].name).unique().collect()
     }
 
+    /// Yields each symbol, alias and identifier in upper case, except for the usual accessions of transcripts.
+    pub fn list_names(&self) -> impl Iterator<Item = &Name> {
+        let transcripts = self.transcript_indexes.keys().filter(|id| !is_transcript_accession(id));
+        self.locus_indexes.keys().chain(self.alias_indexes.keys()).chain(transcripts)
+    }
+
     /// Returns the symbols that are closest to the unknown `name`.
     pub fn suggest_genes(&self, name: &str) -> Vec<&Name> {
         let name = name.trim().to_ascii_uppercase();

@@ -1,6 +1,7 @@
 //! Refuses an entry such as `17-101-A-G ALSO=rs11` if its notations are different variants.
 
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::{
     MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, PastedTarget, TargetError, TranscriptText, VariantSpelling,
     parse_spelling,
@@ -24,6 +25,10 @@ pub(super) fn is_transcript_change(text: &str) -> bool {
 
 fn compute_length_change(variant: &Variant) -> isize {
     variant.alternate.len() as isize - variant.reference.len() as isize
+}
+
+fn has_symbolic_allele(locus: &Locus) -> bool {
+    locus.variant.as_ref().is_some_and(|variant| classify_allele(&variant.alternate) == AlleleKind::Symbolic)
 }
 
 /// Returns the bases of every spelling of the variant of `locus`, and the neighbors of an indel.
@@ -62,7 +67,9 @@ impl TargetResolver<'_> {
                     self.check_on_any_transcript(contig, locus, text, &variant, false).await?;
                 }
             }
-            let spelling = match parse_spelling(text) {
+            // A table can have the contig of a genomic change in another column.
+            let located_text = text.starts_with("g.").then(|| format!("{}:{text}", contig.name));
+            let spelling = match parse_spelling(located_text.as_ref().unwrap_or(text)) {
                 Ok(spelling) => spelling,
                 Err(_) if text.to_ascii_uppercase().contains(" END=") => {
                     return Err(TargetError::Syntax("END must precede ALSO".into()).into());
@@ -190,13 +197,15 @@ impl TargetResolver<'_> {
         Err(QueryError::unanswerable("ambiguous_variant", message))
     }
 
-    /// An rsID names a site, and annotators give it to every allele there.
+    /// An rsID names a site, and annotators give it to every allele there. Other notations of a symbolic allele spell
+    /// its bases, so they can only be compared by their site too.
     fn can_be_same_variant(&self, contig: &TargetContig, locus: &Locus, other: &Locus, is_identifier: bool) -> bool {
         let [change, other_change] =
             [locus, other].map(|locus| locus.variant.as_ref().map_or(0, compute_length_change));
         // Without a sequence, the notations of one indel keep their different positions.
         let is_unaligned = self.get_sequence(&contig.key).is_none() && change != 0 && other_change != 0;
-        match is_identifier {
+        let is_symbolic = [locus, other].into_iter().any(has_symbolic_allele);
+        match is_identifier || is_symbolic {
             true => is_unaligned || compute_site(locus).overlaps(compute_site(other)),
             false => {
                 is_unaligned && change == other_change

@@ -32,9 +32,17 @@ pub enum RowError {
     UnknownAssembly,
     #[error("several assemblies are stated for the row; put the right one in a column titled Assembly")]
     SeveralAssemblies,
+    #[error("the assembly has no such contig, so the row was not sent")]
+    UnknownContig,
+    #[error("the assembly has no annotation, or no such gene in it, so the row was not sent")]
+    UnknownGene,
+    #[error("another cell of the variant is in no supported notation; correct it, or give its column the role ignore")]
+    InvalidNotation,
+    #[error("the alleles in the row's own columns are not those of its variant")]
+    OtherAlleles,
 }
 
-const SUFFIXES: [(RowError, &str); 11] = [
+const SUFFIXES: [(RowError, &str); 15] = [
     (RowError::SurplusCells, " (surplus cells)"),
     (RowError::NoVariant, " (no variant)"),
     (RowError::SeveralVariants, " (several variants)"),
@@ -46,6 +54,10 @@ const SUFFIXES: [(RowError, &str); 11] = [
     (RowError::SeveralTranscripts, " (several transcripts)"),
     (RowError::UnknownAssembly, " (unknown assembly)"),
     (RowError::SeveralAssemblies, " (several assemblies)"),
+    (RowError::UnknownContig, " (unknown contig)"),
+    (RowError::UnknownGene, " (unknown gene)"),
+    (RowError::InvalidNotation, " (invalid notation)"),
+    (RowError::OtherAlleles, " (other alleles)"),
 ];
 
 impl RowError {
@@ -60,7 +72,7 @@ impl RowError {
         Self::from_entry(entry).zip(row_number).is_some_and(|(error, number)| error.format_entry(number) == entry)
     }
 
-    pub(super) fn from_entry(entry: &str) -> Option<Self> {
+    pub fn from_entry(entry: &str) -> Option<Self> {
         SUFFIXES.iter().find(|(_, suffix)| entry.ends_with(suffix)).map(|(error, _)| *error)
     }
 }
