@@ -7,6 +7,7 @@ use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Str
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, complement};
 use fedvar_protocol::codec;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file_coverage::ResolvedCoverage;
 use fedvar_protocol::file_extents::{
     FileExtent, can_open_gap, find_common_clusters, find_merged_gaps, find_shared_gaps, is_bounded,
@@ -14,9 +15,10 @@ use fedvar_protocol::file_extents::{
 use serde::{Deserialize, Serialize};
 
 use super::head::describe_invalid_summary;
+use super::version_4;
 use crate::Result;
 
-/// A file with a record on the contig. Postcard depends on the order of fields, so never edit this type.
+/// A file with a record on the contig.
 #[derive(Serialize, Deserialize)]
 pub struct ContigFile {
     pub profile: FileProfile,
@@ -79,9 +81,10 @@ fn list_merged_groups(
 }
 
 /// Returns `strata` with the gaps that the files of `page` have without those of the `withdrawn` people.
-/// `base_count` is the contig's length, and `number_count` that of the summary.
+/// `base_count` is the contig's length, and `version` and `number_count` are those of the summary.
 pub fn derive_remaining_strata(
     page: &[u8],
+    version: EvidenceVersion,
     strata: &Strata,
     withdrawn: &[u32],
     number_count: u32,
@@ -91,7 +94,10 @@ pub fn derive_remaining_strata(
         has_known_people(&file.numbering, file.column_count, number_count)
             && extent.as_ref().is_none_or(FileExtent::is_valid)
     };
-    let content = codec::decode::<(Vec<_>, Vec<Interval>)>(page).ok();
+    let content: Option<(Vec<_>, Vec<Interval>)> = match version {
+        EvidenceVersion::RELEASE_0_3 => version_4::decode_files_page(page).ok(),
+        _ => codec::decode(page).ok(),
+    };
     let content = content.filter(|(files, clusters)| files.iter().all(is_valid) && clusters.iter().all(is_bounded));
     let (mut files, common_clusters) =
         content.ok_or_else(|| describe_invalid_summary("a contig's list of files is malformed"))?;

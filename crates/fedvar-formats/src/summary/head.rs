@@ -1,17 +1,16 @@
 //! The head of a summary: its strata, and the page index of each contig. It is the end of the file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_evaluate::{Strata, StrataGaps};
+use fedvar_evaluate::Strata;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::Digest;
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use fedvar_protocol::{Digest, codec};
-use serde::{Deserialize, Serialize};
 
-use super::{ContigIndex, PageLocation, Section, container};
+use super::{ContigIndex, PageLocation, Section, container, version_4};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
@@ -19,8 +18,6 @@ pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
 pub const FORMAT_VERSION: u32 = 5;
 /// An earlier summary of one file is ignored, and the file is read instead.
 pub const MIN_FILE_SUMMARY_VERSION: u32 = 4;
-/// The names in [`HeadExtension::required_features`] that this release implements.
-const SUPPORTED_FEATURES: [&str; 2] = ["canonical-alleles", "line-facts"];
 /// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
@@ -31,17 +28,15 @@ const MAX_HEAD_SIZE: u64 = 256 << 20;
 /// The sorted, merged intervals of BED files, by the digest that identifies each.
 pub type TargetSets = BTreeMap<Digest, BTreeMap<ContigKey, Vec<Interval>>>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct PagedContig {
     pub strata: Arc<Strata>,
     /// Contains the span of every variant. `None` if there is none.
     pub extent: Option<Interval>,
     pub index: ContigIndex,
     /// `None` if no withdrawal can open a gap.
-    #[serde(skip)]
     pub files_page: Option<PageLocation>,
     /// The optional pages that describe the whole contig, by name.
-    #[serde(skip)]
     pub tables: BTreeMap<String, PageLocation>,
 }
 
@@ -68,21 +63,8 @@ impl PagedContig {
     }
 }
 
-/// Follows the compact fields of a head of version 4. It is encoded with its field names, so it can gain fields.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-struct HeadExtension {
-    /// The encodings and rules without which a reader would misread the summary. A reader refuses an unknown one.
-    required_features: BTreeSet<String>,
-    gaps: BTreeMap<ContigKey, StrataGaps>,
-    /// Those of [`PagedSummary::other_strata`].
-    other_gaps: StrataGaps,
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    files_pages: BTreeMap<ContigKey, PageLocation>,
-}
-
 /// The head of a summary of version 3 or later. It holds each page's checksum, so its digest identifies the whole file.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct PagedSummary {
     /// One more than the highest person number that the dataset has used.
     pub number_count: u32,
@@ -97,10 +79,8 @@ pub struct PagedSummary {
     /// What the next run of `fedvar summarize` needs.
     pub update_state: PageLocation,
     /// [`Self::parse`] sets it, and [`Self::encode`] writes the current one.
-    #[serde(skip)]
     pub evidence_version: EvidenceVersion,
     /// The last bytes of the file, with the head's checksum. [`Self::parse`] sets them.
-    #[serde(skip)]
     pub trailer: [u8; TRAILER_SIZE],
 }
 
@@ -162,42 +142,13 @@ impl PagedSummary {
         // No earlier head starts with the prefix, because its first contig's name would contain a line feed.
         let mut summary = match content.strip_prefix(&*encode_prefix()) {
             Some(map) => container::decode_head(map)?,
-            None => Self::decode_version_4(content)?,
+            None => version_4::decode_head(content)?,
         };
         summary.trailer.copy_from_slice(trailer);
         match summary.is_valid(range.start) {
             true => Ok(summary),
             false => Err(describe_invalid_summary("its page index is inconsistent, or a part of the file is missing")),
         }
-    }
-
-    fn decode_version_4(content: &[u8]) -> Result<Self> {
-        let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
-        match extension {
-            [] => summary.evidence_version = EvidenceVersion::BEFORE_0_3,
-            _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,
-        }
-        Ok(summary)
-    }
-
-    fn apply_extension(&mut self, extension: HeadExtension) -> Result<()> {
-        if let Some(name) = extension.required_features.iter().find(|name| !SUPPORTED_FEATURES.contains(&name.as_str()))
-        {
-            return Err(describe_invalid_summary(format!("it needs the feature {name:?} of a later release")));
-        }
-        self.evidence_version = EvidenceVersion::RELEASE_0_3;
-        for (key, contig) in &mut self.contigs {
-            contig.files_page = extension.files_pages.get(key).cloned();
-        }
-        let other_gaps = Some(extension.other_gaps).filter(StrataGaps::is_valid);
-        Arc::make_mut(&mut self.other_strata).gaps =
-            other_gaps.ok_or_else(|| describe_invalid_summary("its gaps are malformed"))?;
-        for (key, gaps) in extension.gaps {
-            let contig = self.contigs.get_mut(&key).filter(|_| gaps.is_valid());
-            Arc::make_mut(&mut contig.ok_or_else(|| describe_invalid_summary("its gaps are malformed"))?.strata).gaps =
-                gaps;
-        }
-        Ok(())
     }
 
     fn is_valid(&self, head_offset: u64) -> bool {

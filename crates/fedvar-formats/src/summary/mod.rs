@@ -18,6 +18,7 @@ mod saturation;
 mod source;
 mod table;
 mod version_3;
+mod version_4;
 mod writer;
 
 pub use self::answer::PlanOutcome;

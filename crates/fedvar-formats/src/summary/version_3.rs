@@ -10,13 +10,12 @@ use serde::Deserialize;
 
 use super::contig_files::has_known_people;
 use super::head::describe_invalid_summary;
+use super::version_4::{FileProfile, Interval};
 use crate::Result;
 
 const STATE_VERSION: u8 = 2;
 /// The limit of the decompressed states of one group of 512 files.
 const MAX_GROUP_SIZE: u64 = 1 << 30;
-
-type Interval = (u64, u64);
 
 #[derive(Deserialize)]
 struct ContigRecords {
@@ -30,7 +29,7 @@ struct ContigRecords {
 #[derive(Deserialize)]
 pub struct Version3File {
     _fingerprint: [u8; 16],
-    _profile: fedvar_evaluate::FileProfile,
+    _profile: FileProfile,
     column_count: u32,
     numbering: SampleNumbering,
     pub ungenotyped_people: Vec<NameHash>,

@@ -159,7 +159,7 @@ impl DatasetAccess {
         let Some(contig) = summary.contigs.get(key) else { return Ok(None) };
         let Some(location) = contig.files_page.clone() else { return Ok(None) };
         let (base_count, number_count) = (dataset.get_reference_length(key), summary.number_count);
-        let strata = contig.strata.clone();
+        let (strata, version) = (contig.strata.clone(), summary.evidence_version);
         let load_strata = move |access: Self| async move {
             let object = &access.dataset.get_summary(0).object;
             let attempt = || async {
@@ -167,7 +167,14 @@ impl DatasetAccess {
                 location.verify(&page)?;
                 let (dataset, strata) = (access.dataset.clone(), strata.clone());
                 let derive_strata = move || {
-                    Ok(derive_remaining_strata(&page, &strata, &dataset.files.withdrawn, number_count, base_count)?)
+                    Ok(derive_remaining_strata(
+                        &page,
+                        version,
+                        &strata,
+                        &dataset.files.withdrawn,
+                        number_count,
+                        base_count,
+                    )?)
                 };
                 access.site.run_job(derive_strata).await
             };
