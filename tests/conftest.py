@@ -11,7 +11,7 @@ from support.cluster import start_cluster, start_process
 from support.federation import start_federation
 from support.known_bugs import KnownBugError
 from support.polling import wait_until
-from support.ports import find_free_port, is_listening
+from support.ports import is_listening, reserve_port
 from support.sample_data import ANNOTATION, DATASETS, IDENTIFIERS, SEQUENCE, write_dataset, write_reference
 
 
@@ -43,7 +43,7 @@ def service(tmp_path_factory):
         service.directory = directory
         sites = service.site_processes
         for name in ("a", "b", "down"):
-            port = find_free_port()
+            port = reserve_port()
             sites[name] = stack.enter_context(
                 start_process("site", "--directory", directory, "--listen", f"127.0.0.1:{port}")
             )

@@ -8,7 +8,7 @@ from referencing.jsonschema import DRAFT202012
 from support.beacon import query_variants
 from support.cluster import start_coordinator
 from support.paths import REPOSITORY
-from support.ports import find_free_port
+from support.ports import reserve_port
 
 DATA_DIRECTORY = REPOSITORY.parent / "shared/data"
 SCHEMA_URL = "https://raw.githubusercontent.com/ga4gh-beacon/beacon-v2/main/"
@@ -179,14 +179,14 @@ def test_datasets_can_be_selected_as_in_the_specification(service):
 
 
 def test_preflight_allows_only_the_listed_origins_and_only_beacon(tmp_path):
-    origin, port = "https://portal.example.org", find_free_port()
+    origin, port = "https://portal.example.org", reserve_port()
 
     def get_allowed_origin(method, path, origin):
         headers = {"Origin": origin, "Access-Control-Request-Method": "POST"}
         response = urllib3.request(method, f"http://127.0.0.1:{port}{path}", headers=headers)
         return response.headers.get("Access-Control-Allow-Origin")
 
-    with start_coordinator(tmp_path, (port, find_free_port()), "--beacon-cors-origins", origin + "/"):
+    with start_coordinator(tmp_path, (port, reserve_port()), "--beacon-cors-origins", origin + "/"):
         assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", origin) == origin
         assert get_allowed_origin("GET", "/beacon/v2/info", origin) == origin
         assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", "https://other.example.org") is None

@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from support.paths import BINARY, REPOSITORY
-from support.ports import find_free_port
+from support.ports import reserve_port
 
 
 def check_commands(markdown, directory, preamble=""):
@@ -32,7 +32,7 @@ def check_commands(markdown, directory, preamble=""):
 
 def test_tutorial_leads_to_an_answer(tmp_path):
     _, steps = (REPOSITORY / "docs/tutorial.md").read_text().split("## The hospital's files")
-    check_commands(steps.replace(":9001", f":{find_free_port()}"), tmp_path)
+    check_commands(steps.replace(":9001", f":{reserve_port()}"), tmp_path)
 
 
 def test_readme_classifies_a_variant_of_the_demo(tmp_path):

@@ -13,7 +13,7 @@ import openapi_spec_validator
 import pytest
 import urllib3
 from support.paths import REPOSITORY
-from support.ports import find_free_port
+from support.ports import reserve_port
 
 
 def test_three_kinds_of_answer(client):
@@ -117,7 +117,7 @@ def test_lost_response_is_retried_as_the_same_query(service):
 
     with HTTPServer(("127.0.0.1", 0), LossyProxy) as proxy:
         threading.Thread(target=proxy.handle_request).start()
-        urls = [f"http://127.0.0.1:{find_free_port()}", f"http://127.0.0.1:{proxy.server_port}", service.urls[1]]
+        urls = [f"http://127.0.0.1:{reserve_port()}", f"http://127.0.0.1:{proxy.server_port}", service.urls[1]]
         result = fedvar.Client(urls, service.token).count("chr17:101:A:G", assembly="GRCh38")
     assert submitted_ids == [result.id]
 
@@ -131,7 +131,7 @@ def test_client_leaves_a_coordinator_that_accepts_connections_and_answers_nothin
 
 
 def test_unreachable_service_is_an_error():
-    client = fedvar.Client(f"http://127.0.0.1:{find_free_port()}", "token", retry_timeout_s=0)
+    client = fedvar.Client(f"http://127.0.0.1:{reserve_port()}", "token", retry_timeout_s=0)
     with pytest.raises(fedvar.UnavailableError):
         client.exists("chr17:101:A:G", assembly="GRCh38")
 

@@ -13,7 +13,7 @@ from support.cluster import kill_node, restart_node, start_process
 from support.federation import format_snv, start_federation
 from support.mock_site import Site, SiteHandler
 from support.polling import wait_until
-from support.ports import find_free_port, is_listening
+from support.ports import is_listening, reserve_port
 
 PAGE_COUNT = 80
 
@@ -78,8 +78,8 @@ def test_non_voter_is_not_replaced_and_cannot_force_a_new_cluster(tmp_path):
 
 
 def test_coordinator_without_a_membership_does_not_deny_a_lost_member(tmp_path):
-    port, token = find_free_port(), "a" * 32
-    address, peer, lost_address = (f"127.0.0.1:{find_free_port()}" for _ in range(3))
+    port, token = reserve_port(), "a" * 32
+    address, peer, lost_address = (f"127.0.0.1:{reserve_port()}" for _ in range(3))
     (tmp_path / "token").write_text(token)
     options = ["--listen", f"127.0.0.1:{port}", "--rpc-listen", address, "--peers", f"{address},{peer}"]
     options += ["--data-directory", tmp_path / "data", "--admin-token-file", tmp_path / "token"]

@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from support.browser import search_target, sign_in
 from support.cluster import pause_process, start_process
 from support.polling import wait_until
-from support.ports import find_free_port, is_listening
+from support.ports import is_listening, reserve_port
 from support.sample_data import write_dataset
 
 
@@ -244,7 +244,7 @@ def test_recent_search_opens_its_whole_answer(page):
 
 
 def test_answer_from_memory_states_when_its_data_was_confirmed(page, service):
-    port = find_free_port()
+    port = reserve_port()
     resources = {
         "assemblies/cached": {"allow_missing_reference": True},
         "sites/cached": {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 1},

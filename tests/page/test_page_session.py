@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 from support.browser import search_target, sign_in
 from support.cluster import pause_process, start_cluster, start_coordinator
 from support.polling import wait_until
-from support.ports import find_free_port
+from support.ports import reserve_port
 
 
 @pytest.mark.parametrize(
@@ -30,7 +30,7 @@ def test_oidc_token_signs_in(browser, tmp_path, algorithm, generate_key):
     claims |= {"sub": "alice", "realm_access": {"roles": ["offline_access", "admin"]}}
     options = ["--oidc-issuer", claims["iss"], "--oidc-audience", "fedvar", "--oidc-jwks-file", tmp_path / "keys.json"]
     options += ["--oidc-role-claim", "realm_access.roles"]
-    ports = (find_free_port(), find_free_port())
+    ports = (reserve_port(), reserve_port())
     with start_coordinator(tmp_path, ports, *options), browser.new_page() as page:
         page.goto(f"http://127.0.0.1:{ports[0]}")
         sign_in(page, jwt.encode(claims, jwt.Key.load(generate_key(), algorithm), algorithm))
@@ -40,7 +40,7 @@ def test_oidc_token_signs_in(browser, tmp_path, algorithm, generate_key):
 
 
 def test_status_recovers_from_a_pause_and_a_restart(browser, tmp_path):
-    ports = (find_free_port(), find_free_port())
+    ports = (reserve_port(), reserve_port())
     with browser.new_page() as page:
         notice = page.locator("#notice")
         with start_coordinator(tmp_path, ports) as coordinator:

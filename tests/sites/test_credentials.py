@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from support.cluster import start_cluster, start_coordinator
 from support.mock_site import Site, create_certificate
 from support.polling import wait_until
-from support.ports import find_free_port
+from support.ports import reserve_port
 
 
 @pytest.fixture
@@ -73,12 +73,12 @@ def test_etag_that_becomes_strong_is_no_change(site):
 def test_coordinator_refuses_an_expired_https_certificate(tmp_path):
     certificate_path, key_path = create_certificate(tmp_path, "faketime", "-f", "-100d")
     options = ["--tls-certificate", certificate_path, "--tls-key", key_path]
-    with start_coordinator(tmp_path, [find_free_port(), find_free_port()], *options) as process:
+    with start_coordinator(tmp_path, [reserve_port(), reserve_port()], *options) as process:
         assert process.wait(30) == 1
 
 
 def test_empty_key_set_withdraws_the_provider_key(tmp_path):
-    key, path, ports = ec.generate_private_key(ec.SECP256R1()), tmp_path / "keys", [find_free_port(), find_free_port()]
+    key, path, ports = ec.generate_private_key(ec.SECP256R1()), tmp_path / "keys", [reserve_port(), reserve_port()]
     path.write_text(json.dumps({"keys": [jwt.algorithms.ECAlgorithm.to_jwk(key.public_key(), as_dict=True)]}))
     url = f"http://127.0.0.1:{ports[0]}"
     claims = {"iss": url, "aud": "fedvar", "sub": "user", "exp": datetime.now(UTC) + timedelta(hours=1)}

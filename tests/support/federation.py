@@ -10,7 +10,7 @@ from support.cluster import start_cluster, start_process
 from support.known_bugs import check_promise
 from support.paths import BINARY
 from support.polling import wait_until
-from support.ports import find_free_port, is_listening
+from support.ports import is_listening, reserve_port_temporarily
 
 
 def format_snv(position, calls="0/1", contig="chr1"):
@@ -25,16 +25,14 @@ class Federation:
 
     @contextmanager
     def start_site(self, site_id, *options):
-        port, control_port = find_free_port(), find_free_port()
-        while control_port == port:
-            control_port = find_free_port()
-        addresses = ["--listen", f"127.0.0.1:{port}", "--control-listen", f"127.0.0.1:{control_port}"]
-        with start_process("site", "--directory", self.directory, *addresses, *options):
-            wait_until(lambda: is_listening(port) and is_listening(control_port))
-            self.control_urls[site_id] = f"http://127.0.0.1:{control_port}"
-            body = {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 40, "cache_ttl_s": 0}
-            self.service.register_resource(f"sites/{site_id}", body)
-            yield
+        with reserve_port_temporarily() as port, reserve_port_temporarily() as control_port:
+            addresses = ["--listen", f"127.0.0.1:{port}", "--control-listen", f"127.0.0.1:{control_port}"]
+            with start_process("site", "--directory", self.directory, *addresses, *options):
+                wait_until(lambda: is_listening(port) and is_listening(control_port))
+                self.control_urls[site_id] = f"http://127.0.0.1:{control_port}"
+                body = {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 40, "cache_ttl_s": 0}
+                self.service.register_resource(f"sites/{site_id}", body)
+                yield
 
     def inject_fault(self, kind, site_id="a"):
         assert urllib3.request("PUT", f"{self.control_urls[site_id]}/fault", json={"kind": kind}).status < 300

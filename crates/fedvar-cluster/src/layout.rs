@@ -1,22 +1,19 @@
 //! What stays the same when a cluster is resumed: its size and its ports.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
 
 use crate::ClusterOptions;
 use crate::description::write_file_atomically;
+use crate::ports::PortReservation;
 
 const LAYOUT_FILE_NAME: &str = "layout.json";
 const LAYOUT_VERSION: u32 = 1;
-/// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
-const PORT_RANGE: Range<u16> = 10_000..32_768;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -29,9 +26,8 @@ pub(crate) struct Layout {
     /// The hash of the federation whose registration is complete.
     pub registered_federation_hash: Option<String>,
     ports: BTreeMap<String, u16>,
-    /// Bound but not listening: a node can listen on the port, and another launcher cannot choose it.
     #[serde(skip)]
-    port_reservations: Vec<Socket>,
+    port_reservations: Vec<PortReservation>,
 }
 
 pub(crate) fn get_core_count() -> usize {
@@ -78,27 +74,19 @@ impl Layout {
 
     /// Returns the address that `name` had in the previous run, or a free one.
     pub(crate) fn reserve_address(&mut self, name: String) -> Result<SocketAddr> {
-        let (port, socket) = match self.ports.get(&name) {
-            Some(&port) => {
-                (port, reserve_port(port, true).with_context(|| format!("cannot reuse port {port} for {name}"))?)
-            }
-            None => std::iter::repeat_with(|| rand::random_range(PORT_RANGE))
-                .take(1000)
-                .filter(|port| !self.ports.values().any(|known_port| known_port == port))
-                .find_map(|port| Some((port, reserve_port(port, false).ok()?)))
-                .with_context(|| format!("no free loopback port in {PORT_RANGE:?} for {name}"))?,
+        let reservation = match self.ports.get(&name) {
+            Some(&port) => PortReservation::reserve_previous_port(port)
+                .with_context(|| format!("cannot reuse port {port} for {name}"))?,
+            None => loop {
+                let reservation = PortReservation::reserve_free_port()?;
+                if !self.ports.values().any(|&port| port == reservation.address.port()) {
+                    break reservation;
+                }
+            },
         };
-        self.ports.insert(name, port);
-        self.port_reservations.push(socket);
-        Ok((Ipv4Addr::LOCALHOST, port).into())
+        let address = reservation.address;
+        self.ports.insert(name, address.port());
+        self.port_reservations.push(reservation);
+        Ok(address)
     }
-}
-
-/// `is_resumed` tolerates the previous run's connections in TIME_WAIT.
-fn reserve_port(port: u16, is_resumed: bool) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    socket.set_reuse_address(is_resumed)?;
-    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
-    socket.set_reuse_address(true)?;
-    Ok(socket)
 }

@@ -12,7 +12,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, get_repository_path, run_script, wait_until};
 use crate::http_fixture::start_with_two_sites;
-use crate::servers::{Server, find_free_ports};
+use crate::servers::{Server, reserve_ports};
 
 /// Names a copy of an alert whose minutes are seconds.
 const FAST_PREFIX: &str = "Fast";
@@ -41,7 +41,7 @@ struct Prometheus {
 impl Prometheus {
     /// The first coordinator stands for the load balancer.
     async fn start(test: &TestCluster) -> Self {
-        let (directory, [port]) = (TempDir::new().unwrap(), find_free_ports());
+        let (directory, [port]) = (TempDir::new().unwrap(), reserve_ports());
         let get_address = |index: usize| test.cluster.get_description().nodes[index].url.replace("http://", "");
         let mut configuration = read_shipped_file("prometheus.yml").replace("fedvar.example.org:7001", &get_address(0));
         for index in 0..3 {

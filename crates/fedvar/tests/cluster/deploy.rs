@@ -9,7 +9,7 @@ use fedvar_api::status::ClusterStatus;
 use fedvar_client::{Client, ClientConfig};
 
 use crate::harness::{EXECUTABLE, TIMEOUT, get_repository_path, run_script, wait_until};
-use crate::servers::find_free_ports;
+use crate::servers::reserve_ports;
 
 const ADMIN_TOKEN: &str = "admin-token-of-the-deployment-test";
 
@@ -41,7 +41,7 @@ fn start_unit(role: &str, root: &Path, ports: &[(&str, u16)]) -> tokio::process:
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commands_of_the_units_form_a_cluster_and_stop_cleanly() {
-    let (directory, ports) = (tempfile::tempdir().unwrap(), find_free_ports::<8>());
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports::<8>());
     let script = format!("$0 certificates --directory fedvar/certificates; echo {ADMIN_TOKEN} > fedvar/admin-token");
     run_script(directory.path(), &script, EXECUTABLE);
     let peers = [1, 2, 3].map(|number| format!("coordinator{number}.example.org:7101"));

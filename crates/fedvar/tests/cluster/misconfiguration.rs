@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::harness::{TestCluster, run_script, wait_until};
 use crate::http_fixture::{NO_BODY, start_with_two_sites};
+use crate::servers::reserve_address;
 
 fn create_options(coordinator_count: u16, worker_count: u16) -> ClusterOptions {
     ClusterOptions { coordinators: Some(coordinator_count), workers: Some(worker_count), ..Default::default() }
@@ -16,10 +17,6 @@ fn create_options(coordinator_count: u16, worker_count: u16) -> ClusterOptions {
 
 fn get_rpc_address(test: &TestCluster, node_index: usize) -> String {
     test.cluster.get_description().nodes[node_index].rpc_address.clone().unwrap()
-}
-
-fn find_unused_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -117,7 +114,7 @@ async fn concurrent_drains_leave_one_worker() {
 /// Starts a copy of worker `node_index` that advertises `advertised_address`. Returns it and its probe address.
 fn spawn_worker(test: &TestCluster, node_index: usize, advertised_address: &str) -> (tokio::process::Child, String) {
     let (mut command, probe_address) =
-        (test.cluster.get_description().nodes[node_index].command.clone(), find_unused_address());
+        (test.cluster.get_description().nodes[node_index].command.clone(), reserve_address().to_string());
     for (option, value) in [("--listen", "127.0.0.1:0"), ("--probe-listen", &probe_address)] {
         let option_index = command.iter().position(|argument| argument == option).unwrap();
         command[option_index + 1] = value.into();
@@ -159,7 +156,8 @@ async fn worker_of_another_cluster_answers_no_task() {
 async fn worker_with_a_wrong_address_gets_no_permits_and_is_not_ready() {
     let (test, _sites) = start_with_two_sites(create_options(1, 1)).await;
     let admin = test.get_admin_session(0);
-    let workers = [get_rpc_address(&test, 1), find_unused_address()].map(|address| spawn_worker(&test, 1, &address));
+    let workers =
+        [get_rpc_address(&test, 1), reserve_address().to_string()].map(|address| spawn_worker(&test, 1, &address));
     wait_until("the status names both wrong addresses", async || {
         let status = admin.fetch_document("GET /v1/status", NO_BODY).await.to_string();
         status.contains("another node answers") && status.contains("cannot connect")

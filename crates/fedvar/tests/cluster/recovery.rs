@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, list_directory, run_script, wait_until};
 use crate::http_fixture::NO_BODY;
+use crate::servers::reserve_address;
 
 /// Enough rows for a result to be stored in chunks.
 const ROW_COUNT: u64 = 20_000;
@@ -130,8 +131,7 @@ impl Fixture {
 
     /// Starts a coordinator with the command of the first one, on new ports and in a new directory.
     fn spawn_coordinator(&self) -> (tokio::process::Child, String, Client) {
-        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let [http_address, rpc_address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let [http_address, rpc_address] = [(); 2].map(|()| reserve_address().to_string());
         let directory = self.test.directory.path().join(rpc_address.replace(':', "-")).display().to_string();
         let description = self.test.cluster.get_description();
         let mut command = description.nodes[0].command.clone();

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::harness::{EXECUTABLE, TestCluster, run_script, wait_until};
 use crate::http_fixture::start_with_two_sites;
-use crate::servers::find_free_ports;
+use crate::servers::reserve_ports;
 
 /// Runs `script` in the cluster's directory, sends SIGHUP to each node, and waits until it has logged `message`.
 async fn reload_nodes(test: &TestCluster, script: &str, message: &str) {
@@ -69,7 +69,7 @@ async fn authority_is_rotated_under_load_without_a_failed_query() {
 #[tokio::test(flavor = "multi_thread")]
 async fn revoked_worker_loses_its_open_connections() {
     let (test, _sites) = start_with_two_sites(ClusterOptions { tls: true, ..ClusterOptions::default() }).await;
-    let (directory, [port, probe_port]) = (test.cluster.get_directory(), find_free_ports());
+    let (directory, [port, probe_port]) = (test.cluster.get_directory(), reserve_ports());
     run_script(directory, "$0 certificates --authority certificates --name worker4 --directory worker4", EXECUTABLE);
     let command = &test.cluster.get_description().nodes[test.cluster.get_node_indexes(Role::Worker)[0]].command;
     let coordinators = &command[command.iter().position(|argument| argument == "--coordinators").unwrap() + 1];

@@ -1,12 +1,13 @@
 //! nginx and SeaweedFS on loopback, with certificates from a private authority.
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use fedvar_api::admin::{Credentials, SecretSource, SiteRequest};
+use fedvar_cluster::PortReservation;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tempfile::TempDir;
@@ -77,10 +78,13 @@ impl Drop for Server {
     }
 }
 
-/// The range is below the ports of outgoing connections and of launched clusters, which could take one first.
-pub fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
-    let bind_port = |_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok();
-    [(); COUNT].map(|()| (0..1000).find_map(bind_port).unwrap()).map(|listener| listener.local_addr().unwrap().port())
+/// Returns a loopback address that is reserved until this process exits.
+pub fn reserve_address() -> SocketAddr {
+    Box::leak(Box::new(PortReservation::reserve_free_port().unwrap())).address
+}
+
+pub fn reserve_ports<const COUNT: usize>() -> [u16; COUNT] {
+    std::array::from_fn(|_| reserve_address().port())
 }
 
 pub fn find_program(name: &str) -> Option<PathBuf> {
@@ -98,7 +102,7 @@ pub struct Nginx {
 impl Nginx {
     /// Serves `root` over HTTPS. `directives` go into the server block, and can use the zones `reads` and `rate`.
     pub async fn start(secrets: &Secrets, root: &Path, directives: &str) -> Self {
-        let (directory, [port]) = (TempDir::new().unwrap(), find_free_ports());
+        let (directory, [port]) = (TempDir::new().unwrap(), reserve_ports());
         let [certificate, key] = ["server.pem", "server.key"].map(|name| secrets.get_path(name));
         let temporary_paths =
             ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path .;"));
@@ -140,7 +144,7 @@ pub struct S3Server {
 
 impl S3Server {
     pub async fn start(secrets: &Secrets) -> Self {
-        let (directory, ports) = (TempDir::new().unwrap(), find_free_ports::<8>());
+        let (directory, ports) = (TempDir::new().unwrap(), reserve_ports::<8>());
         let credentials = json!([{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]);
         let identities = json!({"identities": [
             {"name": "fedvar", "credentials": credentials, "actions": ["Read", "List"]},

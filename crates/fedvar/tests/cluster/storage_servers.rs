@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::servers::{Server, find_free_ports, find_program};
+use crate::servers::{Server, find_program, reserve_ports};
 
 fn create_command(program: &str) -> Command {
     Command::new(find_program(program).unwrap_or_else(|| panic!("{program} is not installed; run scripts/setup")))
@@ -30,7 +30,7 @@ impl Apache {
 
     /// Serves `root` to the user `reader`, and labels every gzip file `Content-Encoding: x-gzip`.
     pub async fn start(root: &Path) -> Self {
-        let (directory, [port]) = (TempDir::new().unwrap(), find_free_ports());
+        let (directory, [port]) = (TempDir::new().unwrap(), reserve_ports());
         let modules = ["mpm_event", "authn_core", "authn_file", "authz_core", "authz_user", "auth_basic", "mime_magic"]
             .map(|name| format!("LoadModule {name}_module /usr/lib/apache2/modules/mod_{name}.so\n"));
         let configuration = format!(
@@ -67,7 +67,7 @@ impl Tinyproxy {
     pub const CREDENTIALS: &str = "worker:proxysecret";
 
     pub async fn start() -> Self {
-        let (directory, [port]) = (TempDir::new().unwrap(), find_free_ports());
+        let (directory, [port]) = (TempDir::new().unwrap(), reserve_ports());
         let user = Self::CREDENTIALS.replace(':', " ");
         let configuration = format!("Listen 127.0.0.1\nPort {port}\nBasicAuth {user}\n");
         fs::write(directory.path().join("proxy.conf"), configuration).unwrap();
@@ -91,7 +91,7 @@ impl Azurite {
         "?sv=2019-12-12&ss=b&srt=co&sp=rl&se=2099-01-01&sig=9%2BLn7Eh893kUIOsU9gNWbyNANEJchnWTGd%2FAEUAM6m8%3D";
 
     pub async fn start() -> Self {
-        let (directory, [port]) = (TempDir::new().unwrap(), find_free_ports());
+        let (directory, [port]) = (TempDir::new().unwrap(), reserve_ports());
         let mut command = create_command("azurite-blob");
         command.args(["--blobHost", "127.0.0.1", "--inMemoryPersistence", "--disableTelemetry", "--blobPort"]);
         command.arg(port.to_string()).env("AZURITE_ACCOUNTS", format!("{}:{}", Self::ACCOUNT, Self::KEY));

@@ -1,14 +1,13 @@
 //! The processes under test: a cluster, or the peer on a cluster's sites.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use fedvar_api::admin::TokenRequest;
 use fedvar_client::{Method, Request};
-use fedvar_cluster::{Cluster, ClusterDescription, Role, Signal, SiteControl};
+use fedvar_cluster::{Cluster, ClusterDescription, PortReservation, Role, Signal, SiteControl};
 use fedvar_site::Counters;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -84,6 +83,7 @@ pub async fn count_leader_changes(description: &ClusterDescription) -> Result<u6
 /// The process group of the peer. Dropping it kills the group.
 pub struct Peer {
     group_id: i32,
+    _port_reservation: PortReservation,
 }
 
 impl Peer {
@@ -94,7 +94,8 @@ impl Peer {
             cluster.kill_node(node_index).await;
         }
         let description = cluster.get_description();
-        let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        let port_reservation = PortReservation::reserve_free_port()?;
+        let port = port_reservation.address.port();
         let mut child = tokio::process::Command::new(&command[0])
             .args(&command[1..])
             .arg("--federation")
@@ -104,7 +105,10 @@ impl Peer {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot run {}", command[0]))?;
-        let peer = Self { group_id: child.id().context("the peer has no process ID")? as i32 };
+        let peer = Self {
+            group_id: child.id().context("the peer has no process ID")? as i32,
+            _port_reservation: port_reservation,
+        };
         let service = Service {
             http_client: build_http_client(description.ca_file.as_deref())?,
             ca_file: description.ca_file.clone(),
