@@ -2,6 +2,8 @@
 //!
 //! Each node takes the median of the members' clocks and of the voters' settings, from their last statuses.
 //! That of an unreachable member still counts, and its clock runs on with this node's monotonic clock.
+//! Once any clock has stepped, the earlier samples count as the previous cluster time, so that only clocks that are off
+//! simultaneously form a majority.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +16,7 @@ use crate::node::Node;
 use crate::raft::{list_addresses, list_voter_addresses};
 use crate::{Ledger, LedgerConfig};
 
-/// By how much a right clock can be behind a time that the cluster has logged.
+/// By how much a right clock can be behind a time that the cluster has logged. A larger change of a clock is a step.
 const MAX_CLOCK_SKEW_MS: u64 = 5_000;
 
 /// A node's own clock, in milliseconds since the Unix epoch. A simulation replaces it.
@@ -76,16 +78,61 @@ enum TimeSource {
     SeveralClocks,
 }
 
+#[derive(Clone, Copy)]
+struct Sample {
+    values: NodeValues,
+    /// The node read its clock between `request_time` and `response_time`.
+    request_time: Instant,
+    response_time: Instant,
+}
+
+impl Sample {
+    fn extrapolate_clock(&self) -> u64 {
+        extrapolate_time(self.values.unix_time_ms, self.response_time)
+    }
+}
+
 pub struct Samples {
     start_time: Instant,
-    peers: BTreeMap<String, (NodeValues, Instant)>,
+    peers: BTreeMap<String, Sample>,
+    /// The last reading of this node's wall clock.
+    own_time: Option<(u64, Instant)>,
+    /// When this node last noticed a step of its own or a peer's clock.
+    last_step_time: Option<Instant>,
     /// The last cluster time that a peer had a part in.
     previous_time: Option<(u64, Instant)>,
 }
 
 impl Default for Samples {
     fn default() -> Self {
-        Self { start_time: Instant::now(), peers: BTreeMap::new(), previous_time: None }
+        Self {
+            start_time: Instant::now(),
+            peers: BTreeMap::new(),
+            own_time: None,
+            last_step_time: None,
+            previous_time: None,
+        }
+    }
+}
+
+impl Samples {
+    fn detect_step(&mut self, expected_ms: u64, actual_ms: u64) {
+        if expected_ms.abs_diff(actual_ms) > MAX_CLOCK_SKEW_MS {
+            self.last_step_time = Some(Instant::now());
+        }
+    }
+
+    fn read_own_clock(&mut self, clock: &WallClock) -> u64 {
+        let time_ms = clock.0();
+        if let Some((last_ms, last_time)) = self.own_time.replace((time_ms, Instant::now())) {
+            self.detect_step(extrapolate_time(last_ms, last_time), time_ms);
+        }
+        time_ms
+    }
+
+    /// Returns `None` if `sample` precedes the last step, because its clock can have been corrected before that step.
+    fn estimate_peer_clock(&self, sample: &Sample) -> Option<u64> {
+        self.last_step_time.is_none_or(|step_time| step_time < sample.request_time).then(|| sample.extrapolate_clock())
     }
 }
 
@@ -133,26 +180,26 @@ impl Node {
         }
     }
 
-    pub fn record_peer_values(&self, address: &str, values: NodeValues) {
-        let own_sample = (self.read_own_values(), Instant::now());
+    pub fn record_peer_values(&self, address: &str, values: NodeValues, request_time: Instant) {
+        let sample = Sample { values, request_time, response_time: Instant::now() };
+        let own_sample = Sample { values: self.read_own_values(), ..sample };
         let mut samples = self.samples.lock();
-        if samples.peers.insert(address.to_owned(), (values, Instant::now())).is_some() {
+        if let Some(last_sample) = samples.peers.insert(address.to_owned(), sample) {
+            samples.detect_step(last_sample.extrapolate_clock(), values.unix_time_ms);
             return;
         }
         // The fallback is the median of all nodes' results, and of two that of the older process.
-        let results = samples.peers.values().chain([&own_sample]).map(|(values, time)| {
-            (extrapolate_time(values.cluster_time_ms, *time), extrapolate_time(values.uptime_ms, *time))
+        let results = samples.peers.values().chain([&own_sample]).map(|&Sample { values, response_time, .. }| {
+            (extrapolate_time(values.cluster_time_ms, response_time), extrapolate_time(values.uptime_ms, response_time))
         });
         let [earlier, later] = find_middle_values(results.collect());
         let (median_ms, _) = std::cmp::max_by_key(earlier, later, |(_, uptime_ms)| *uptime_ms);
-        let mut time_ms = select_initial_time(&own_sample.0, &values).unwrap_or(median_ms);
+        let mut time_ms = select_initial_time(&own_sample.values, &values).unwrap_or(median_ms);
         // Those results can all derive from one wrong clock, so a majority of the clocks overrules them.
         if samples.peers.len() >= 2 {
-            let clocks = samples
-                .peers
-                .values()
-                .chain([&own_sample])
-                .map(|(values, time)| extrapolate_time(values.unix_time_ms, *time));
+            let peer_clocks =
+                samples.peers.values().map(|sample| samples.estimate_peer_clock(sample).unwrap_or(time_ms));
+            let clocks = peer_clocks.chain([own_sample.extrapolate_clock()]);
             let [earlier_ms, later_ms] = find_middle_values(clocks.collect());
             time_ms = time_ms.clamp(earlier_ms, later_ms);
         }
@@ -160,17 +207,22 @@ impl Node {
     }
 
     pub fn get_unix_time_ms(&self) -> u64 {
-        let (members, own_time_ms) = (list_addresses(&self.get_membership()), self.config.wall_clock.0());
+        let members = list_addresses(&self.get_membership());
         let mut samples = self.samples.lock();
+        let own_time_ms = samples.read_own_clock(&self.config.wall_clock);
         let Some(previous_ms) = samples.previous_time.map(|(time_ms, time)| extrapolate_time(time_ms, time)) else {
             return own_time_ms;
         };
         let peers = samples.peers.iter().filter(|(address, _)| members.is_empty() || members.contains(*address));
-        let clocks = peers.map(|(_, (values, time))| extrapolate_time(values.unix_time_ms, *time)).chain([own_time_ms]);
+        let clocks =
+            peers.map(|(_, sample)| samples.estimate_peer_clock(sample).unwrap_or(previous_ms)).chain([own_time_ms]);
         // Of an even number of clocks, the middle one that has not stepped counts.
         let [earlier_ms, later_ms] = find_middle_values(clocks.collect());
         let time_ms = std::cmp::min_by_key(earlier_ms, later_ms, |time_ms| time_ms.abs_diff(previous_ms));
-        samples.previous_time = Some((time_ms, Instant::now()));
+        // Storing `previous_ms` again would drop a fraction of a millisecond in each call.
+        if time_ms != previous_ms {
+            samples.previous_time = Some((time_ms, Instant::now()));
+        }
         time_ms
     }
 
@@ -179,7 +231,7 @@ impl Node {
         let (voters, samples) = (list_voter_addresses(&self.get_membership()), self.samples.lock());
         let find_settings = |address: &String| match *address == self.address {
             true => Some(Settings::new(&self.config)),
-            false => samples.peers.get(address).map(|(values, _)| values.settings),
+            false => samples.peers.get(address).map(|sample| sample.values.settings),
         };
         let mut known_settings: Vec<_> = voters.iter().filter_map(find_settings).collect();
         let mut find_median = |get_value: fn(&Settings) -> u64| {

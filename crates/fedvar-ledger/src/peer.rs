@@ -235,13 +235,14 @@ impl Node {
     }
 
     pub async fn fetch_status(&self, address: &str) -> LedgerResult<PeerStatus> {
+        let request_time = tokio::time::Instant::now();
         match address == self.address {
             true => self.read_status(),
             false => self
                 .call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus { caller_address: self.address.clone() })
                 .await
                 .inspect(|status| {
-                    self.record_peer_values(address, status.values);
+                    self.record_peer_values(address, status.values, request_time);
                     // A status that lists the peer as ready must also count its copies.
                     if let Some(peer) = self.peers.lock().get_mut(address) {
                         peer.holder_status.clone_from(&status.holder_status);

@@ -11,17 +11,23 @@ use crate::cluster::*;
 
 const DAY_MS: u64 = 86_400_000;
 
+/// Returns the cluster, and the day of each node's wall clock. Each clock is at the start of day 1,000 at `start_time`.
+async fn start_with_adjustable_days(node_count: usize, start_time: Instant) -> (Cluster, Vec<Arc<AtomicU64>>) {
+    let mut cluster = Cluster::new(node_count, LedgerConfig::default());
+    let days: Vec<_> = (0..node_count).map(|_| Arc::new(AtomicU64::new(1_000))).collect();
+    for (node_index, day) in days.iter().cloned().enumerate() {
+        let read_clock = move || day.load(Ordering::Relaxed) * DAY_MS + start_time.elapsed().as_millis() as u64;
+        cluster.config.wall_clock = WallClock(Arc::new(read_clock));
+        cluster.start_node(node_index).await;
+    }
+    cluster.wait_until_ready().await;
+    (cluster, days)
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_clock_does_not_move_the_time_of_any_node() {
     for node_count in [2, 3, 4] {
-        let (mut cluster, start_time) = (Cluster::new(node_count, LedgerConfig::default()), Instant::now());
-        let days: Vec<_> = (0..node_count).map(|_| Arc::new(AtomicU64::new(1_000))).collect();
-        for (node_index, day) in days.iter().cloned().enumerate() {
-            let read_clock = move || day.load(Ordering::Relaxed) * DAY_MS + start_time.elapsed().as_millis() as u64;
-            cluster.config.wall_clock = WallClock(Arc::new(read_clock));
-            cluster.start_node(node_index).await;
-        }
-        cluster.wait_until_ready().await;
+        let (mut cluster, days) = start_with_adjustable_days(node_count, Instant::now()).await;
         let last_index = node_count - 1;
         let assert_days = |cluster: &Cluster| {
             assert!((0..node_count).all(|index| cluster[index].get_unix_time_ms() / DAY_MS == 1_000))
@@ -105,4 +111,41 @@ async fn two_nodes_that_restart_together_follow_the_clock_that_continues_the_log
             cluster.stop_all().await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_steps_only_if_a_majority_of_the_clocks_is_off_simultaneously() {
+    let start_time = Instant::now();
+    let (cluster, days) = start_with_adjustable_days(3, start_time).await;
+    let assert_day_for = async |expected_day: u64, duration_ms: u64| {
+        for _ in 0..duration_ms / 10 {
+            let expected_ms = expected_day * DAY_MS + start_time.elapsed().as_millis() as u64;
+            let errors_ms = [0, 1, 2].map(|index| cluster[index].get_unix_time_ms().abs_diff(expected_ms));
+            assert!(errors_ms.iter().all(|&error_ms| error_ms < 50), "{errors_ms:?}");
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    sleep(Duration::from_secs(1)).await;
+
+    for (wrong_day, duration_ms) in [(1_500, 1_000), (500, 1_000), (1_500, 250), (500, 130)] {
+        for day in &days {
+            day.store(wrong_day, Ordering::Relaxed);
+            assert_day_for(1_000, duration_ms).await;
+            day.store(1_000, Ordering::Relaxed);
+            assert_day_for(1_000, 20).await;
+        }
+    }
+
+    // The others keep the wrong sample of the isolated node 0.
+    days[0].store(1_500, Ordering::Relaxed);
+    assert_day_for(1_000, 1_000).await;
+    cluster.isolate_node(0);
+    days[0].store(1_000, Ordering::Relaxed);
+    days[1].store(1_500, Ordering::Relaxed);
+    assert_day_for(1_000, 5_000).await;
+
+    cluster.connect_node(0);
+    days[2].store(1_500, Ordering::Relaxed);
+    sleep(Duration::from_secs(3)).await;
+    assert_day_for(1_500, 1_000).await;
 }
