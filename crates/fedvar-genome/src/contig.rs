@@ -7,18 +7,42 @@ use serde::{Deserialize, Serialize};
 
 use crate::assembly::find_chromosome;
 
-/// A contig name in upper case without a `chr` prefix. `M` is `MT`, and a human RefSeq accession is
-/// its chromosome.
+/// A contig name in upper case without a `chr` prefix or the leading zeros of a number. `M` is `MT`, and a human
+/// RefSeq accession is its chromosome.
+///
+/// ```
+/// use fedvar_genome::contig::ContigKey;
+/// assert_eq!(ContigKey::new("Chr01"), ContigKey::new("1"));
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "PaddedContigKey")]
 pub struct ContigKey(CompactString);
 
-impl ContigKey {
+/// A [`ContigKey`] that keeps leading zeros. Stored keys can have them, and the digest of a reference includes them.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PaddedContigKey(CompactString);
+
+impl PaddedContigKey {
     pub fn new(name: &str) -> Self {
         let name = CompactString::from(name).to_ascii_uppercase();
         match name.strip_prefix("CHR").filter(|suffix| !suffix.is_empty()).unwrap_or(&name) {
             "M" => Self("MT".into()),
             suffix => Self(find_chromosome(suffix).unwrap_or(suffix).into()),
         }
+    }
+}
+
+impl From<PaddedContigKey> for ContigKey {
+    fn from(PaddedContigKey(name): PaddedContigKey) -> Self {
+        let digits = name.trim_start_matches('0');
+        let is_padded = digits.len() < name.len() && digits.parse::<u64>().is_ok();
+        Self(if is_padded { digits.into() } else { name })
+    }
+}
+
+impl ContigKey {
+    pub fn new(name: &str) -> Self {
+        PaddedContigKey::new(name).into()
     }
 
     /// Returns the human chromosome for which PLINK and genotyping arrays use this name.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use fedvar_genome::contig::ContigKey;
+use fedvar_genome::contig::{ContigKey, PaddedContigKey};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{PinnedReference, ReferenceContig};
@@ -146,8 +146,11 @@ impl Reference {
             }
         }
         ensure!(!contigs.is_empty(), "the .fai index is empty");
-        let hashes = contigs.par_iter().map(|(key, contig)| Ok((key, contig.hash_bases()?)));
-        let digest = blake3::hash(&fedvar_protocol::codec::encode(&hashes.collect::<anyhow::Result<Vec<_>>>()?)).into();
+        let hashes =
+            contigs.par_iter().map(|(_, contig)| Ok((PaddedContigKey::new(&contig.name), contig.hash_bases()?)));
+        let mut hashes = hashes.collect::<anyhow::Result<Vec<_>>>()?;
+        hashes.sort_unstable();
+        let digest = blake3::hash(&fedvar_protocol::codec::encode(&hashes)).into();
         Ok(Self { contigs, digest, file })
     }
 

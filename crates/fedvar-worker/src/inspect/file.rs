@@ -76,13 +76,16 @@ pub(super) async fn inspect_file(
     let OpenFile { mut entry, header, index, permit } = open_file(&inspection.access, &definition).await?;
     let mut evidence = if inspection.options.trusts_index { Evidence::Samples } else { Evidence::Scan };
     if let Some(path) = &definition.summary_path
-        && let Some((pin, summary)) = inspect_file_summary(inspection, path, &entry).await?
+        && let Some((pin, summary)) = inspect_file_summary(inspection, file_index, path, &entry).await?
     {
         entry.evidence_version = summary.head.evidence_version;
         (entry.summary, evidence) = (Some(pin), Evidence::Summary(summary));
     }
-    let scan_size = if matches!(evidence, Evidence::Scan) { entry.data.version.size } else { 0 };
-    inspection.scan_sizes.lock().push((file_index, scan_size));
+    match evidence {
+        Evidence::Scan => inspection.scan_sizes.lock().push((file_index, entry.data.version.size)),
+        Evidence::Samples => inspection.scan_sizes.lock().push((file_index, 0)),
+        Evidence::Summary(_) => {}
+    }
     let inspector = ContigInspector {
         inspection,
         object: &entry.data,

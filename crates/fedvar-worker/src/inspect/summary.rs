@@ -1,6 +1,7 @@
 //! Pins a summary, and checks that it was made from the registered file and reference.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -39,6 +40,7 @@ pub(super) struct FileSummary {
 /// contigs that the assembly keeps apart. `source` needs no `contigs` yet.
 pub(super) async fn inspect_file_summary(
     inspection: &Inspection,
+    file_index: u32,
     path: &str,
     source: &FileEntry,
 ) -> Result<Option<(PinnedSummary, FileSummary)>, TaskError> {
@@ -60,7 +62,7 @@ pub(super) async fn inspect_file_summary(
         return Err(describe_error(FormatError::SummaryMismatch(property).into()));
     }
     let (content, modification_time_s) = (description.content.as_ref(), description.modification_time_s);
-    compare_content(inspection, &source.data, &pin.object, content, modification_time_s).await?;
+    compare_content(inspection, file_index, &source.data, &pin.object, content, modification_time_s).await?;
     let is_resolved_equally =
         |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
     let is_usable = description.contigs.iter().all(is_resolved_equally);
@@ -119,16 +121,20 @@ async fn compute_identity(inspection: &Inspection, source: &FileEntry) -> Result
 }
 
 /// Compares the whole of `data` with the `content` that its `summary` states, where samples are not enough.
+/// Reports the bytes that this reads as the scan of the file at `file_index`.
 async fn compare_content(
     inspection: &Inspection,
+    file_index: u32,
     data: &PinnedObject,
     summary: &PinnedObject,
     content: Option<&SourceContent>,
     modification_time_s: Option<i64>,
 ) -> Result<(), TaskError> {
     let content = select_hashed_content(data, summary, content, modification_time_s, inspection.options);
-    let Some(content) = content.map_err(|error| error.into_task_error(&summary.path))? else { return Ok(()) };
-    let digest = hash_content(&inspection.access, data).await.map_err(|error| error.into_task_error(&data.path))?;
+    let content = content.map_err(|error| error.into_task_error(&summary.path))?;
+    inspection.scan_sizes.lock().push((file_index, content.map_or(0, |_| data.version.size)));
+    let Some(content) = content else { return Ok(()) };
+    let digest = hash_content(inspection, data).await.map_err(|error| error.into_task_error(&data.path))?;
     if digest != content.digest {
         return Err(FileError::from(FormatError::SummaryMismatch("the file content")).into_task_error(&summary.path));
     }
@@ -176,9 +182,11 @@ fn select_hashed_content<'a>(
     )))
 }
 
-async fn hash_content(access: &SiteAccess, object: &PinnedObject) -> Result<Digest, FileError> {
+async fn hash_content(inspection: &Inspection, object: &PinnedObject) -> Result<Digest, FileError> {
+    let access = &inspection.access;
     let hash_chunk = |range| async move {
         let bytes = access.read_range(object, range).await?;
+        inspection.read_size.fetch_add(bytes.len() as u64, Relaxed);
         access.run_job(move || Ok(Digest::from(blake3::hash(&bytes)))).await
     };
     let chunks = stream::iter(list_content_chunks(object.version.size));
