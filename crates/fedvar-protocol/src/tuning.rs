@@ -141,6 +141,8 @@ pub struct WorkerTuning {
     pub caches_shard_totals: bool,
     /// Off, a scan's rows are not kept in the unused part of the cache (`journal/shared-scans.md`).
     pub caches_shard_rows: bool,
+    /// Off, a small region is read like a medium one. Tests turn it off, so that small files get cached shards.
+    pub reads_small_regions_directly: bool,
     /// Off, concurrent scans read and decode a shard separately (`journal/shared-scans.md`).
     pub shares_scans: bool,
     /// The turns for memory that a site's oldest work gets after each turn of the users' rotation. More ends the
@@ -187,6 +189,7 @@ impl Default for WorkerTuning {
             result_delay_ms: 100,
             caches_shard_totals: true,
             caches_shard_rows: true,
+            reads_small_regions_directly: true,
             shares_scans: true,
             oldest_query_turn_count: 1,
             backlog_turn_count: 1,
@@ -213,6 +216,8 @@ pub struct QueryTuning {
     pub row_buffer_kib: u64,
     /// The recent queries of a block after which a coordinator loads it. Tests lower it.
     pub hot_block_query_count: u32,
+    /// The least time from the end of one load of a block to the start of the next. Tests lower it.
+    pub hot_block_load_interval_ms: u64,
     /// A plan of fewer bytes is not classed by the length of its regions.
     pub negligible_plan_kib: u64,
     pub placement: Placement,
@@ -264,6 +269,7 @@ impl Default for QueryTuning {
             run_size_kib: 4096,
             row_buffer_kib: 32 << 10,
             hot_block_query_count: 5,
+            hot_block_load_interval_ms: 1000,
             negligible_plan_kib: 16 << 10,
             placement: Placement::Window,
             hot_run_share: 0.5,

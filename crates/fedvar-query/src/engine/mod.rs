@@ -107,7 +107,7 @@ impl QueryEngine {
         let ledger = results.get_ledger().clone();
         let grant_source = ledger.clone();
         let hot_capacity = (config.hot_cache_mib * f64::from(1 << 20)) as usize;
-        let hot_blocks = HotBlocks::new(hot_capacity, tuning.hot_block_query_count, registry);
+        let hot_blocks = HotBlocks::new(hot_capacity, &tuning, registry);
         let directory = ReaderDirectory::new(transport.clone(), tuning.clone(), hot_blocks, move || {
             grant_source.get_local_grants()
         });

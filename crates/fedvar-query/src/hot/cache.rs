@@ -7,6 +7,7 @@ use std::time::Duration;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::DatasetVersion;
+use fedvar_protocol::tuning::QueryTuning;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -19,12 +20,10 @@ use super::{BlockKey, HotBlock};
 
 /// A load costs about as much as five queries without the block, and lasts for 30 to 54 s.
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
-/// The time until a block that could not be loaded or kept is tried again.
-const REJECTION_DELAY: Duration = Duration::from_secs(16);
+/// A block that could not be loaded or kept is tried again after this many load intervals.
+const REJECTION_INTERVAL_COUNT: u32 = 16;
 const MAX_SLOT_COUNT: usize = 1 << 16;
 const MAX_QUEUED_LOAD_COUNT: usize = 32;
-/// The least time from the end of one load of a block to the start of the next.
-const MIN_LOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct LoadRequest {
     pub key: BlockKey,
@@ -52,6 +51,7 @@ pub(crate) struct HotBlocks {
     state: Mutex<State>,
     capacity: usize,
     min_score: u32,
+    load_interval: Duration,
     load_sender: mpsc::Sender<LoadRequest>,
     pub load_receiver: tokio::sync::Mutex<mpsc::Receiver<LoadRequest>>,
     size: Gauge,
@@ -59,8 +59,10 @@ pub(crate) struct HotBlocks {
 }
 
 impl HotBlocks {
-    /// `capacity` is in bytes. A block is loaded once it has had `min_score` recent queries.
-    pub fn new(capacity: usize, min_score: u32, registry: &mut Registry) -> Self {
+    /// `capacity` is in bytes.
+    pub fn new(capacity: usize, tuning: &QueryTuning, registry: &mut Registry) -> Self {
+        let (min_score, load_interval) =
+            (tuning.hot_block_query_count, Duration::from_millis(tuning.hot_block_load_interval_ms));
         let ((load_sender, load_receiver), size, answer_count) =
             (mpsc::channel(MAX_QUEUED_LOAD_COUNT), Gauge::default(), Counter::default());
         registry.register("hot_block_bytes", "Memory of the merged counts of frequent loci", size.clone());
@@ -71,7 +73,16 @@ impl HotBlocks {
         );
         let next_decay_time = Instant::now() + SCORE_HALF_LIFE;
         let state = Mutex::new(State { slots: Default::default(), min_new_score: min_score, next_decay_time });
-        Self { state, capacity, min_score, load_sender, load_receiver: load_receiver.into(), size, answer_count }
+        Self {
+            state,
+            capacity,
+            min_score,
+            load_interval,
+            load_sender,
+            load_receiver: load_receiver.into(),
+            size,
+            answer_count,
+        }
     }
 
     pub(super) fn is_enabled(&self) -> bool {
@@ -109,7 +120,8 @@ impl HotBlocks {
         let state = &mut *self.state.lock();
         let slot = state.slots.entry(key).or_default();
         slot.load.take().inspect(CancellationToken::cancel);
-        slot.next_load_time = Some(Instant::now() + if block.is_some() { MIN_LOAD_INTERVAL } else { REJECTION_DELAY });
+        let interval_count = if block.is_some() { 1 } else { REJECTION_INTERVAL_COUNT };
+        slot.next_load_time = Some(Instant::now() + interval_count * self.load_interval);
         // The catalog is read under the lock, so a block cannot outlive a concurrent `remove_outdated_blocks`.
         slot.block = block.filter(|block| block.is_current(&get_catalog())).map(Arc::new);
         self.evict_blocks(state);
@@ -156,7 +168,8 @@ impl HotBlocks {
             if size + block_size <= self.capacity {
                 size += block_size;
             } else {
-                (slot.block, slot.next_load_time) = (None, Some(Instant::now() + REJECTION_DELAY));
+                (slot.block, slot.next_load_time) =
+                    (None, Some(Instant::now() + REJECTION_INTERVAL_COUNT * self.load_interval));
             }
         }
         let is_full = size + max_block_size > self.capacity;

@@ -202,8 +202,10 @@ pub(crate) async fn answer_from_cached_shard(
 /// A medium region uses a job for most of a shard that is new to the cache, and windows if it is asked again.
 pub(crate) fn needs_job(context: &TaskContext, shard: u64, selection: Selection) -> bool {
     match context.access.site.context.class {
-        WorkClass::Interactive => false,
-        WorkClass::Batch => is_most_of_shard(context, shard, selection) && ShardTotals::find(context, shard).is_none(),
+        WorkClass::Interactive if context.get_worker().tuning.reads_small_regions_directly => false,
+        WorkClass::Interactive | WorkClass::Batch => {
+            is_most_of_shard(context, shard, selection) && ShardTotals::find(context, shard).is_none()
+        }
         WorkClass::Scan => true,
     }
 }

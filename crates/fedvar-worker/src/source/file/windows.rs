@@ -136,7 +136,7 @@ async fn answer_from_source(
     if let Some(Ok(answer)) = blocks.map(|blocks| blocks.answer_operation(context, &operation)) {
         return Ok(answer);
     }
-    worker.metrics.window_bypasses.inc();
+    worker.metrics.window_bypasses.inc_by((!context.get_contig().has_no_parts).into());
     record_miss(context, windows.clone(), true);
     let answer = Box::pin(read_answer(context, operation)).await?;
     record_miss(context, windows, false);

@@ -40,7 +40,7 @@ fn encode_file(runner: &Runner, path: &str) {
     let is_convertible =
         || Command::new("bcftools").args(["view", "-Ou"]).arg(&source_path).output().unwrap().stderr.is_empty();
     let encoding = match extension {
-        "vcf.gz" if runner.source != DataSource::BcfFiles || !is_convertible() => "vcf.gz+tbi",
+        "vcf.gz" if runner.path.source != DataSource::BcfFiles || !is_convertible() => "vcf.gz+tbi",
         "vcf.bgz" => "vcf.gz+csi",
         _ => "bcf+csi",
     };
@@ -71,7 +71,7 @@ pub async fn prepare_dataset_body(runner: &Runner, case: &Case, id: &str, body: 
         let path = file["path"].as_str().unwrap().to_owned();
         encode_file(runner, &path);
         manifest_lines.push(columns.map(|column| file[column].as_str().unwrap_or_default().to_owned()).join("\t"));
-        if runner.source == DataSource::FileSummaries {
+        if runner.path.source == DataSource::FileSummaries {
             let summary_path = format!("{path}.fvs");
             if !runner.get_directory().join(&summary_path).exists() {
                 run_summarize(runner, case, &[&path]).await?;
@@ -79,13 +79,13 @@ pub async fn prepare_dataset_body(runner: &Runner, case: &Case, id: &str, body: 
             file["summary_path"] = json!(summary_path);
         }
     }
-    if matches!(runner.source, DataSource::DatasetSummary | DataSource::DatasetSummaryWithSheet) {
+    if matches!(runner.path.source, DataSource::DatasetSummary | DataSource::DatasetSummaryWithSheet) {
         // Registrations that start with the same file update one summary, so two datasets of it conflict.
         let output = format!("{}.summary", body["files"][0]["path"].as_str().unwrap());
         let manifest_path = format!("{id}.manifest.tsv");
         fs::write(runner.get_directory().join(&manifest_path), manifest_lines.join("\n")).unwrap();
         let mut arguments = vec!["--manifest", &manifest_path, "--output", &output];
-        if runner.source == DataSource::DatasetSummaryWithSheet {
+        if runner.path.source == DataSource::DatasetSummaryWithSheet {
             arguments.extend(body["samples_path"].as_str().into_iter().flat_map(|path| ["--samples", path]));
         }
         run_summarize(runner, case, &arguments).await?;

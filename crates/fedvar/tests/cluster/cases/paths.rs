@@ -1,0 +1,133 @@
+//! The ways in which the service can answer a case, and the check that a path has really answered.
+
+use std::collections::BTreeMap;
+
+use fedvar_client::{Method, Request};
+use serde_json::Value;
+
+use crate::harness::TestCluster;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataSource {
+    Files,
+    /// Every file that htslib can convert is BCF, whatever its name.
+    BcfFiles,
+    FileSummaries,
+    DatasetSummary,
+    /// `summarize` reads the sample sheet, and leaves out the withdrawn people.
+    DatasetSummaryWithSheet,
+}
+
+/// What follows each registration.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WarmUp {
+    None,
+    WaitForKeys,
+    ScanContigs,
+}
+
+/// The start of the lines of a Prometheus counter or gauge.
+pub type Metric = &'static str;
+
+pub const FILE_READS: Metric = "fedvar_worker_windows_total{source=\"bypass\"";
+pub const WINDOW_HITS: Metric = "fedvar_worker_windows_total{source=\"cache\"";
+pub const SHARD_JOBS: Metric = "fedvar_worker_shards_total{source=\"job\"";
+pub const SHARD_TOTAL_HITS: Metric = "fedvar_worker_shards_total{source=\"cache\"";
+pub const SHARD_ROW_HITS: Metric = "fedvar_worker_row_hits_total";
+pub const KEY_HITS: Metric = "fedvar_worker_key_hits_total";
+pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
+
+/// Each source of answers other than a summary's pages.
+const SOURCE_COUNTERS: [Metric; 7] =
+    [FILE_READS, WINDOW_HITS, SHARD_JOBS, SHARD_TOTAL_HITS, SHARD_ROW_HITS, KEY_HITS, HOT_BLOCK_ANSWERS];
+
+/// Turns off each fast path. [`AnswerPath::tuning`] follows it.
+pub const BASE_TUNING: [&str; 5] = [
+    "worker.caches_windows=false",
+    "worker.caches_shard_totals=false",
+    "worker.caches_shard_rows=false",
+    "worker.keeps_resident_keys=false",
+    "query.hot_block_query_count=1000000",
+];
+
+pub struct AnswerPath {
+    pub source: DataSource,
+    pub tuning: &'static [&'static str],
+    pub warm_up: WarmUp,
+    pub shares: &'static [MinShare],
+    /// The sources that may answer what the path declines. All others, apart from those of `shares`, must be unused.
+    pub fallbacks: &'static [Metric],
+}
+
+/// A counter, a kind of step as [`classify_step`] names it, and the least percentage of such steps that increase the
+/// counter. A fast path declines some questions by design, such as those with a filter.
+pub struct MinShare(pub Metric, pub &'static str, pub usize);
+
+/// Returns the expected verdict and the kind of target of a query step, such as "absent variant".
+fn classify_step(step: &Value) -> Option<String> {
+    let target = ["variant", "region"].into_iter().find(|field| step["query"].get(field).is_some())?;
+    Some(format!("{} {target}", step["expected"]["verdict"].as_str()?))
+}
+
+/// The metrics of the coordinator and of all workers at one time.
+pub struct MetricValues(String);
+
+impl MetricValues {
+    pub async fn fetch(cluster: &TestCluster) -> Self {
+        let requests = [&["metrics"][..], &["metrics", "workers"]].map(|path| Request::new(Method::GET, path));
+        let texts = futures::future::try_join_all(requests.iter().map(|request| cluster.client.fetch_bytes(request)));
+        Self(String::from_utf8(texts.await.unwrap().concat()).unwrap())
+    }
+
+    pub fn sum_metric(&self, metric: Metric) -> u64 {
+        let (name, label) = metric.split_once('{').unwrap_or((metric, ""));
+        let lines = self.0.lines().filter(|line| line.starts_with(name) && line.contains(label));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    }
+}
+
+/// Counts which sources have answered the steps of a path.
+pub struct PathUsage {
+    path: &'static AnswerPath,
+    /// By index into [`AnswerPath::shares`], whether each step of its kind has increased its counter.
+    outcomes: BTreeMap<usize, Vec<bool>>,
+}
+
+impl PathUsage {
+    pub fn new(path: &'static AnswerPath) -> Self {
+        Self { path, outcomes: BTreeMap::new() }
+    }
+
+    /// Returns the index and the counter of each share that applies to `step`.
+    pub fn select_shares(&self, step: &Value) -> Vec<(usize, Metric)> {
+        let (step_kind, shares) = (classify_step(step), self.path.shares.iter().enumerate());
+        let shares = shares.filter(|(_, MinShare(_, kind, _))| step_kind.as_deref() == Some(kind));
+        shares.map(|(index, &MinShare(counter, ..))| (index, counter)).collect()
+    }
+
+    pub fn record_outcome(&mut self, share_index: usize, is_answered: bool) {
+        self.outcomes.entry(share_index).or_default().push(is_answered);
+    }
+
+    /// Describes each share that the steps of all cases have missed.
+    pub fn list_missed_shares(&self) -> Vec<String> {
+        let describe_share = |(index, &MinShare(counter, kind, min_percent)): (usize, &MinShare)| {
+            let outcomes = &self.outcomes[&index];
+            let (step_count, hit_count) = (outcomes.len(), outcomes.iter().filter(|&&is_answered| is_answered).count());
+            (100 * hit_count < min_percent * step_count).then(|| {
+                format!("{counter} grew in {hit_count} of {step_count} steps with a {kind}, expected {min_percent}%")
+            })
+        };
+        self.path.shares.iter().enumerate().filter_map(describe_share).collect()
+    }
+
+    /// Describes each source that has answered although it is no part of the path.
+    pub fn list_unexpected_sources(&self, values: &MetricValues) -> Vec<String> {
+        let is_permitted = |counter: &Metric| {
+            self.path.fallbacks.contains(counter) || self.path.shares.iter().any(|share| share.0 == *counter)
+        };
+        let counters =
+            SOURCE_COUNTERS.into_iter().filter(|counter| !is_permitted(counter) && values.sum_metric(counter) > 0);
+        counters.map(|counter| format!("{counter} is {}, expected 0", values.sum_metric(counter))).collect()
+    }
+}

@@ -1,0 +1,197 @@
+//! Runs the steps of cases on one cluster.
+
+use std::path::Path;
+use std::time::Duration;
+
+use fedvar_api::admin::SiteRequest;
+use fedvar_cluster::ClusterOptions;
+use fedvar_site::Behavior;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::answers::{check_alternatives, check_beacon_step, check_query_step, check_rejection, find_difference};
+use super::inputs::{prepare_dataset_body, write_case_files};
+use super::lists::check_list_step;
+use super::paths::{AnswerPath, BASE_TUNING, DataSource, MetricValues, PathUsage, WarmUp};
+use super::{Case, SELECTION_VARIABLE};
+use crate::harness::{TestCluster, TestSite};
+
+/// A step is repeated until the path has answered it, because its first queries can be those that fill a cache.
+const MAX_ATTEMPT_COUNT: usize = 2;
+/// It expires if a registration replaces keys by others of the same size.
+const KEYS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Runner {
+    pub cluster: TestCluster,
+    /// Every site serves its directory.
+    pub site: TestSite,
+    pub path: &'static AnswerPath,
+    usage: PathUsage,
+}
+
+/// Returns whether `case` runs on `path`, which is named `path_name`.
+fn is_applicable(case: &Case, path_name: &str, path: &AnswerPath) -> bool {
+    let has_sheet = |step: &Value| step["body"].get("samples_path").is_some();
+    let permits_summaries = case.definition["summaries"] != false;
+    let has_source = match path.source {
+        DataSource::Files => true,
+        // htslib converts `SVLEN=-2e+04` to -2 without a warning.
+        DataSource::BcfFiles => case.name != "end-not-a-number",
+        DataSource::FileSummaries | DataSource::DatasetSummary => permits_summaries,
+        DataSource::DatasetSummaryWithSheet => {
+            permits_summaries && case.definition["steps"].as_array().unwrap().iter().any(has_sheet)
+        }
+    };
+    has_source && case.definition.get("expected_failure").is_none_or(|name| name == path_name)
+}
+
+pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static AnswerPath) {
+    let mut runner = Runner::start(path).await;
+    let second_server = fedvar_site::Site::serve_directory(runner.get_directory(), Behavior::default()).await.unwrap();
+    let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
+    runner.cluster.client.put_site("s2", &request).await.unwrap();
+    let mut failures = Vec::new();
+    for case in cases.iter().filter(|case| is_applicable(case, path_name, path)) {
+        let case_failures = runner.run_case(case).await;
+        if case.definition.get("expected_failure").is_none() {
+            failures.extend(case_failures.iter().map(|failure| format!("{}: {failure}", case.name)));
+        } else if case_failures.is_empty() {
+            failures.push(format!("{}: the case passes; remove expected_failure from its case.json", case.name));
+        }
+        runner.clear_catalog().await;
+    }
+    failures.extend(runner.usage.list_unexpected_sources(&MetricValues::fetch(&runner.cluster).await));
+    if std::env::var_os(SELECTION_VARIABLE).is_none() {
+        failures.extend(runner.usage.list_missed_shares());
+    }
+    assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
+    runner.cluster.assert_nodes_are_healthy();
+}
+
+impl Runner {
+    async fn start(path: &'static AnswerPath) -> Self {
+        let tuning = BASE_TUNING.iter().chain(path.tuning).map(|&assignment| assignment.into()).collect();
+        let options = ClusterOptions { coordinators: Some(1), workers: Some(2), tuning, ..ClusterOptions::default() };
+        let cluster = TestCluster::start_with_options(options).await;
+        Self { site: cluster.add_site("s1", Behavior::default()).await, cluster, path, usage: PathUsage::new(path) }
+    }
+
+    /// Returns a description of each step that fails.
+    async fn run_case(&mut self, case: &Case) -> Vec<String> {
+        write_case_files(case, &self.site.directory);
+        match (self.put_assembly(case).await, case.definition["assembly_rejection"].as_str()) {
+            (Ok(()), Some("required")) => return vec!["the assembly was accepted".into()],
+            (Ok(()), _) => {}
+            (Err(_), Some(_)) => return Vec::new(),
+            (Err(error), None) => return vec![error],
+        }
+        let mut failures = Vec::new();
+        for (step_index, step) in case.definition["steps"].as_array().unwrap().iter().enumerate() {
+            let assembly = &case.definition["assembly"];
+            let outcome = if step.get("dataset").is_some() {
+                match self.register_dataset(case, step).await {
+                    Err(_) if case.definition["dataset_rejection"] == "permitted" => break,
+                    Err(message) => check_alternatives(step, |expected| check_rejection(expected, &message)),
+                    Ok(document) => check_alternatives(step, |expected| {
+                        find_difference("dataset", expected, &document).map_or(Ok(()), Err)
+                    }),
+                }
+            } else if step.get("query").is_some() {
+                self.check_query_on_path(assembly, step).await
+            } else if step.get("list").is_some() {
+                check_list_step(self, case, step).await
+            } else {
+                check_beacon_step(&self.cluster, assembly, step).await
+            };
+            failures.extend(outcome.err().map(|failure| format!("step {step_index}: {failure}")));
+        }
+        failures
+    }
+
+    /// Checks a query `step`, and records which sources have answered it.
+    async fn check_query_on_path(&mut self, assembly: &Value, step: &Value) -> Result<(), String> {
+        let shares = self.usage.select_shares(step);
+        if shares.is_empty() {
+            return check_query_step(&self.cluster, assembly, step).await;
+        }
+        let (earlier_values, mut outcomes) = (MetricValues::fetch(&self.cluster).await, Vec::new());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            check_query_step(&self.cluster, assembly, step).await?;
+            let values = MetricValues::fetch(&self.cluster).await;
+            let has_grown = |counter| values.sum_metric(counter) > earlier_values.sum_metric(counter);
+            outcomes = shares.iter().map(|&(index, counter)| (index, has_grown(counter))).collect();
+            if outcomes.iter().all(|&(_, is_answered)| is_answered) {
+                break;
+            }
+        }
+        outcomes.into_iter().for_each(|(index, is_answered)| self.usage.record_outcome(index, is_answered));
+        Ok(())
+    }
+
+    async fn measure_keys(&self) -> u64 {
+        MetricValues::fetch(&self.cluster).await.sum_metric("fedvar_worker_key_bytes")
+    }
+
+    /// Waits until the size of the resident keys meets `condition`. A timeout shows in the path's shares.
+    async fn wait_for_keys(&self, condition: impl Fn(u64) -> bool) {
+        let poll_size = async {
+            while !condition(self.measure_keys().await) {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let _ = timeout(KEYS_TIMEOUT, poll_size).await;
+    }
+
+    /// Counts each contig of the dataset `document`. One that nobody covers is refused.
+    async fn scan_contigs(&self, document: &Value) {
+        for contig in document["contigs"].as_array().unwrap() {
+            let body = json!({"kind": "count", "assembly": document["assembly"], "region": contig, "datasets": [document["id"]]});
+            let _ = self.cluster.run_query(body).await;
+        }
+    }
+
+    async fn put_assembly(&self, case: &Case) -> Result<(), String> {
+        let directory = case.directory.canonicalize().unwrap();
+        let get_url = |field| Some(format!("file://{}", directory.join(case.definition[field].as_str()?).display()));
+        let body = json!({
+            "reference_url": get_url("reference"),
+            "annotation_url": get_url("annotation"),
+            "identifiers_url": get_url("identifiers"),
+            "allow_missing_reference": get_url("reference").is_none(),
+        });
+        let (id, request) = (case.definition["assembly"].as_str().unwrap(), serde_json::from_value(body).unwrap());
+        self.cluster.client.put_assembly(id, &request).await.map(drop).map_err(|error| error.to_string())
+    }
+
+    /// Returns the document of the dataset of `step`, or the message of its refusal.
+    async fn register_dataset(&self, case: &Case, step: &Value) -> Result<Value, String> {
+        let id = step["dataset"].as_str().unwrap();
+        let request = serde_json::from_value(prepare_dataset_body(self, case, id, &step["body"]).await?).unwrap();
+        let earlier_size = if self.path.warm_up == WarmUp::WaitForKeys { self.measure_keys().await } else { 0 };
+        let outcome = self.cluster.client.register_dataset(id, &request, |_| {}).await;
+        let document = json!(outcome.map_err(|error| error.to_string())?);
+        match self.path.warm_up {
+            WarmUp::None => {}
+            WarmUp::WaitForKeys => self.wait_for_keys(|size| ![0, earlier_size].contains(&size)).await,
+            WarmUp::ScanContigs => self.scan_contigs(&document).await,
+        }
+        Ok(document)
+    }
+
+    async fn clear_catalog(&self) {
+        for collection in ["datasets", "assemblies"] {
+            let list: Value = self.cluster.client.get_collection(collection).await.unwrap();
+            let ids = list[collection].as_array().unwrap().iter().map(|entry| entry["id"].as_str().unwrap());
+            let outcomes = join_all(ids.map(|id| self.cluster.client.delete_resource(collection, id))).await;
+            outcomes.into_iter().for_each(Result::unwrap);
+        }
+        if self.path.warm_up == WarmUp::WaitForKeys {
+            self.wait_for_keys(|size| size == 0).await;
+        }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.site.directory
+    }
+}
