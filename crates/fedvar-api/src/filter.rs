@@ -88,6 +88,7 @@ impl RowFilter {
         Ok(VariantFilter {
             variant_types,
             lengths: create_bounds(self.min_length, self.max_length),
+            region_start: 0,
             positions: create_bounds(self.min_position, self.max_position),
             ends: create_bounds(self.min_end, self.max_end),
             reference: self.reference.clone(),

@@ -22,7 +22,7 @@ use crate::key::RowKey;
 use crate::row_batch::{RowBatch, decode_counts, encode_counts};
 use crate::{EvaluateError, Selection};
 
-/// A row with a longer span is found in a list, and a shorter one by its position.
+/// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
 /// The rows of this many positions are merged at a time, so that they stay in the L2 cache.
 const WINDOW_LENGTH: u64 = 1024;
@@ -225,7 +225,7 @@ impl MergedBlock {
             encode_counts(*counts, &mut self.entries);
             sums[*part_index].add_row(counts);
         }
-        self.long_row_indexes.extend((key.span.base_count() > MAX_SHORT_LENGTH).then_some(row_index));
+        self.long_row_indexes.extend((key.get_certain_interval().base_count() > MAX_SHORT_LENGTH).then_some(row_index));
         let is_evidence =
             TypeSet::STRUCTURAL.contains(key.classify()) || key.is_invariant() || key.is_spanning_deletion();
         self.evidence_row_indexes.extend(is_evidence.then_some(row_index));
@@ -296,7 +296,8 @@ impl MergedBlock {
             earlier_indexes.extend(self.long_row_indexes.iter().take_while(|&&index| index < first_near_index));
             earlier_indexes.extend(first_near_index..indexes.start);
             let selection = Selection::overlapping(interval);
-            earlier_indexes.retain(|&index: &u32| selection.selects(self.rows[index as usize].variant.span()));
+            let is_selected = |row: &MergedRow| selection.selects(row.attributes.extend_span(row.variant.span()));
+            earlier_indexes.retain(|&index: &u32| is_selected(&self.rows[index as usize]));
         }
         RowSelection { earlier_indexes, indexes }
     }

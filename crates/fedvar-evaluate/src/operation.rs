@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 
-/// The variants whose span overlaps `interval` and whose position is at least `min_position`.
+/// The variants whose certain interval overlaps `interval` and whose position is at least `min_position`.
 ///
 /// A plan splits a region, or a union of regions, into ascending selections, and sets each
 /// `min_position` to one past the previous selection's end (0 for the first). Every variant then
@@ -35,8 +35,8 @@ impl Selection {
     }
 
     #[inline]
-    pub fn selects(self, span: Interval) -> bool {
-        span.overlaps(self.interval) && span.start >= self.min_position
+    pub fn selects(self, certain_interval: Interval) -> bool {
+        certain_interval.overlaps(self.interval) && certain_interval.start >= self.min_position
     }
 
     /// Returns whether a variant that starts before `interval` can be selected.
@@ -146,7 +146,7 @@ pub struct EvaluationOptions {
     pub filter: Option<Box<VariantFilter>>,
     /// Sorted variants that the query leaves out, such as the common ones.
     pub excluded_variants: Vec<Variant>,
-    /// Variants that end before this position are left out.
+    /// Variants whose certain interval ends before this position are left out.
     pub min_end: u64,
     /// A lookup returns who its carriers are.
     pub returns_carriers: bool,
@@ -168,7 +168,7 @@ impl EvaluationOptions {
             return true;
         }
         let variant = key.to_variant();
-        variant.end >= self.min_end
+        key.get_certain_interval().end >= self.min_end
             && self.filter.as_ref().is_none_or(|filter| filter.matches(&variant, key.attributes))
             && self.excluded_variants.binary_search(&variant).is_err()
     }
@@ -177,7 +177,7 @@ impl EvaluationOptions {
     pub(crate) fn may_keep_variant(&self, contig: &ContigKey, key: &RowKey<'_>) -> bool {
         self.filter.as_ref().is_some_and(|filter| {
             let variant = key.to_variant();
-            variant.end >= self.min_end
+            key.get_certain_interval().end >= self.min_end
                 && filter.may_match(contig, &variant, key.attributes)
                 && !filter.matches(&variant, key.attributes)
         })

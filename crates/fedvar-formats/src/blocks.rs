@@ -83,9 +83,10 @@ impl<'a> SortedLines<'a> {
     /// Adds the variants that overlap `interval`, which is that of `builder`.
     pub fn push_rows(&self, interval: Interval, builder: &mut BlockBuilder<'_>) {
         let lines = &self.lines[..self.lines.partition_point(|line| line.variant().position <= interval.end)];
-        let lines = &lines[lines.iter().take_while(|line| line.variant().end < interval.start).count()..];
+        let lines =
+            &lines[lines.iter().take_while(|line| line.key().get_certain_interval().end < interval.start).count()..];
         for lines in lines.chunk_by(|left, right| left.variant() == right.variant()) {
-            if lines[0].variant().end >= interval.start {
+            if lines[0].key().get_certain_interval().end >= interval.start {
                 builder.push_row(lines).expect("a record has all its sets");
             }
         }

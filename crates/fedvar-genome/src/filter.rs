@@ -22,6 +22,8 @@ pub struct VariantFilter {
     pub lengths: RangeInclusive<u64>,
     pub positions: RangeInclusive<u64>,
     pub ends: RangeInclusive<u64>,
+    /// The first base of the query's regions. It is no condition, but with `positions` it can imply a length.
+    pub region_start: u64,
     /// A pattern of IUPAC codes. An indel also matches without its anchor base.
     pub reference: Option<String>,
     pub alternate: Option<String>,
@@ -81,6 +83,7 @@ impl VariantFilter {
         };
         let known_span = length.map(|_| variant.span());
         match class {
+            _ if self.keeps_shifted_indel(variant, attributes) => true,
             Snv | ShortInsertion | ShortDeletion => false,
             LongDeletion => may_be(&[SymbolicDeletion], length, known_span),
             Mnv => self.keeps_component(variant),
@@ -153,7 +156,7 @@ impl VariantFilter {
     /// Returns the distances from its position to its end that a kept variant can have.
     fn compute_end_distances(&self) -> RangeInclusive<u64> {
         let min_position = self.positions.start().saturating_sub(self.has_pattern().into());
-        let mut min_distance = self.ends.start().saturating_sub(*self.positions.end());
+        let mut min_distance = self.region_start.max(*self.ends.start()).saturating_sub(*self.positions.end());
         let mut max_distance = self.ends.end().saturating_sub(min_position);
         if let Some(ReciprocalOverlap { region, min_fraction }) = self.overlap {
             let base_count = region.base_count() as f64;
@@ -225,6 +228,14 @@ impl VariantFilter {
     /// Beacon writes a symbolic ALT as `N` or as no bases.
     fn keeps_unspelled_allele(&self, position: u64) -> bool {
         self.positions.contains(&position) && matches!(self.alternate.as_deref(), None | Some("" | "N" | "n"))
+    }
+
+    /// Returns whether `variant` can meet the limits on its position and its end further right in its repeat.
+    fn keeps_shifted_indel(&self, variant: &Variant, attributes: VariantAttributes) -> bool {
+        let (position, end) = (variant.position, variant.end);
+        let shift = self.positions.start().saturating_sub(position).max(self.ends.start().saturating_sub(end));
+        (1..=attributes.extend_span(variant.span()).end - end).contains(&shift)
+            && self.matches(&Variant { position: position + shift, end: end + shift, ..variant.clone() }, attributes)
     }
 
     /// Returns whether one of the SNVs that make up `substitution` matches.

@@ -40,6 +40,8 @@ pub struct RecordOutline {
     pub has_variant_span: bool,
     /// The largest distance by which left-alignment moved a variant left of POS.
     pub left_shift: u32,
+    /// The last position at which a region has one of the record's rows, or 0. No index stores it.
+    pub row_end: u64,
     /// The last end of a [`crate::breakend::infer_junction`] of the record, or 0. No index stores it.
     pub junction_end: u64,
 }
@@ -157,6 +159,9 @@ pub struct ContigSurvey {
     pub max_left_shift: u64,
     /// The largest distance from a record's POS to its end.
     pub max_span_length: u64,
+    /// The largest distance from a record's end to its [`RecordOutline::row_end`].
+    #[serde(default)]
+    pub max_right_extension: u64,
     pub sample: PositionSample,
     /// The pseudoautosomal regions, of either human assembly, that overlap a variant if the contig is Y.
     pub occupied_regions: Vec<Interval>,
@@ -208,6 +213,7 @@ impl ContigSurvey {
             self.comparison.mismatched_count += u64::from(record.matches_reference == Some(false));
             self.max_left_shift = self.max_left_shift.max(record.left_shift.into());
             self.max_span_length = self.max_span_length.max(record.span.end - record.span.start);
+            self.max_right_extension = self.max_right_extension.max(record.row_end.saturating_sub(record.span.end));
             self.sample.add_record(position.start, self.distribution.as_ref().map_or(0, |total| total.record_count));
         }
     }
@@ -226,6 +232,7 @@ impl ContigSurvey {
         self.comparison.merge(other.comparison);
         self.max_left_shift = self.max_left_shift.max(other.max_left_shift);
         self.max_span_length = self.max_span_length.max(other.max_span_length);
+        self.max_right_extension = self.max_right_extension.max(other.max_right_extension);
         self.sample.merge(&other.sample);
         if let Some(other) = &other.statistics {
             self.statistics.get_or_insert_default().merge(other);

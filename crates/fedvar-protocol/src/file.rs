@@ -148,10 +148,10 @@ pub struct FileContig {
     pub name: String,
     /// The contig's number in the index, which for BCF is also its number in the records.
     pub index_number: u32,
-    /// Contains the span of every record.
+    /// Contains the span of every record, and the interval of each of its rows.
     pub extent: Interval,
     pub compressed_size: u64,
-    /// The longest span that the index may have stored too short. Index queries extend left by it.
+    /// The most bases by which a row ends after the span that the index stores. Index queries extend left by it.
     pub left_margin: u64,
     /// The largest left shift of any record, if every record was scanned.
     pub max_left_shift: Option<u64>,

@@ -85,7 +85,7 @@ impl Block {
         write_varint(self.interval.start - position, &mut content);
         let (mut draft, mut decoder) = (RowDraft::default(), SetDecoder::default());
         while let Some(row) = reader.read_row()? {
-            if !overlaps_any(intervals, row.key.span) {
+            if !overlaps_any(intervals, row.key.get_certain_interval()) {
                 continue;
             }
             draft.clear();

@@ -63,7 +63,7 @@ impl Block {
             let input = &encoded_rows[slice.range.clone()];
             let mut rows = RowReader { input, position: slice.base_position, detail: self.detail };
             while let Some(row) = rows.read_row()? {
-                if selection.selects(row.key.span) {
+                if selection.selects(row.key.get_certain_interval()) {
                     row.add_to_totals(pass_only, number_count, totals)?;
                 }
             }
@@ -90,7 +90,7 @@ impl Block {
         loop {
             let (offset, base_position) = (size - rows.input.len(), rows.position);
             let Some(row) = rows.read_row()? else { return Ok(slices) };
-            let (span, end_offset) = (row.key.span, size - rows.input.len());
+            let (span, end_offset) = (row.key.get_certain_interval(), size - rows.input.len());
             match slices.last_mut().filter(|slice| slice.range.len() < min_slice_size) {
                 _ if span.start > self.interval.end => return Err(self.describe_malformed()),
                 Some(slice) => {

@@ -97,7 +97,7 @@ impl BlockEncoder {
             self.base_position = row.key.span.start.min(self.start);
             self.row_position = self.base_position;
         }
-        self.max_end = self.max_end.max(row.key.span.end);
+        self.max_end = self.max_end.max(row.key.get_certain_interval().end);
         row.encode(&mut self.row_position, &mut self.rows);
     }
 
@@ -143,7 +143,7 @@ impl BlockEncoder {
         if std::mem::take(&mut self.max_end) >= position {
             let mut rows = block.read_rows().expect("the block was just encoded");
             while let Some(row) = rows.read_row().expect("the block was just encoded") {
-                if row.key.span.end >= position {
+                if row.key.get_certain_interval().end >= position {
                     self.push_row(&row);
                 }
             }

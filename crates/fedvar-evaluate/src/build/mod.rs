@@ -113,7 +113,7 @@ impl<'a> BlockBuilder<'a> {
     /// If `key` starts before the previous row, or does not overlap the interval.
     #[inline]
     pub fn end_row(&mut self, key: RowKey<'_>) {
-        let span = key.span;
+        let span = key.get_certain_interval();
         assert!(span.start >= self.row_position && span.overlaps(self.interval), "the row at {span:?} is misplaced");
         self.row_position = span.start;
         self.apply_changes(span.start);

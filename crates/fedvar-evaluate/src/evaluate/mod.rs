@@ -362,7 +362,7 @@ pub fn visit_rows<'a>(
             if row.key.span.start > block.interval.end {
                 return Err(block.describe_malformed());
             }
-            if selection.selects(row.key.span) && visit(row)?.is_break() {
+            if selection.selects(row.key.get_certain_interval()) && visit(row)?.is_break() {
                 return Ok(());
             }
         }

@@ -289,7 +289,7 @@ impl Evaluator<'_> {
             if row.key.is_invariant() {
                 invariant_rows.push(row);
             }
-            if !selection.selects(row.key.span) {
+            if !selection.selects(row.key.get_certain_interval()) {
                 return Ok(ControlFlow::Continue(()));
             }
             if !keeps_every_variant && !self.options.keeps_variant(&row.key) {

@@ -80,6 +80,7 @@ impl CurrentRecord {
             is_exchanged: false,
             has_variant_span: false,
             left_shift: 0,
+            row_end: 0,
             junction_end: 0,
         };
         Self {
@@ -422,7 +423,9 @@ impl<'a> RecordCollector<'a> {
     fn add_variant(&mut self, index: usize, variant: Variant, attributes: VariantAttributes, site: &impl SiteFields) {
         self.record.outline.kinds.insert(RecordKinds::VARIANT);
         self.record.last_variant_span = Some(variant.span());
-        if overlaps_any(self.decoder.intervals, variant.span()) {
+        let interval = attributes.extend_span(variant.span());
+        self.record.outline.row_end = self.record.outline.row_end.max(interval.end);
+        if overlaps_any(self.decoder.intervals, interval) {
             self.batch.push_allele(variant, attributes, site.is_passing());
             self.selected_alleles.push(index as u16 + 1);
         }

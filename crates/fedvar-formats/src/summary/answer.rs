@@ -138,7 +138,7 @@ impl<'a> LoadedPlan<'a> {
                 // A line without an ALT applies to every base of its REF, even if it starts before `min_position`.
                 let min_position = if selection == plan.selections[0] { 0 } else { selection.min_position };
                 visit_rows(blocks, Selection { min_position, ..selection }, |row| {
-                    if row.key.is_invariant() || selection.selects(row.key.span) {
+                    if row.key.is_invariant() || selection.selects(row.key.get_certain_interval()) {
                         lines.push(StoredLine { row, file, decoder: &decoder });
                     }
                     Ok(ControlFlow::Continue(()))

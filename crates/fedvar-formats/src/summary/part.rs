@@ -32,7 +32,7 @@ pub struct DosageCheckpoint {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct EncodedPart {
     pub interval: Interval,
-    /// Contains the span of every variant that starts in the part.
+    /// Contains the certain interval of every variant that starts in the part.
     pub extent: Option<Interval>,
     /// The start of each page's interval, and its content.
     pub keys: Vec<(u64, Bytes)>,
@@ -93,7 +93,8 @@ impl EncodedPart {
             keys.push((row.key, KeyBits::from_row(&row)?));
             Ok(ControlFlow::Continue(()))
         })?;
-        let spans = keys.iter().map(|(key, _)| key.span).filter(|span| span.start >= self.interval.start);
+        let spans =
+            keys.iter().map(|(key, _)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
         self.extent = spans.reduce(Interval::enclose);
         self.keys = encode_pages(self.interval.start, &keys);
         Ok(())

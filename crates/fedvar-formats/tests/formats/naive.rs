@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use fedvar_evaluate::VariantCounts;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::Selection;
@@ -19,6 +20,8 @@ struct SampleCall {
 pub struct NaiveVariant {
     calls: BTreeMap<u32, SampleCall>,
     has_uncounted_evidence: bool,
+    /// The last end among the variant's representations.
+    certain_end: u64,
 }
 
 impl NaiveVariant {
@@ -161,7 +164,9 @@ impl NaiveScan {
             }
             for (variant, indexes) in indexes_by_variant {
                 let alternate = variant.alternate.clone();
+                let certain_end = sequence.map_or(variant.end, |sequence| find_certain_end(&variant, sequence));
                 let variant = variants.entry(variant).or_default();
+                variant.certain_end = certain_end;
                 let has_copy_numbers = columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"))
                     && convert_copy_number(Some(2), &alternate).is_some();
                 if sample_numbers.is_empty() || (key_index.is_none() && !has_copy_numbers) {
@@ -201,8 +206,32 @@ impl NaiveScan {
         contig: &str,
         selection: Selection,
     ) -> impl Iterator<Item = (&Variant, &NaiveVariant)> {
-        self.contigs.get(contig).into_iter().flatten().filter(move |(variant, _)| selection.selects(variant.span()))
+        let variants = self.contigs.get(contig).into_iter().flatten();
+        variants.filter(move |(key, variant)| selection.selects(Interval::new(key.position, variant.certain_end)))
     }
+}
+
+/// Moves an indel that agrees with `sequence` right for as long as it gives the same haplotype.
+fn find_certain_end(variant: &Variant, sequence: &dyn ContigSequence) -> u64 {
+    let Variant { position, reference, alternate, end } = variant;
+    let is_insertion = alternate.len() > reference.len();
+    let (long, anchor) = if is_insertion { (alternate, reference) } else { (reference, alternate) };
+    let is_at = |(base, position)| sequence.get_base(position).is_some_and(|actual| [base, b'N'].contains(&actual));
+    if anchor.len() > 1 || !alternate.chars().all(char::is_alphabetic) || !reference.bytes().zip(*position..).all(is_at)
+    {
+        return *end;
+    }
+    let (bases, mut next_position) = match (long.strip_prefix(&**anchor), long.strip_suffix(&**anchor)) {
+        (_, Some(bases)) if *position == 1 => (bases, *end),
+        (Some(bases), _) => (bases, end + 1),
+        _ => return *end,
+    };
+    let mut bases = bases.as_bytes().to_vec();
+    while bases[0] != b'N' && sequence.get_base(next_position) == Some(bases[0]) {
+        bases.rotate_left(1);
+        next_position += 1;
+    }
+    (next_position - u64::from(!is_insertion)).max(*end)
 }
 
 fn create_variant(position: u64, reference: &str, alternate: &str) -> Variant {

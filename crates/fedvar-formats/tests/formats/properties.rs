@@ -91,7 +91,7 @@ impl TestDataset {
             ..file.create_decoder(contig)
         };
         let range = file.contigs.iter().find(|(name, _)| name == contig).unwrap().1.range;
-        let (ranges, mut left_margin, mut right_margin) = (file.index.split_range(range, 0), 0, 0);
+        let (ranges, mut left_margin, mut right_margin, mut extension) = (file.index.split_range(range, 0), 0, 0, 0);
         for (&range, records) in
             ranges.iter().zip(decoder.decode_ranges(&ranges, &file.read_bytes(range).unwrap()).unwrap())
         {
@@ -100,9 +100,11 @@ impl TestDataset {
             let junction_lengths =
                 records.outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
             left_margin = junction_lengths.fold(left_margin, u64::max);
+            let extensions = records.outlines.iter().map(|outline| outline.row_end.saturating_sub(outline.span.end));
+            extension = extensions.fold(extension, u64::max);
             right_margin = right_margin.max(records.statistics.max_left_shift);
         }
-        (left_margin, right_margin)
+        (left_margin + extension, right_margin)
     }
 
     /// Compares `query_count` random regions and variants of `contig`, and the whole of it, with the naive scan.
@@ -212,7 +214,8 @@ impl TestDataset {
     fn check_lookup(&self, actual: LookupResult, contig: &str, variant: &Variant) {
         let key = ContigKey::new(contig);
         let matcher = VariantMatcher::new(&key, variant, None, None);
-        let overlapping = || self.expected.select_variants(contig, Selection::overlapping(variant.span()));
+        let overlapping =
+            || self.expected.contigs[contig].iter().filter(|(key, _)| key.span().overlaps(variant.span()));
         let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
         let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
         let is_small = is_spelled && variant.reference.len().abs_diff(variant.alternate.len()) < 50;

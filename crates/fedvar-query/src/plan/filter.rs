@@ -48,7 +48,7 @@ fn bound_by_regions(matcher: &mut VariantFilter, target: &Target) {
     // A pattern also matches an indel without its anchor base, one position further right.
     let max_position = extent.end + u64::from(matcher.has_pattern());
     matcher.positions = *matcher.positions.start()..=max_position.min(*matcher.positions.end());
-    matcher.ends = extent.start.max(*matcher.ends.start())..=*matcher.ends.end();
+    matcher.region_start = extent.start;
 }
 
 /// Returns the request of the frequency plan of `echo`, and the highest frequency that is not common.

@@ -100,7 +100,7 @@ impl Part<'_> {
         while !input.is_empty() && position <= self.interval.end {
             position += read_varint(&mut input)?;
             let (key, lines) = (RowKey::decode(&mut input, &mut position)?.0, read_byte_string(&mut input)?);
-            if key.span.overlaps(self.interval) {
+            if key.get_certain_interval().overlaps(self.interval) {
                 rows.push((key, RowSource::Run { lines, run_index }));
             }
         }
@@ -145,7 +145,7 @@ impl Part<'_> {
             let mut reader = block.read_rows()?;
             while let Some(row) = reader.read_row()? {
                 let is_repeated = block_index > 0 && row.key.span.start < block.interval.start;
-                if !is_repeated && row.key.span.overlaps(self.interval) {
+                if !is_repeated && row.key.get_certain_interval().overlaps(self.interval) {
                     rows.push(row);
                 }
             }

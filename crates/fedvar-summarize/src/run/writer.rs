@@ -185,14 +185,15 @@ impl RunWriter {
         let (old_size, mut has_evidence) = (buffer.size(), false);
         records.visit_lines(|line| {
             let (key, key_start) = (line.key(), buffer.content.len());
+            let interval = key.get_certain_interval();
             key.encode(0, &mut { key.span.start }, &mut buffer.content);
             let hash =
                 buffer.content[key_start..].iter().fold(0, |hash: u8, &byte| hash.wrapping_mul(31).wrapping_add(byte));
             let line_start = buffer.content.len();
             self.encoder.encode_line(file_number, &line, &mut buffer.content);
             buffer.lines.push(LineEntry {
-                order: compute_order(key.span) | u64::from(hash),
-                span_length: u32::try_from(key.span.end - key.span.start).unwrap_or(u32::MAX),
+                order: compute_order(interval) | u64::from(hash),
+                span_length: u32::try_from(interval.end - interval.start).unwrap_or(u32::MAX),
                 offsets: [key_start, line_start, buffer.content.len()].map(|offset| offset as u32),
             });
             has_evidence |= line.sites_only_evidence() != SitesOnlyEvidence::None;

@@ -117,9 +117,8 @@ impl ContigInspector<'_> {
         match self.evidence {
             Evidence::Scan => {
                 let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
-                *survey = scan.survey;
+                (*survey, entry.left_margin) = (scan.survey, scan.left_margin);
                 apply_survey(entry, survey)?;
-                entry.left_margin = scan.left_margin;
                 apply_junctions(entry, survey, scan.junctions);
             }
             Evidence::Summary(FileSummary { head, contigs, .. }) => {
@@ -302,6 +301,8 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
 
 fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), FileError> {
     (entry.extent, entry.max_left_shift) = (require_record(survey.get_extent())?, Some(survey.max_left_shift));
+    entry.extent.end += survey.max_right_extension;
+    entry.left_margin += survey.max_right_extension;
     Ok(())
 }
 

@@ -99,8 +99,16 @@ impl TaskContext {
         positions: RangeInclusive<u64>,
     ) -> Self {
         let ends = 0..=u64::MAX;
-        let filter =
-            VariantFilter { variant_types, lengths, positions, ends, reference: None, alternate: None, overlap: None };
+        let filter = VariantFilter {
+            variant_types,
+            lengths,
+            positions,
+            ends,
+            region_start: 0,
+            reference: None,
+            alternate: None,
+            overlap: None,
+        };
         let pass_only = self.options.pass_only;
         let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
         Self { options: options.into(), right_margin: 0, ..self }

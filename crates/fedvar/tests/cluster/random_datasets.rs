@@ -205,7 +205,7 @@ async fn check_region(
         );
         if !variant.compute_counts().exists() {
             let overlapping_variants =
-                scan.select_variants(contig, Selection { interval: key.span(), min_position: 0 });
+                scan.contigs[contig].iter().filter(|(other, _)| other.span().overlaps(key.span()));
             let overlap_count = overlapping_variants.filter(|(_, variant)| variant.compute_counts().exists()).count();
             assert_eq!(result["overlapping_variant_count"], overlap_count, "{key:?} in {count}");
         }

@@ -301,7 +301,8 @@ pub(super) fn check_variant(
     check_field!(result.allele_count.flatten(), Some(expected.allele_count));
     check_counts!(result, expected, is_autosome(oracle, contig_index));
     if expected.carrier_count == 0 && is_complete {
-        let overlapping_count = oracle.iter_rows(contig_index, variant.span()).count() as u64;
+        let rows = oracle.iter_rows(contig_index, variant.span());
+        let overlapping_count = rows.filter(|row| row.end >= variant.position).count() as u64;
         check_field!(result.overlapping_variant_count, Some(overlapping_count));
     }
     Ok(carriers)

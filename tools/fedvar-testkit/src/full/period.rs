@@ -18,6 +18,7 @@ use crate::model::loci::Locus;
 /// One ALT of a record of the model.
 struct ModelLine<'a> {
     variant: &'a Variant,
+    certain_end: u64,
     allele_code: u8,
     record: &'a Record,
     file: &'a FileColumns,
@@ -25,7 +26,7 @@ struct ModelLine<'a> {
 
 impl Line for ModelLine<'_> {
     fn key(&self) -> RowKey<'_> {
-        RowKey::new(self.variant, VariantAttributes::default())
+        RowKey::new(self.variant, VariantAttributes::from_repeat_extension(self.certain_end - self.variant.end))
     }
 
     fn file(&self) -> &FileColumns {
@@ -80,8 +81,15 @@ pub(super) fn encode_part(
                 continue;
             }
             for (variant, allele_code) in sort_variants(&locus) {
-                if variant.end >= interval.start {
-                    builder.push_row(&[ModelLine { variant: &variant, allele_code, record: &record, file }])?;
+                let certain_end = locus.find_certain_end(&variant);
+                if certain_end >= interval.start {
+                    builder.push_row(&[ModelLine {
+                        variant: &variant,
+                        certain_end,
+                        allele_code,
+                        record: &record,
+                        file,
+                    }])?;
                 }
             }
         }

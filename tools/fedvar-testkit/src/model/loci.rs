@@ -94,7 +94,7 @@ impl<'a> ContigLoci<'a> {
         self.iter_within(Interval::new(position, position)).next()
     }
 
-    /// Returns the loci before `position` that have a variant whose span includes it, in ascending order.
+    /// Returns the loci before `position` that have a variant whose certain interval includes it, in ascending order.
     pub fn iter_spanning(self, position: u64) -> impl Iterator<Item = Locus<'a>> {
         let interval = Interval::new(position.saturating_sub(MAX_SYMBOLIC_DELETION_LENGTH), position.max(1) - 1);
         let first_near_slot = position.saturating_sub(END_MARGIN) / self.slot_length;
@@ -102,7 +102,9 @@ impl<'a> ContigLoci<'a> {
             .filter(move |&slot_index| slot_index >= first_near_slot || self.is_symbolic_slot(slot_index))
             .map(move |slot_index| self.get_locus(slot_index))
             .filter(move |locus| self.is_located_in(locus, interval))
-            .filter(move |locus| locus.build_variants().iter().any(|variant| variant.end >= position))
+            .filter(move |locus| {
+                locus.build_variants().iter().any(|variant| locus.find_certain_end(variant) >= position)
+            })
     }
 }
 
@@ -140,6 +142,19 @@ impl Locus<'_> {
         };
         variants.truncate(self.alternate_count);
         variants
+    }
+
+    /// Returns the last end among the representations of `variant`, one of this locus.
+    pub fn find_certain_end(&self, variant: &Variant) -> u64 {
+        let Variant { reference, alternate, end, .. } = variant;
+        if *alternate == SYMBOLIC_DELETION || reference.len() == alternate.len() {
+            return *end;
+        }
+        let unit = reference.bytes().skip(1).chain(alternate.bytes().skip(1));
+        let repeated_bases =
+            unit.cycle().zip(end + 1..).take_while(|&(base, position)| self.contig.get_base(position) == base);
+        // An insertion can also have its anchor after it.
+        end + repeated_bases.count() as u64 + u64::from(alternate.len() > 1)
     }
 
     /// Returns an equivalent spelling of `variant`, one of this locus, at the right end of its repeat.

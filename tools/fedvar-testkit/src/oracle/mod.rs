@@ -185,14 +185,14 @@ impl<'a> Oracle<'a> {
         }
         let is_related = |row: &Row| {
             let other = row.to_variant();
-            let shared_length = other.end.min(variant.end) + 1 - other.position.max(variant.position);
+            let shared_length = (other.end.min(variant.end) + 1).saturating_sub(other.position.max(variant.position));
             let max_length = other.span().base_count().max(variant.span().base_count());
             other != *variant && is_structural(&other) && 2 * shared_length >= max_length
         };
         self.iter_rows(contig_index, variant.span()).filter(is_related).collect()
     }
 
-    /// Returns the existing variants that overlap `interval`, in the order of an answer.
+    /// Returns the existing variants whose certain intervals overlap `interval`, in the order of an answer.
     pub fn iter_rows(&self, contig_index: usize, interval: Interval) -> impl Iterator<Item = Row> {
         let loci = self.model.get_loci(contig_index);
         (loci.iter_spanning(interval.start).chain(loci.iter_within(interval)))
@@ -265,10 +265,13 @@ impl<'a> Oracle<'a> {
             .collect()
     }
 
-    /// Totals the variants of `loci` whose span ends at or after the start of `region`.
+    /// Totals the variants of `loci` whose certain interval ends at or after the start of `region`.
     fn total_loci(&self, loci: impl Iterator<Item = Locus<'a>>, region: Interval) -> RegionTotals {
         self.total_alleles(loci.flat_map(|locus| {
-            let indexes = locus.build_variants().into_iter().positions(|variant| variant.end >= region.start);
+            let indexes = locus
+                .build_variants()
+                .into_iter()
+                .positions(move |variant| locus.find_certain_end(&variant) >= region.start);
             indexes.map(move |index| (locus, index))
         }))
     }
@@ -292,11 +295,11 @@ impl<'a> Oracle<'a> {
         totals
     }
 
-    /// Returns the sorted rows of the existing variants of `locus` that end at or after `min_end`.
+    /// Returns the sorted rows of the existing variants of `locus` whose certain intervals reach `min_end`.
     fn build_rows(&self, locus: Locus, min_end: u64) -> SmallVec<[Row; MAX_ALTERNATE_COUNT]> {
         let mut rows = SmallVec::<[Row; MAX_ALTERNATE_COUNT]>::new();
         for (alternate_index, variant) in locus.build_variants().into_iter().enumerate() {
-            if variant.end >= min_end {
+            if locus.find_certain_end(&variant) >= min_end {
                 rows.push(self.build_row(locus.contig.index, variant, Some((locus, alternate_index)), None));
             }
         }
