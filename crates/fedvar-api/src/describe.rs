@@ -5,9 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::query::{
-    GeneFeature, GroupResult, QueryRequest, RelatedVariant, UnconsultedDataset, Verdict, VerdictReason,
-};
+use crate::query::{GeneFeature, GroupResult, QueryRequest, RelatedVariant, UnconsultedDataset, Verdict};
 
 impl Verdict {
     pub fn name(self) -> &'static str {
@@ -16,33 +14,6 @@ impl Verdict {
             Self::Absent => "absent",
             Self::Inconclusive => "inconclusive",
         }
-    }
-}
-
-impl VerdictReason {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::IncompleteSites => "incomplete_sites",
-            Self::NoGenotypes => "no_genotypes",
-            Self::RelatedVariants => "related_variants",
-            Self::InvalidVariants => "invalid_variants",
-            Self::Filtered => "filtered",
-            Self::UnverifiedDatasets => "unverified_datasets",
-        }
-    }
-}
-
-impl fmt::Display for VerdictReason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let meaning = match self {
-            Self::IncompleteSites => "some sites were not read",
-            Self::NoGenotypes => "nobody is genotyped for this target",
-            Self::RelatedVariants => "a record may show the target, but cannot be counted",
-            Self::InvalidVariants => "some entries of the list have an error",
-            Self::Filtered => "the filter leaves the variant out, so its carriers were not counted",
-            Self::UnverifiedDatasets => "a dataset that was not read whole may hold the target",
-        };
-        write!(formatter, "{} ({meaning})", self.name())
     }
 }
 

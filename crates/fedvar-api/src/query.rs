@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use compact_str::CompactString;
+pub use fedvar_evidence::{Decision, Evidence, Reason as VerdictReason};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -191,23 +192,6 @@ pub enum Verdict {
     Inconclusive,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum VerdictReason {
-    /// The answer is partial.
-    IncompleteSites,
-    /// Nobody is called or assumed to be reference.
-    NoGenotypes,
-    /// A variant exists that may be the same allele.
-    RelatedVariants,
-    /// Only for a whole list: an entry of `variants` has an error.
-    InvalidVariants,
-    /// The query's `filter` leaves the variant out, so its carriers were not counted.
-    Filtered,
-    /// A dataset that was not read whole may hold the target.
-    UnverifiedDatasets,
-}
-
 /// An existing variant that may be the same allele as the queried one. It adds to no count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RelatedVariant {
@@ -357,15 +341,23 @@ impl QueryResult {
         entries.filter_map(|entry| entry.result.as_mut()).for_each(Self::replace_new_reasons);
     }
 
-    /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree. A hit overrides every reason.
-    pub fn set_verdict(&mut self, has_hit: bool, reasons: Vec<VerdictReason>) {
-        (self.verdict, self.exists, self.verdict_reasons) = if has_hit {
-            (Verdict::Present, Some(true), Vec::new())
-        } else if reasons.is_empty() {
-            (Verdict::Absent, Some(false), reasons)
-        } else {
-            (Verdict::Inconclusive, None, reasons)
+    /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree.
+    pub fn set_decision(&mut self, decision: Decision) {
+        self.verdict = match decision {
+            Decision::Present => Verdict::Present,
+            Decision::Absent => Verdict::Absent,
+            Decision::Inconclusive(_) => Verdict::Inconclusive,
         };
+        self.exists = decision.to_exists();
+        self.verdict_reasons = decision.get_reasons().iter().collect();
+    }
+
+    pub fn get_decision(&self) -> Decision {
+        match self.verdict {
+            Verdict::Present => Decision::Present,
+            Verdict::Absent => Decision::Absent,
+            Verdict::Inconclusive => Decision::Inconclusive(self.verdict_reasons.iter().collect()),
+        }
     }
 }
 

@@ -282,7 +282,7 @@ mod tests {
     fn counts_of_another_catalog_are_omitted() {
         let create_document = |catalog_version: u64, carrier_count: Option<u64>| {
             let mut result = QueryResult { carrier_count: carrier_count.map(Some), ..QueryResult::default() };
-            result.set_verdict(true, Vec::new());
+            result.set_decision(fedvar_api::query::Decision::Present);
             let document = json!({
                 "id": "", "state": "complete", "catalog_version": catalog_version, "matching": "trimmed", "result": result,
                 "query": {"kind": "count", "assembly": "GRCh38"}, "sites": [], "incomplete_sites": [],

@@ -1,5 +1,6 @@
 //! The answers to operations, and how the answers of consecutive parts combine.
 
+use fedvar_evidence::{Evidence, HitCounts, Reason, Reasons, Witnesses};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::Relation;
 use fedvar_genome::variant::Variant;
@@ -13,7 +14,6 @@ use crate::lookup_results::LookupResults;
 use crate::operation::Operation;
 use crate::row_batch::RowBatch;
 use crate::sample_set::SampleSet;
-use crate::version::OmittedBefore;
 
 /// An answer names at most this many related variants: the first in row order.
 pub const MAX_RELATED_VARIANT_COUNT: usize = 20;
@@ -28,31 +28,6 @@ pub struct RelatedVariant {
     pub has_uncounted_evidence: bool,
 }
 
-impl RelatedVariant {
-    /// Stands for the existing variants that match `query` and that the filter leaves out. No other related variant
-    /// equals its query, and a coordinator of protocol 2 answers "inconclusive" for it too.
-    pub(crate) fn from_filtered_match(query: &Variant) -> Self {
-        Self {
-            variant: query.clone(),
-            is_on_mate_contig: false,
-            relation: Relation::Related,
-            carrier_count: 0,
-            has_uncounted_evidence: true,
-        }
-    }
-
-    /// Stands for the matching and related variants with [`crate::LineFact::WithdrawnEvidence`], or for a mate without
-    /// a record, and names none of them.
-    /// No other variant with this relation lacks both carriers and evidence.
-    pub fn from_withdrawn_evidence(query: &Variant) -> Self {
-        Self { has_uncounted_evidence: false, ..Self::from_filtered_match(query) }
-    }
-
-    pub fn is_withdrawn_evidence(&self) -> bool {
-        (self.relation, self.carrier_count, self.has_uncounted_evidence) == (Relation::Related, 0, false)
-    }
-}
-
 /// One dataset's answer for one variant.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LookupResult {
@@ -61,6 +36,10 @@ pub struct LookupResult {
     /// Somebody is on a line of the variant.
     pub is_listed: bool,
     pub is_covered_by_sites_only_file: bool,
+    /// Somebody's files would have shown the variant.
+    pub has_witness: bool,
+    /// Those that do not follow from `details`.
+    pub reasons: Reasons,
     /// Hashes of the other existing variants that overlap the span. Empty if the variant exists.
     pub overlapping_variants: Vec<u64>,
     pub details: Option<Box<LookupDetails>>,
@@ -71,9 +50,22 @@ impl LookupResult {
         self.details = (details != LookupDetails::default()).then(|| details.into());
     }
 
-    /// Returns whether somebody's call, or the assumption that they are reference, supports "absent".
-    pub fn has_genotypes(&self) -> bool {
-        self.counts.has_genotypes() && self.details.as_ref().is_none_or(|details| !details.has_uncalled_base)
+    /// Returns the evidence without that of [`LookupDetails::related_variants`]. A variant that `is_structural` needs
+    /// a call wherever somebody is on its lines.
+    #[inline]
+    pub fn to_evidence(&self, is_structural: bool) -> Evidence {
+        let mut witnesses = Witnesses::new(self.has_witness || self.is_covered_by_sites_only_file);
+        witnesses.needs_call = self.is_listed && (is_structural || !self.counts.has_genotypes());
+        witnesses.has_call = self.counts.called_sample_count > 0;
+        let counts = HitCounts {
+            has_carrier: self.counts.carrier_count > 0,
+            has_uncounted_evidence: self.counts.has_uncounted_evidence(),
+            carrier_count: self.counts.carrier_count.cast_unsigned().into(),
+            allele_count: self.counts.allele_count.cast_unsigned().into(),
+        };
+        let mut evidence = Evidence { counts, witnesses, reasons: self.reasons };
+        evidence.add_reason_if(self.details.as_ref().is_some_and(|details| details.is_excluded), Reason::Filtered);
+        evidence
     }
 
     pub fn is_covered(&self) -> bool {
@@ -82,6 +74,7 @@ impl LookupResult {
 
     /// Adds the related variants that the search at a breakend's mate found, and this result lacks.
     pub fn add_related_variants(&mut self, mate_result: Self) {
+        self.reasons |= mate_result.reasons;
         for related in mate_result.details.into_iter().flat_map(|details| details.related_variants) {
             let variants = &mut self.details.get_or_insert_default().related_variants;
             if !variants.contains(&related) {
@@ -102,19 +95,12 @@ pub struct LookupDetails {
     /// For an ALT that is not spelled out, each matching variant with its counts minus `baseline`.
     pub rows: Vec<(Variant, VariantCounts)>,
     pub baseline: VariantCounts,
-    /// Nobody is called, and each unlisted person has no call on the line of another small variant at the same position.
-    #[serde(with = "OmittedBefore::<3>")]
-    pub(crate) has_uncalled_base: bool,
+    /// There is no hit, and the filter leaves out the variant or an existing match, whose people count as unlisted.
+    pub is_excluded: bool,
     /// For [`crate::EvaluationOptions::returns_carriers`]. It stays on the worker, which combines those of a task.
     #[serde(skip)]
     pub(crate) people: Option<Box<LookupPeople>>,
 }
-
-/// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for a related variant. A coordinator of protocol 2
-/// answers "inconclusive" for it too.
-const RELATED_VARIANT_HASH: u64 = 0;
-/// The hashes up to this one stand for structural variants, for which only a call on their own lines counts.
-const MAX_STRUCTURAL_HASH: u64 = (1 << 40) - 1;
 
 impl LookupDetails {
     fn estimate_size(&self) -> usize {
@@ -124,51 +110,6 @@ impl LookupDetails {
             variants.map(|variant| size_of::<Variant>() + variant.reference.len() + variant.alternate.len());
         let set_sizes = self.carriers.iter().map(|carriers| size_of_val(carriers.as_words()));
         size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
-    }
-}
-
-/// What decides whether the lack of a hit in a region is an "absent".
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenotypeEvidence {
-    /// Somebody is called or assumed to be reference, or a sites-only file covers the target.
-    pub has_genotypes: bool,
-    /// At a single position, somebody is in a reference block that is a call for small variants.
-    pub has_block_call: bool,
-    /// The hashes of the called variants that are structural or at a single position.
-    pub called_variants: Vec<u64>,
-    /// The hashes of such variants that a dataset lists without any genotype.
-    pub uncalled_variants: Vec<u64>,
-}
-
-impl GenotypeEvidence {
-    pub fn merge(&mut self, other: &Self) {
-        self.has_genotypes |= other.has_genotypes;
-        self.has_block_call |= other.has_block_call;
-        self.called_variants.extend(&other.called_variants);
-        self.uncalled_variants.extend(&other.uncalled_variants);
-    }
-
-    /// Records withdrawn evidence, or that a variant exists which the filter leaves out and which may be one that it keeps.
-    pub fn add_related_variant(&mut self) {
-        if self.uncalled_variants.last() != Some(&RELATED_VARIANT_HASH) {
-            self.uncalled_variants.push(RELATED_VARIANT_HASH);
-        }
-    }
-
-    /// Records a structural variant that has people on its lines.
-    pub(crate) fn add_structural_variant(&mut self, hash: u64, is_called: bool) {
-        let hashes = if is_called { &mut self.called_variants } else { &mut self.uncalled_variants };
-        hashes.push(hash & MAX_STRUCTURAL_HASH | 1);
-    }
-
-    pub fn has_related_variant(&self) -> bool {
-        self.uncalled_variants.contains(&RELATED_VARIANT_HASH)
-    }
-
-    pub fn supports_absent(&self) -> bool {
-        let is_called =
-            |hash: &u64| self.has_block_call && *hash > MAX_STRUCTURAL_HASH || self.called_variants.contains(hash);
-        self.has_genotypes && !self.has_related_variant() && self.uncalled_variants.iter().all(is_called)
     }
 }
 
@@ -202,12 +143,10 @@ impl GroupTotals {
 /// One dataset's answer for a selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionAnswer {
-    pub has_carrier: bool,
-    pub has_uncounted_evidence: bool,
+    /// Its numbers of carriers and alleles are 0, because `groups` has them. The rest is complete only without a hit.
+    pub evidence: Evidence,
     /// By group.
     pub groups: Vec<GroupTotals>,
-    /// Complete only if there is no hit.
-    pub genotypes: GenotypeEvidence,
     /// Set, like the covered people, by [`crate::Evaluator::finish_answer`].
     pub coverage: Option<Coverage>,
     pub rows: RowBatch,
@@ -221,7 +160,7 @@ pub struct RegionAnswer {
 
 impl RegionAnswer {
     pub fn has_hit(&self) -> bool {
-        self.has_carrier || self.has_uncounted_evidence
+        self.evidence.counts.has_hit()
     }
 
     /// Adds `margin_answer`, which answers the left margin with the selection's start as `min_end`.
@@ -233,8 +172,7 @@ impl RegionAnswer {
     /// Adds the answer of the same dataset for a later selection.
     pub fn append(&mut self, other: Self) {
         self.has_left_margin |= other.has_left_margin;
-        self.has_carrier |= other.has_carrier;
-        self.has_uncounted_evidence |= other.has_uncounted_evidence;
+        self.evidence.merge(&other.evidence);
         let mut other_groups = other.groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
             totals.carriers.insert_all(&other_totals.carriers);
@@ -242,7 +180,6 @@ impl RegionAnswer {
             totals.covered_people.insert_all(&other_totals.covered_people);
         }
         self.groups.extend(other_groups);
-        self.genotypes.merge(&other.genotypes);
         self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
         self.rows.append(&other.rows);
         self.saturated_intervals.extend(other.saturated_intervals);
@@ -274,7 +211,7 @@ impl TaskAnswer {
 
     /// Returns whether the later parts of `operation` cannot change the answer.
     pub fn decides(&self, operation: &Operation) -> bool {
-        matches!((operation, self), (Operation::Exists(_), Self::Region(answer)) if answer.has_carrier)
+        matches!((operation, self), (Operation::Exists(_), Self::Region(answer)) if answer.evidence.counts.has_carrier)
     }
 
     /// Estimates the size of the encoded answer.

@@ -35,7 +35,12 @@ pub(crate) fn count_baseline(
 
 pub(crate) fn create_unlisted_result(person_count: u32) -> LookupResult {
     let counts = VariantCounts { unlisted_sample_count: person_count.cast_signed(), ..VariantCounts::default() };
-    LookupResult { counts, covered_sample_count: person_count, ..LookupResult::default() }
+    LookupResult {
+        counts,
+        covered_sample_count: person_count,
+        has_witness: person_count > 0,
+        ..LookupResult::default()
+    }
 }
 
 /// The baseline of every variant that overlaps one interval. Workers send it with their rows.
@@ -75,8 +80,10 @@ impl Baseline {
             }
         }
         let is_covered = |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, span, types).is_covered;
+        let counts = count_baseline(coverage, &self.person_counts, &cursors, span, types);
         Some(LookupResult {
-            counts: count_baseline(coverage, &self.person_counts, &cursors, span, types),
+            counts,
+            has_witness: counts.has_genotypes(),
             covered_sample_count: (0..).zip(&self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),
             is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(span, types),
             ..LookupResult::default()

@@ -27,8 +27,7 @@ mod track;
 pub mod version;
 
 pub use answer::{
-    GenotypeEvidence, GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer,
-    RelatedVariant, TaskAnswer,
+    GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RelatedVariant, TaskAnswer,
 };
 pub use baseline::{Baseline, BaselineCursor};
 pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals};
@@ -38,6 +37,7 @@ pub use combination::{CombinedPeople, SetOperation};
 pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};
 pub use evaluate::{Evaluator, KeyBits, ListedKey, visit_rows};
+pub use fedvar_evidence::{Decision, Evidence, HitCounts, ListedVariant, Reason, Reasons, Witnesses};
 pub use key::RowKey;
 pub use line_facts::LineFact;
 pub use lookup_results::LookupResults;

@@ -17,6 +17,8 @@ fn is_same_run(left: &LookupResult, right: &LookupResult) -> bool {
             covered_sample_count,
             is_listed,
             is_covered_by_sites_only_file,
+            has_witness,
+            reasons,
             overlapping_variants,
             details,
         } = result;
@@ -25,6 +27,8 @@ fn is_same_run(left: &LookupResult, right: &LookupResult) -> bool {
             *covered_sample_count,
             *is_listed,
             *is_covered_by_sites_only_file,
+            *has_witness,
+            *reasons,
         ))
     };
     select_fields(left).is_some_and(|fields| Some(fields) == select_fields(right))

@@ -382,6 +382,7 @@ impl MergedBlock {
                 for (part_index, counts) in self.iter_entries(row_index) {
                     results[part_index].counts += (!counts.has_uncounted_evidence()).then_some(counts)?;
                     results[part_index].is_listed = true;
+                    results[part_index].has_witness = results[part_index].counts.has_genotypes();
                 }
             } else if matcher.matches(variant) || matcher.relate(contig, variant, *attributes).is_some() {
                 return None;

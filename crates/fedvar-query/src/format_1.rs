@@ -27,13 +27,13 @@ pub(crate) struct StoredRequest {
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Matching {
+pub(crate) enum Matching {
     Normalized,
     Trimmed,
 }
 
 #[derive(Serialize, Deserialize)]
-struct QueryFailure {
+pub(crate) struct QueryFailure {
     code: String,
     message: String,
 }
@@ -48,7 +48,7 @@ pub(crate) struct StoredDocument {
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum UnconsultedReason {
+pub(crate) enum UnconsultedReason {
     OtherAssembly,
     NotSelected,
     AccessDenied,
@@ -73,19 +73,19 @@ struct SiteAnswer {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Coverage {
+pub(crate) enum Coverage {
     None,
     Part,
     Whole,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Evidence {
+pub(crate) struct Evidence {
     has_carrier: bool,
     has_uncounted_evidence: bool,
     carrier_count: u64,
     allele_count: u64,
-    variant_count: u64,
+    pub variant_count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,7 +134,7 @@ struct MergedRow {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Variant {
+pub(crate) struct Variant {
     position: u64,
     reference: String,
     alternate: String,

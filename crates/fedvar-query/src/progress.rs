@@ -69,7 +69,8 @@ impl Progress {
         let status = &mut self.sites.lock()[site_index];
         status.progress.completed_task_count =
             status.progress.task_count - merger.count_missing_tasks(site_index) as u64;
-        status.has_hit = self.plan.sites[site_index].datasets.clone().any(|index| merger.get_evidence(index).exists());
+        status.has_hit =
+            self.plan.sites[site_index].datasets.clone().any(|index| merger.get_hit_counts(index).has_hit());
         status.failure = merger.get_failure(site_index).map(str::to_owned);
         let has_ended = status.failure.is_some() || status.is_complete();
         status.duration = has_ended.then(|| status.duration.unwrap_or_else(|| self.start_time.elapsed()));

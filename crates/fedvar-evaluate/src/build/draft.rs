@@ -95,7 +95,7 @@ impl RowDraft {
             let listed_count: u64 = (start..end).map(|index| u64::from(get_draft(index).person_count)).sum();
             let candidates = (start..end).filter(|&index| !get_draft(index).class.call.is_carrier());
             let best = candidates.max_by_key(|&index| (get_draft(index).is_remainder, get_draft(index).person_count));
-            if let Some(best) = best.filter(|_| listed_count == strata.person_counts()[stratum as usize].into()) {
+            if let Some(best) = best.filter(|_| listed_count == u64::from(strata.person_counts()[stratum as usize])) {
                 self.classes[self.order[best]].is_remainder = true;
                 self.order[best..end].rotate_left(1);
             }

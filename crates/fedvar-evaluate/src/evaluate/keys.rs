@@ -7,7 +7,7 @@ use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use super::Evaluator;
-use crate::answer::{LookupDetails, LookupResult, RelatedVariant};
+use crate::answer::{LookupDetails, LookupResult};
 use crate::block::Row;
 use crate::key::RowKey;
 use crate::operation::Lookup;
@@ -136,9 +136,7 @@ impl Evaluator<'_> {
         if matching_bits == 0 && !has_related_variant && !has_uncalled_line && !self.coverage.has_blocks() {
             let mut details = LookupDetails::default();
             self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
-            if !self.options.can_keep_query(&lookup.variant) {
-                details.related_variants.push(RelatedVariant::from_filtered_match(&lookup.variant));
-            }
+            details.is_excluded = !self.options.can_keep_query(&lookup.variant);
             result.set_details(details);
             return Some(result);
         }
@@ -150,8 +148,8 @@ impl Evaluator<'_> {
         if result.counts.exists() {
             result.overlapping_variants.clear();
         }
-        let has_genotypes = result.counts.has_genotypes() && !self.strata.has_calls_without_reads;
-        let is_decided = result.counts.exists() || (has_genotypes && !has_related_variant);
+        result.has_witness = result.counts.has_genotypes() && !self.strata.has_calls_without_reads;
+        let is_decided = result.counts.exists() || (result.has_witness && !has_related_variant);
         (self.options.is_existence_test && is_decided).then_some(result)
     }
 }

@@ -21,7 +21,7 @@ use crate::lookup_results::LookupResults;
 use crate::operation::{Lookup, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
 use crate::strata::Group;
-use crate::{EvaluateError, LineFact};
+use crate::{EvaluateError, LineFact, Reason};
 
 impl Evaluator<'_> {
     pub(super) fn look_up_all(&self, mut lookups: &[Lookup], blocks: &[Block]) -> Result<LookupResults, EvaluateError> {
@@ -110,7 +110,7 @@ impl Evaluator<'_> {
         })?;
         limit_related_variants(&mut details.related_variants);
         if has_withdrawn_evidence {
-            details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
+            result.reasons |= Reason::RelatedVariants;
         }
         let key = lookup.create_key(last_end, self.coverage);
         if !is_mate_search {
@@ -129,9 +129,10 @@ impl Evaluator<'_> {
                 self.list_repeated_copies(&key, &matching_rows, counted_variants, &people.dosages)?;
         }
         if !is_mate_search && !result.counts.exists() {
-            details.related_variants.extend(is_filtered.then(|| RelatedVariant::from_filtered_match(&lookup.variant)));
+            details.is_excluded = is_filtered;
             if result.counts.called_sample_count == 0 && result.counts.unlisted_sample_count > 0 {
-                self.mark_uncalled_base(lookup, &key, blocks, &matching_rows, &overlapping_rows, &mut details)?;
+                result.has_witness &=
+                    !self.is_uncalled_base(lookup, &key, blocks, &matching_rows, &overlapping_rows, &mut details)?;
             }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
@@ -143,9 +144,9 @@ impl Evaluator<'_> {
         Ok(result)
     }
 
-    /// Sets [`LookupDetails::has_uncalled_base`] if nobody has a genotype for the small variant `key` once the other
+    /// Returns whether nobody has a genotype for the small variant `key` once the other
     /// small variants at its position, and the uncalled ones across it, count as its lines.
-    fn mark_uncalled_base(
+    fn is_uncalled_base(
         &self,
         lookup: &Lookup,
         key: &RowKey<'_>,
@@ -153,7 +154,7 @@ impl Evaluator<'_> {
         matching_rows: &[Row<'_>],
         overlapping_rows: &[Row<'_>],
         details: &mut LookupDetails,
-    ) -> Result<(), EvaluateError> {
+    ) -> Result<bool, EvaluateError> {
         let (mut rows, mut is_called, decoder) = (Vec::new(), None, &mut SetDecoder::default());
         for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
             let has_call = self.find_call(row, decoder)?;
@@ -164,7 +165,7 @@ impl Evaluator<'_> {
             }
         }
         if is_called != Some(false) {
-            return Ok(());
+            return Ok(false);
         }
         rows.extend(matching_rows);
         rows.sort_by_key(|row| row.key.span.start);
@@ -173,10 +174,10 @@ impl Evaluator<'_> {
         if !base_result.counts.has_genotypes()
             && !self.has_person_without_failed_call(key.span, key.classify(), &rows)?
         {
-            details.has_uncalled_base = true;
             details.people = details.people.take().and(base_details.people);
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {
@@ -213,6 +214,7 @@ impl Evaluator<'_> {
                 details.group_counts.push(counter.counts);
             }
         }
+        result.has_witness = result.counts.has_genotypes();
         if classify_allele(key.alternate) != AlleleKind::Sequence {
             details.baseline = baseline;
             for row in rows {

@@ -10,7 +10,6 @@ use fedvar_genome::variant_type::TypeSet;
 
 use super::table::CallTable;
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
-use crate::EvaluateError;
 use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
 use crate::baseline::{Baseline, BaselineCursor};
 use crate::block::{Block, Row, Totals};
@@ -20,6 +19,7 @@ use crate::operation::{Operation, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
 use crate::track::Tracks;
+use crate::{EvaluateError, ListedVariant, Reason};
 
 impl Evaluator<'_> {
     /// Returns the answer for no variants.
@@ -60,8 +60,8 @@ impl Evaluator<'_> {
         let group = &mut answer.groups[0];
         group.carriers.insert_all(&totals.carriers);
         group.allele_count = group.allele_count.saturating_add(totals.allele_count);
-        answer.has_carrier |= totals.allele_count > 0;
-        answer.has_uncounted_evidence |= totals.uncounted_row_count > 0;
+        answer.evidence.counts.has_carrier |= totals.allele_count > 0;
+        answer.evidence.counts.has_uncounted_evidence |= totals.uncounted_row_count > 0;
     }
 
     /// Adds the sum of one person's dosages over some variants.
@@ -71,7 +71,7 @@ impl Evaluator<'_> {
         if let Some(index) = self.list_groups().position(is_member).filter(|_| dosage > 0) {
             answer.groups[index].carriers.insert(person);
             answer.groups[index].allele_count += u64::from(dosage);
-            answer.has_carrier = true;
+            answer.evidence.counts.has_carrier = true;
         }
     }
 
@@ -86,7 +86,7 @@ impl Evaluator<'_> {
                     (carriers & members.unwrap_or(&0), dosages.iter().copied().map(u64::from).sum::<u64>());
                 for_each_set_bit(&[carriers & !word], |index| sum -= u64::from(dosages[index as usize]));
                 totals.allele_count += sum;
-                answer.has_carrier |= word != 0;
+                answer.evidence.counts.has_carrier |= word != 0;
                 words.push(word);
             }
             totals.carriers.insert_bitmap(&words, 0);
@@ -178,10 +178,10 @@ impl Evaluator<'_> {
         visit_rows(blocks, selection, |row| {
             if self.options.keeps_variant(&row.key) {
                 let counts = self.count_row(&row, &mut decoder)?.counts;
-                answer.has_carrier |= counts.carrier_count > 0;
-                answer.has_uncounted_evidence |= counts.has_uncounted_evidence();
+                answer.evidence.counts.has_carrier |= counts.carrier_count > 0;
+                answer.evidence.counts.has_uncounted_evidence |= counts.has_uncounted_evidence();
             }
-            Ok(if answer.has_carrier { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            Ok(if answer.evidence.counts.has_carrier { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })
     }
 
@@ -227,14 +227,14 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let pass_only = self.options.pass_only;
-        answer.has_uncounted_evidence |= row.sites_only_evidence.is_visible(pass_only);
+        answer.evidence.counts.has_uncounted_evidence |= row.sites_only_evidence.is_visible(pass_only);
         for (group, totals) in self.list_groups().zip(&mut answer.groups) {
             row.count_classes(group, self.strata, decoder, |class, person_count| {
                 let genotype = class.call.get_genotype(pass_only).unwrap_or_default();
                 let allele_count = u64::from(genotype.copy_count) * u64::from(person_count as u32);
                 totals.allele_count = totals.allele_count.saturating_add(allele_count);
-                answer.has_carrier |= allele_count > 0;
-                answer.has_uncounted_evidence |= genotype.is_uncounted_evidence && person_count > 0;
+                answer.evidence.counts.has_carrier |= allele_count > 0;
+                answer.evidence.counts.has_uncounted_evidence |= genotype.is_uncounted_evidence && person_count > 0;
             })?;
         }
         Ok(())
@@ -302,7 +302,7 @@ impl Evaluator<'_> {
                 None => {
                     // Also beside a hit, so that the rows do not become a hot block.
                     if self.has_withdrawn_evidence(&row, &mut decoder)? {
-                        answer.genotypes.add_related_variant();
+                        answer.evidence.reasons |= Reason::RelatedVariants;
                     }
                     self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
                 }
@@ -312,8 +312,8 @@ impl Evaluator<'_> {
             if is_listed && !is_redundant || counts.exists() {
                 answer.rows.push_row(&row.key, counts);
             }
-            answer.has_carrier |= counts.carrier_count > 0;
-            answer.has_uncounted_evidence |= counts.has_uncounted_evidence();
+            answer.evidence.counts.has_carrier |= counts.carrier_count > 0;
+            answer.evidence.counts.has_uncounted_evidence |= counts.has_uncounted_evidence();
             if has_uncovered_stratum && counts.carrier_count > 0 {
                 self.insert_carriers(&row, &mut decoder, &mut carriers)?;
             }
@@ -338,7 +338,7 @@ impl Evaluator<'_> {
         blocks: &[Block],
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
-        let (evidence, mut decoder) = (&mut answer.genotypes, SetDecoder::default());
+        let (evidence, mut decoder) = (&mut answer.evidence, SetDecoder::default());
         visit_rows(blocks, selection, |row| {
             let is_kept = self.options.keeps_variant(&row.key);
             let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
@@ -347,13 +347,13 @@ impl Evaluator<'_> {
                 false => is_related && self.count_row(&row, &mut decoder)?.counts.exists(),
             };
             if may_exist || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)? {
-                evidence.add_related_variant();
+                evidence.reasons |= Reason::RelatedVariants;
                 return Ok(ControlFlow::Break(()));
             }
             if (is_kept || is_related)
                 && let Some(is_called) = self.find_structural_call(&row, &mut decoder)?
             {
-                evidence.add_structural_variant(row.key.compute_hash(), is_called);
+                evidence.witnesses.add_listed_variant(ListedVariant::Structural(row.key.compute_hash()), is_called);
             }
             Ok(ControlFlow::Continue(()))
         })
@@ -372,13 +372,14 @@ impl Evaluator<'_> {
         let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
         let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
         let interval = Interval::new(min_position.clamp(interval.start, interval.end), interval.end);
-        let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position && is_in_region);
-        let is_uncalled_base = is_single_position && self.add_position_evidence(blocks, interval, types, evidence)?;
-        if is_in_region && !evidence.has_genotypes {
-            evidence.has_genotypes = coverage.is_covered_by_sites_only_file(interval, types)
+        let (witnesses, is_single_position) =
+            (&mut answer.evidence.witnesses, self.options.is_single_position && is_in_region);
+        let is_uncalled_base = is_single_position && self.add_position_evidence(blocks, interval, types, witnesses)?;
+        if is_in_region && !witnesses.has_witness {
+            witnesses.has_witness = coverage.is_covered_by_sites_only_file(interval, types)
                 || !is_uncalled_base && self.has_unlisted_person(blocks, interval, types)?;
         }
-        if evidence.has_genotypes && !is_single_position {
+        if witnesses.has_witness && !is_single_position {
             return Ok(());
         }
         let mut all_tracks = Vec::new();
@@ -395,11 +396,11 @@ impl Evaluator<'_> {
             };
             let scan_tracks = |types| self.scan_tracks(&tracks, interval, types).ok_or(block.describe_malformed());
             let (has_block_call, has_line_call) = scan_tracks(types)?;
-            evidence.has_block_call |= is_single_position && scan_tracks(types.intersect(TypeSet::SMALL))?.0;
-            evidence.has_genotypes |= has_block_call || has_line_call && !is_uncalled_base;
+            witnesses.has_call |= is_single_position && scan_tracks(types.intersect(TypeSet::SMALL))?.0;
+            witnesses.has_witness |= has_block_call || has_line_call && !is_uncalled_base;
             if is_single_position {
                 all_tracks.push(tracks.into_owned());
-            } else if evidence.has_genotypes {
+            } else if witnesses.has_witness {
                 return Ok(());
             }
         }
@@ -419,16 +420,13 @@ impl Evaluator<'_> {
                 })?;
             }
             is_called &= !self.may_lack_reads(&row)?;
-            evidence.has_genotypes |= is_called && (!needs_small_call || TypeSet::SMALL.contains(key.classify()));
+            witnesses.has_witness |= is_called && (!needs_small_call || TypeSet::SMALL.contains(key.classify()));
             let starts_here = key.span.start == interval.start;
             if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {
                 let RowCounter { mut counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
                 counts += baseline.count_people(key.span, key.classify())?;
-                if is_called {
-                    evidence.called_variants.push(key.compute_hash());
-                }
-                if is_listed && !counts.has_genotypes() {
-                    evidence.uncalled_variants.push(key.compute_hash());
+                if is_called || (is_listed && !counts.has_genotypes()) {
+                    witnesses.add_listed_variant(ListedVariant::Small(key.compute_hash()), is_called);
                 }
             }
             Ok(ControlFlow::Continue(()))

@@ -7,8 +7,6 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::invariant_lines::SMALL_ALLELES;
 use super::{Evaluator, visit_rows};
-use crate::EvaluateError;
-use crate::answer::GenotypeEvidence;
 use crate::block::{Block, Row};
 use crate::call::Call;
 use crate::counts::VariantCounts;
@@ -16,19 +14,20 @@ use crate::key::RowKey;
 use crate::operation::Selection;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
 use crate::strata::Group;
+use crate::{EvaluateError, ListedVariant, Witnesses};
 
-/// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for every kept small variant at the position.
-const POSITION_HASH: u64 = u64::MAX;
+/// Stands for every kept small variant at the position.
+const ALL_VARIANTS: ListedVariant = ListedVariant::Small(u64::MAX);
 
 impl Evaluator<'_> {
-    /// Adds the lines without an ALT at `base` to `evidence`. Returns whether those and the lines of its small
+    /// Adds the lines without an ALT at `base` to `witnesses`. Returns whether those and the lines of its small
     /// variants, kept or not, leave nobody with a genotype for `types`.
     pub(super) fn add_position_evidence(
         &self,
         blocks: &[Block],
         base: Interval,
         types: TypeSet,
-        evidence: &mut GenotypeEvidence,
+        witnesses: &mut Witnesses,
     ) -> Result<bool, EvaluateError> {
         let (mut rows, mut has_call, mut has_kept_call) = (Vec::new(), false, false);
         let decoder = &mut SetDecoder::default();
@@ -61,9 +60,13 @@ impl Evaluator<'_> {
                 has_uncalled_class |= is_uncalled(snv_counts) || is_uncalled(other_counts);
             }
             has_kept_call = counts.called_sample_count > 0 && !has_uncalled_class;
-            evidence.uncalled_variants.extend(has_uncalled_class.then_some(POSITION_HASH));
+            if has_uncalled_class {
+                witnesses.add_listed_variant(ALL_VARIANTS, false);
+            }
         }
-        evidence.called_variants.extend(has_kept_call.then_some(POSITION_HASH));
+        if has_kept_call {
+            witnesses.add_listed_variant(ALL_VARIANTS, true);
+        }
         Ok(!has_call
             && !has_kept_call
             && !rows.is_empty()

@@ -199,7 +199,7 @@ impl<'a> LoadedPlan<'a> {
         }
         // The evidence of a copy number can be that of a person who does not count.
         let is_masked = evaluator.groups.is_some() || source.file.is_some_and(FileColumns::has_excluded_people);
-        answer.has_uncounted_evidence |= end.uncounted_row_count != start.uncounted_row_count;
+        answer.evidence.counts.has_uncounted_evidence |= end.uncounted_row_count != start.uncounted_row_count;
         !is_masked || end.uncounted_row_count == start.uncounted_row_count
     }
 }

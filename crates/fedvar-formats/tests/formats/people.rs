@@ -228,10 +228,14 @@ impl Dataset {
                 let TaskAnswer::Region(answer) = answer else { panic!("{answer:?}") };
                 let context = format!("{operation:?} in form {form}");
                 assert_eq!(answer.has_hit(), !rows.is_empty(), "{context}");
-                assert_eq!(answer.has_carrier, rows.iter().any(|(counts, _)| counts.carrier_count > 0), "{context}");
+                assert_eq!(
+                    answer.evidence.counts.has_carrier,
+                    rows.iter().any(|(counts, _)| counts.carrier_count > 0),
+                    "{context}"
+                );
                 if rows.is_empty() && selection.min_position == 0 {
                     let has_genotypes = model.has_genotypes(&people, selection.interval);
-                    assert_eq!(answer.genotypes.has_genotypes, has_genotypes, "{context}");
+                    assert_eq!(answer.evidence.witnesses.has_witness, has_genotypes, "{context}");
                 }
                 if let Operation::Rows(_) = operation {
                     check_rows(query.list_rows(selection.interval, &answer), &rows, &context);

@@ -188,13 +188,16 @@ impl TestDataset {
         };
         let variants = || self.expected.select_variants(contig, selection);
         let mut rows: Vec<_> = variants().map(|(key, value)| (key.clone(), value.compute_counts())).collect();
-        assert_eq!(answer.has_carrier, rows.iter().any(|row| row.1.carrier_count > 0), "{selection:?}");
+        assert_eq!(answer.evidence.counts.has_carrier, rows.iter().any(|row| row.1.carrier_count > 0), "{selection:?}");
         assert_eq!(answer.has_hit(), rows.iter().any(|row| row.1.exists()), "{selection:?}");
         if let Operation::Count(_) = operation {
             let carriers = variants().flat_map(|(_, variant)| variant.list_carriers()).collect();
             assert_eq!(answer.groups[0].carriers, carriers, "{selection:?}");
             assert_eq!(answer.groups[0].allele_count, rows.iter().map(|row| row.1.allele_count as u64).sum::<u64>());
-            assert_eq!(answer.has_uncounted_evidence, rows.iter().any(|row| row.1.has_uncounted_evidence()));
+            assert_eq!(
+                answer.evidence.counts.has_uncounted_evidence,
+                rows.iter().any(|row| row.1.has_uncounted_evidence())
+            );
         }
         if let Operation::Rows(_) = operation {
             let implied_lines =

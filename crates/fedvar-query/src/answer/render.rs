@@ -1,17 +1,16 @@
 //! Builds the public document from a stored one, or from the progress of a running query.
 
 use fedvar_api::query::{
-    Combine, DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState,
-    RecordPage, RelatedVariant, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
-    VerdictReason,
+    DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage,
+    RelatedVariant, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
 };
-use fedvar_evaluate::Coverage;
+use fedvar_evaluate::{Coverage, Decision, Evidence, HitCounts, Reason, Reasons};
 use fedvar_protocol::Name;
 
 use super::counts::{add_unknown_counts, add_variant_counts, build_group, build_row};
 use super::list_datasets::ListDatasets;
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
-use crate::merge::{Evidence, GroupAnswer, VariantAnswer, compute_max_name_count};
+use crate::merge::{GroupAnswer, VariantAnswer, compute_max_name_count};
 use crate::progress::{Progress, SiteStatus};
 
 /// `page` is the first page of rows, for a `records` query.
@@ -37,7 +36,8 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             let renderer = Renderer::new(&document.query, &answer);
             let incomplete_sites = answer.sites.iter().filter(|site| site.failure.is_some());
             document.incomplete_sites = incomplete_sites.map(|site| site.id.to_string()).collect();
-            document.state = if renderer.is_complete { QueryState::Complete } else { QueryState::Partial };
+            document.state =
+                if document.incomplete_sites.is_empty() { QueryState::Complete } else { QueryState::Partial };
             document.sites = answer.sites.iter().map(|site| render_site(site, renderer.has_counts)).collect();
             if !renderer.request.has_single_verdict() {
                 for (result, site) in
@@ -48,17 +48,13 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
                 }
             }
             let mut result = renderer.render_result(page);
-            if renderer.has_counts && result.verdict_reasons.contains(&VerdictReason::Filtered) {
+            let is_excluded = || answer.target.get_variants().iter().any(|variant| variant.is_excluded);
+            if renderer.has_counts && answer.decision != Decision::Present && is_excluded() {
                 (result.carrier_count, result.allele_count) = (Some(None), Some(None));
                 result.groups.iter_mut().for_each(Vec::clear);
                 for site in document.sites.iter_mut().filter(|site| site.state == SiteState::Complete) {
                     (site.carrier_count, site.allele_count) = (Some(None), Some(None));
                 }
-            }
-            // No dataset has searched for an invalid entry.
-            if result.variants.iter().flatten().any(|entry| entry.error.is_some()) {
-                result.datasets.iter_mut().for_each(|datasets| datasets.retain(|dataset| dataset.exists));
-                document.sites.iter_mut().for_each(|site| site.exists = site.exists.filter(|&exists| exists));
             }
             document.result = Some(result);
             document.has_read_site = answer.has_read_site;
@@ -84,7 +80,9 @@ pub(crate) async fn render_running_document(id: String, progress: &Progress) -> 
         ..render_site(site, false)
     };
     let sites: Vec<_> = site_answers.iter().zip(snapshot.statuses).map(render_running_site).collect();
-    result.set_verdict(sites.iter().any(|site| site.exists == Some(true)), vec![VerdictReason::IncompleteSites]);
+    let mut evidence = Evidence { reasons: Reason::IncompleteSites.into(), ..Evidence::default() };
+    evidence.counts.has_carrier = sites.iter().any(|site| site.exists == Some(true));
+    result.set_decision(evidence.decide_verdict());
     let incomplete_sites = sites.iter().filter(|site| site.state == SiteState::Incomplete);
     QueryDocument {
         id,
@@ -105,7 +103,8 @@ pub(crate) async fn render_running_document(id: String, progress: &Progress) -> 
 
 /// The query can still be planned again, so the result is never absent, even if every site is complete.
 fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
-    let mut result = Renderer { is_complete: false, ..Renderer::new(request, answer) }.render_result(None);
+    let mut result = Renderer { added_reasons: Reason::IncompleteSites.into(), ..Renderer::new(request, answer) }
+        .render_result(None);
     for entry in result.variants.iter_mut().flatten().filter_map(|entry| entry.result.as_mut()) {
         (entry.variant_count, entry.records, entry.next_cursor) = (None, None, None);
     }
@@ -115,34 +114,28 @@ fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
 }
 
 /// Datasets hold different people, so their counts add.
-fn sum_evidence<'a>(datasets: impl IntoIterator<Item = &'a DatasetAnswer>) -> Evidence {
-    datasets.into_iter().filter_map(|dataset| dataset.evidence).fold(Evidence::default(), |sum, evidence| Evidence {
-        has_carrier: sum.has_carrier || evidence.has_carrier,
-        has_uncounted_evidence: sum.has_uncounted_evidence || evidence.has_uncounted_evidence,
-        carrier_count: sum.carrier_count + evidence.carrier_count,
-        allele_count: sum.allele_count + evidence.allele_count,
-        variant_count: 0,
-    })
+fn sum_hits<'a>(datasets: impl IntoIterator<Item = &'a DatasetAnswer>) -> HitCounts {
+    let mut sum = HitCounts::default();
+    datasets.into_iter().filter_map(|dataset| dataset.hits).for_each(|hits| sum += hits.counts);
+    sum
 }
 
 /// Returns `carrier_count` and `allele_count`, which are null if all evidence is uncounted.
-fn render_counts(evidence: Evidence, has_counts: bool) -> (Nullable<u64>, Nullable<u64>) {
-    let is_known = evidence.has_carrier || !evidence.has_uncounted_evidence;
+fn render_counts(counts: HitCounts, has_counts: bool) -> (Nullable<u64>, Nullable<u64>) {
+    let is_known = counts.has_carrier || !counts.has_uncounted_evidence;
     let render_count = |count| has_counts.then_some(is_known.then_some(count));
-    (render_count(evidence.carrier_count), render_count(evidence.allele_count))
+    (render_count(counts.carrier_count), render_count(counts.allele_count))
 }
 
 fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
-    let evidence = sum_evidence(&site.datasets);
+    let evidence: Evidence = site.datasets.iter().filter_map(|dataset| dataset.decision).collect();
     let is_complete = site.failure.is_none();
-    let supports_absent = site.datasets.iter().any(|dataset| dataset.coverage != Coverage::None)
-        && !site.datasets.iter().any(|dataset| dataset.is_inconclusive);
-    let (carrier_count, allele_count) = render_counts(evidence, has_counts && is_complete);
+    let (carrier_count, allele_count) = render_counts(sum_hits(&site.datasets), has_counts && is_complete);
     SiteResult {
         id: site.id.to_string(),
         state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
         datasets: site.datasets.iter().map(|dataset| dataset.id.clone()).collect(),
-        exists: (is_complete && (evidence.exists() || supports_absent)).then_some(evidence.exists()),
+        exists: evidence.decide_verdict().to_exists(),
         carrier_count,
         allele_count,
         sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
@@ -170,9 +163,7 @@ fn render_coverage(
     };
     QueryResult {
         sample_count: complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum(),
-        uncounted_datasets: list_ids(|dataset| {
-            dataset.evidence.is_some_and(|evidence| evidence.has_uncounted_evidence)
-        }),
+        uncounted_datasets: list_ids(|dataset| dataset.hits.is_some_and(|hits| hits.counts.has_uncounted_evidence)),
         uncovered_datasets: list_ids(|dataset| dataset.coverage == Coverage::None),
         partly_covered_datasets: list_ids(|dataset| dataset.coverage == Coverage::Part),
         lifted_datasets: list_ids(|dataset| dataset.lift_index.is_some()),
@@ -185,48 +176,34 @@ fn render_coverage(
 struct Renderer<'a> {
     request: &'a QueryRequest,
     answer: &'a Answer,
-    is_complete: bool,
+    /// They apply to the query and to each entry, beside the reasons of the answer.
+    added_reasons: Reasons,
     /// False for `variants` without `combine`.
     has_counts: bool,
 }
 
 impl<'a> Renderer<'a> {
     fn new(request: &'a QueryRequest, answer: &'a Answer) -> Self {
-        let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
         Self {
             request,
             answer,
-            is_complete,
+            added_reasons: Reasons::empty(),
             has_counts: request.kind == QueryKind::Count && request.has_single_verdict(),
         }
     }
 
-    /// A site that is incomplete can have the genotypes that the others lack. `is_unverified` implies `lacks_genotypes`.
-    fn list_verdict_reasons(
-        &self,
-        lacks_genotypes: bool,
-        has_related_variants: bool,
-        is_unverified: bool,
-    ) -> Vec<VerdictReason> {
-        let reasons = [
-            (!self.is_complete, VerdictReason::IncompleteSites),
-            (lacks_genotypes && self.is_complete && !is_unverified, VerdictReason::NoGenotypes),
-            (has_related_variants, VerdictReason::RelatedVariants),
-            (is_unverified, VerdictReason::UnverifiedDatasets),
-        ];
-        reasons.into_iter().filter_map(|(applies, reason)| applies.then_some(reason)).collect()
+    fn set_decision(&self, result: &mut QueryResult, decision: Decision) {
+        let mut evidence = Evidence::from_iter([decision]);
+        evidence.reasons |= self.added_reasons;
+        result.set_decision(evidence.decide_verdict());
     }
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
         let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
-        let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
-        let lacks_genotypes = answer.lacks_genotypes && !answer.has_related_variants;
-        result.set_verdict(
-            evidence.exists(),
-            self.list_verdict_reasons(lacks_genotypes, answer.has_related_variants, answer.is_unverified),
-        );
-        (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
+        let counts = sum_hits(answer.sites.iter().flat_map(|site| &site.datasets));
+        self.set_decision(&mut result, answer.decision);
+        (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
         result.groups = self.render_groups(&answer.groups, true).filter(|_| self.has_counts);
         match &answer.target {
@@ -235,8 +212,6 @@ impl<'a> Renderer<'a> {
                 self.add_variant_fields(&mut result, variant, self.request.variant.as_deref().unwrap_or_default())
             }
             TargetAnswer::VariantList { entries, variants } => {
-                let has_error = entries.iter().any(|(_, variant_index)| variant_index.is_err());
-                result.set_verdict(evidence.exists(), self.list_reasons_of_list(variants, has_error));
                 let datasets = ListDatasets::new(&answer.sites, compute_max_name_count(entries.len()));
                 let entries = entries.iter().zip(self.request.variants.iter().flatten());
                 let entries = entries.map(|((input, variant_index), normalized)| VariantResult {
@@ -265,34 +240,6 @@ impl<'a> Renderer<'a> {
         result
     }
 
-    /// Returns why a list without a hit is not absent as a whole.
-    fn list_reasons_of_list(&self, variants: &[VariantAnswer], has_error: bool) -> Vec<VerdictReason> {
-        // With `combine: all`, nobody is genotyped for an entry that the filter leaves out.
-        let is_filtered = variants.iter().any(|variant| variant.is_filtered);
-        let (mut lacks_genotypes, mut has_related_variants) =
-            (self.answer.lacks_genotypes && !is_filtered, self.answer.has_related_variants);
-        // With `combine: all`, such a dataset can hide a carrier of all entries although each has a hit.
-        lacks_genotypes |= !variants.is_empty() && variants.iter().all(|variant| variant.is_unverified);
-        let is_one_absent_entry_enough =
-            self.request.combine == Some(Combine::All) && !self.answer.lacks_genotypes && !is_filtered;
-        for variant in variants {
-            // Only with `combine: all` can an entry have a hit. Its carriers are unknown if its evidence is uncounted.
-            let has_unknown_carriers = variant.totals.carrier_count == 0
-                && (variant.lacks_genotypes && !variant.is_filtered || variant.has_hit());
-            let is_ambiguous = variant.has_related_variants && !variant.has_hit();
-            if is_one_absent_entry_enough && !variant.has_hit() && !has_unknown_carriers && !is_ambiguous {
-                return self.list_verdict_reasons(false, false, false);
-            }
-            lacks_genotypes |= has_unknown_carriers;
-            has_related_variants |= is_ambiguous;
-        }
-        let is_unverified = lacks_genotypes && variants.iter().any(|variant| variant.is_unverified);
-        let mut reasons = self.list_verdict_reasons(lacks_genotypes, has_related_variants, is_unverified);
-        reasons.extend(is_filtered.then_some(VerdictReason::Filtered));
-        reasons.extend(has_error.then_some(VerdictReason::InvalidVariants));
-        reasons
-    }
-
     fn render_groups(&self, groups: &[GroupAnswer], has_denominator: bool) -> Option<Vec<GroupResult>> {
         let columns = self.request.group_by.as_ref()?;
         Some(groups.iter().map(|group| build_group(columns, group, has_denominator)).collect())
@@ -300,11 +247,7 @@ impl<'a> Renderer<'a> {
 
     fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer, variant_text: &str) {
         let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
-        let lacks_genotypes = variant.lacks_genotypes && !variant.is_filtered;
-        let mut reasons =
-            self.list_verdict_reasons(lacks_genotypes, variant.has_related_variants, variant.is_unverified);
-        reasons.extend(variant.is_filtered.then_some(VerdictReason::Filtered));
-        result.set_verdict(has_hit, reasons);
+        self.set_decision(result, variant.decision);
         result.overlapping_variant_count = (!has_hit).then_some(variant.overlapping_variant_count);
         // Version 0.1 did not look for related variants.
         if (is_count || result.exists.is_none()) && variant.totals.missing_sample_count.is_some() {
@@ -314,7 +257,7 @@ impl<'a> Renderer<'a> {
         }
         if is_count {
             let has_denominator = !variant.totals.lacks_denominator(variant_text);
-            match variant.is_filtered {
+            match variant.is_excluded {
                 true => add_unknown_counts(result),
                 false => add_variant_counts(result, &variant.totals, has_hit, has_denominator),
             }
@@ -345,21 +288,19 @@ impl<'a> Renderer<'a> {
         // `dataset_rows` also has an entry for each dataset of an incomplete site.
         let datasets =
             self.answer.sites.iter().flat_map(|site| site.datasets.iter().map(move |dataset| (site, dataset)));
-        let datasets = datasets.enumerate().filter(|(_, (site, _))| site.failure.is_none());
-        let has_verdict = |dataset: &DatasetAnswer| {
-            dataset.evidence.is_some() || (dataset.coverage != Coverage::None && !dataset.is_inconclusive)
-        };
-        let results = datasets.filter(|(_, (_, dataset))| has_verdict(dataset)).map(|(index, (site, dataset))| {
-            let evidence = dataset.evidence.unwrap_or_default();
-            let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
+        let has_verdict = |dataset: &DatasetAnswer| dataset.decision.and_then(Decision::to_exists).is_some();
+        let datasets = datasets.enumerate().filter(|(_, (_, dataset))| has_verdict(dataset));
+        let results = datasets.map(|(index, (site, dataset))| {
+            let hits = dataset.hits.unwrap_or_default();
+            let (carrier_count, allele_count) = render_counts(hits.counts, self.has_counts);
             DatasetResult {
                 id: dataset.id.to_string(),
                 site: site.id.to_string(),
-                exists: evidence.exists(),
+                exists: hits.counts.has_hit(),
                 sample_count: dataset.sample_count.into(),
                 carrier_count,
                 allele_count,
-                variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
+                variant_count: (self.request.kind == QueryKind::Records).then_some(hits.variant_count),
                 records: self.answer.dataset_rows.get(index).cloned().unwrap_or_default(),
             }
         });

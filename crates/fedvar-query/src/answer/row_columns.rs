@@ -8,8 +8,8 @@ use fedvar_evaluate::key::{decode_zigzag, encode_zigzag, pack_bases, unpack_base
 use fedvar_genome::variant::Variant;
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
+use super::document_codec::{COMPRESSOR, DECOMPRESSOR};
 use super::row_codec::DecodedRow;
-use super::{COMPRESSOR, DECOMPRESSOR};
 use crate::merge::VariantTotals;
 
 /// The first byte of a chunk. 1 is the row-wise form of format 1.

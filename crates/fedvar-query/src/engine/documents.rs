@@ -88,7 +88,7 @@ impl QueryEngine {
         let has_large_body = StoredDocument::read_body_size(&outcome.document)? >= MIN_LARGE_BODY_SIZE;
         let _body_permit = if has_large_body { permits.acquire().await.ok() } else { None };
         let mut document = StoredDocument::decode(&outcome.document)?;
-        document.withhold_restricted_variants(&outcome.document, &self.0.ledger.get_local_catalog())?;
+        document.withhold_restricted_variants(&self.0.ledger.get_local_catalog());
         let size = document.answer.as_ref().map(|answer| ListSize::new(&document.echo, answer)).unwrap_or_default();
         size.check_stored_limits()?;
         let _list_permit = if size.is_large() && !has_large_body { permits.acquire().await.ok() } else { None };

@@ -151,7 +151,7 @@ fn combine_outputs(
             outputs[task_index].take().filter(|output| output.max_left_shift <= plan.tasks[task_index].right_margin)?;
         let TaskAnswer::Region(answer) = output.answer else { return None };
         // The rows do not show withdrawn evidence, so only the workers can answer for this dataset.
-        if answer.genotypes.has_related_variant() {
+        if !answer.evidence.reasons.is_empty() {
             return None;
         }
         data_age_ms = output.data_age_ms.max(data_age_ms);

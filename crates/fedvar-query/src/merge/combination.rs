@@ -1,6 +1,6 @@
 //! The people of one dataset who carry, or are counted for, any or all entries of a list.
 
-use fedvar_evaluate::{CombinedPeople, LookupResults, SampleSet, SetOperation};
+use fedvar_evaluate::{CombinedPeople, LookupResults, Reason, Reasons, SampleSet, SetOperation};
 
 use super::dataset::{GroupCounts, may_contain_query};
 
@@ -20,7 +20,8 @@ pub(super) struct Combination {
     lookup_count: usize,
     /// The lookups whose variant a sites-only file covers.
     sites_only_count: usize,
-    pub has_related_variants: bool,
+    /// Those of every entry, with or without a hit.
+    pub reasons: Reasons,
 }
 
 impl Combination {
@@ -45,7 +46,10 @@ impl Combination {
         }
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
-            self.has_related_variants |= may_contain_query(&details.related_variants);
+            self.reasons |= result.reasons;
+            if may_contain_query(&details.related_variants) {
+                self.reasons |= Reason::RelatedVariants;
+            }
             let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
             for (index, group) in self.groups.iter_mut().enumerate() {
                 let carriers = carrier_sets.next().unwrap_or_default();

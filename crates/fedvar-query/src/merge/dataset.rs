@@ -3,32 +3,17 @@
 use std::collections::BTreeSet;
 
 use fedvar_api::query::{DatasetRow, QueryKind};
-use fedvar_evaluate::{CombinedPeople, Coverage, GenotypeEvidence, RegionCounts, RelatedVariant, SetOperation};
+use fedvar_evaluate::{
+    CombinedPeople, Coverage, Evidence, HitCounts, Reason, RegionCounts, RelatedVariant, SetOperation, Witnesses,
+};
 use fedvar_genome::matching::{Relation, is_unpaired_indel};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::combination::Combination;
 use crate::plan::Locus;
-
-/// What one dataset contributes to an answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Evidence {
-    pub has_carrier: bool,
-    pub has_uncounted_evidence: bool,
-    pub carrier_count: u64,
-    pub allele_count: u64,
-    pub variant_count: u64,
-}
-
-impl Evidence {
-    pub fn exists(&self) -> bool {
-        self.has_carrier || self.has_uncounted_evidence
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct GroupCounts {
@@ -45,22 +30,20 @@ enum StoredResults {
 
 #[derive(Default)]
 pub(crate) struct DatasetTotals {
+    /// For regions, it is set when the dataset is finished. For variants, it holds the decision of each.
     pub(super) evidence: Evidence,
+    pub variant_count: u64,
     /// For a list without `combine`, the most of any variant.
     pub sample_count: u32,
     pub coverage: Option<Coverage>,
-    /// For some variant or region, the lack of a hit in this dataset does not show its absence there.
-    pub is_inconclusive: bool,
     /// It lists a related or an uncalled variant, which makes its site inconclusive even if it covers nothing.
-    pub has_possible_hit: bool,
+    pub(super) has_possible_hit: bool,
     pub(super) group_values: Vec<GroupValues>,
     pub(super) unknown_value_indexes: Vec<Vec<usize>>,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
     /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.
     region: Option<Box<RegionAnswer>>,
-    /// Replaces the evidence of `region` for counts from a hot block.
-    has_genotypes: bool,
     /// The age of the oldest confirmation by the site on which a result rests.
     pub data_age_ms: u64,
     /// For `dataset_limit`.
@@ -98,19 +81,13 @@ impl DatasetTotals {
     pub(super) fn add_region(&mut self, answer: RegionAnswer) {
         let region = self.region.get_or_insert_default();
         region.append(answer);
-        self.evidence.has_carrier = region.has_carrier;
-        self.evidence.has_uncounted_evidence = region.has_uncounted_evidence;
-    }
-
-    pub(super) fn merge_genotypes(&self, evidence: &mut GenotypeEvidence) {
-        evidence.has_genotypes |= self.has_genotypes;
-        self.region.iter().for_each(|region| evidence.merge(&region.genotypes));
+        self.evidence.counts = region.evidence.counts;
     }
 
     pub(super) fn finish_region(&mut self, kind: QueryKind) {
         let region = self.region.get_or_insert_default();
-        (self.coverage, self.is_inconclusive) = (region.coverage, !region.genotypes.supports_absent());
-        self.has_possible_hit = self.is_inconclusive && !region.genotypes.uncalled_variants.is_empty();
+        (self.coverage, self.evidence) = (region.coverage, std::mem::take(&mut region.evidence));
+        self.has_possible_hit = self.evidence.has_possible_hit();
         for mut totals in std::mem::take(&mut region.groups) {
             totals.count_people(kind == QueryKind::Exists);
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
@@ -118,28 +95,27 @@ impl DatasetTotals {
                 (counts.carrier_count, counts.allele_count) = (totals.carrier_count, totals.allele_count);
             }
             self.sample_count += counts.sample_count as u32;
-            self.evidence.carrier_count += counts.carrier_count;
-            self.evidence.allele_count += counts.allele_count;
+            self.evidence.counts.carrier_count += counts.carrier_count;
+            self.evidence.counts.allele_count += counts.allele_count;
             self.group_counts.push(counts);
         }
     }
 
     pub(super) fn set_region_counts(&mut self, counts: RegionCounts, kind: QueryKind) {
         let select_count = |count: u64| if kind == QueryKind::Count { count } else { 0 };
-        self.evidence = Evidence {
+        self.evidence.counts = HitCounts {
             has_carrier: counts.allele_count > 0,
             has_uncounted_evidence: counts.has_uncounted_evidence,
             carrier_count: select_count(counts.carrier_count.unwrap_or(0).into()),
             allele_count: select_count(counts.allele_count),
-            variant_count: 0,
         };
         (self.coverage, self.sample_count) = (Some(counts.coverage), counts.sample_count);
-        (self.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
+        self.evidence.witnesses = Witnesses::new(counts.has_genotypes);
     }
 
-    /// `result` is that of a variant that is spelled out.
+    /// `result` is that of a small variant that is spelled out.
     pub(super) fn add_single_lookup(&mut self, task_index: usize, result: LookupResult, kind: QueryKind) {
-        self.add_run(1, &result, kind);
+        self.add_run(1, &result, false, kind);
         self.lookups.push((task_index, StoredResults::Single(result)));
     }
 
@@ -152,23 +128,22 @@ impl DatasetTotals {
         kind: QueryKind,
     ) {
         for (length, result) in results.runs() {
-            self.add_run(*length, result, kind);
             let indexes = locus_index..locus_index + *length as usize;
+            let is_structural = result.is_listed && loci[indexes.clone()].iter().any(Locus::is_structural);
+            self.add_run(*length, result, is_structural, kind);
             locus_index = indexes.end;
             let is_spelled = result.details.as_ref().is_none_or(|details| details.rows.is_empty());
             if result.counts.exists() && is_spelled {
                 // One variant has two loci if an entry's text also has another reading.
                 let identify_variant = |index: usize| (loci[index].contig_index, &loci[index].variant);
                 let is_repeated = |&index: &usize| index > 0 && identify_variant(index - 1) == identify_variant(index);
-                self.evidence.variant_count -= indexes.filter(is_repeated).count() as u64;
-            } else if !result.counts.exists() && result.is_listed && result.counts.called_sample_count == 0 {
-                self.has_possible_hit |= loci[indexes].iter().any(Locus::is_structural);
+                self.variant_count -= indexes.filter(is_repeated).count() as u64;
             }
             for (variant, counts) in result.details.iter().flat_map(|details| &details.rows) {
                 let is_new_hit = kind == QueryKind::Records
                     && counts.exists()
                     && self.counted_rows.insert((contig_index, variant.clone()));
-                self.evidence.variant_count += u64::from(is_new_hit);
+                self.variant_count += u64::from(is_new_hit);
             }
         }
         let results = match results.runs_mut() {
@@ -179,24 +154,24 @@ impl DatasetTotals {
     }
 
     /// Adds `length` lookups with the same `result`.
-    fn add_run(&mut self, length: u32, result: &LookupResult, kind: QueryKind) {
-        let (counts, evidence, details) = (result.counts, &mut self.evidence, result.details.as_deref());
-        let is_spelled_hit = counts.exists() && details.is_none_or(|details| details.rows.is_empty());
-        evidence.has_carrier |= counts.carrier_count > 0;
-        evidence.has_uncounted_evidence |= counts.has_uncounted_evidence();
-        evidence.carrier_count += u64::from(length) * u64::from(counts.carrier_count.cast_unsigned());
-        evidence.allele_count += u64::from(length) * u64::from(counts.allele_count.cast_unsigned());
-        evidence.variant_count += u64::from(length) * u64::from(is_spelled_hit);
+    fn add_run(&mut self, length: u32, result: &LookupResult, is_structural: bool, kind: QueryKind) {
+        let (mut evidence, details) = (result.to_evidence(is_structural), result.details.as_deref());
+        if evidence.counts.has_hit() {
+            evidence.counts.carrier_count *= u64::from(length);
+            evidence.counts.allele_count *= u64::from(length);
+            self.evidence.counts += evidence.counts;
+            self.hit_count += length as usize;
+            self.variant_count += u64::from(length) * u64::from(details.is_none_or(|details| details.rows.is_empty()));
+        } else {
+            let has_related_variants = details.is_some_and(|details| may_contain_query(&details.related_variants));
+            evidence.add_reason_if(has_related_variants, Reason::RelatedVariants);
+            self.has_possible_hit |= evidence.has_possible_hit();
+            self.evidence.add_decision(evidence.decide_verdict());
+        }
         self.sample_count = self.sample_count.max(count_samples(result, kind));
         let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
         self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
-        if !counts.exists() {
-            self.has_possible_hit |= result.is_listed && !counts.has_genotypes()
-                || details.is_some_and(|details| may_contain_query(&details.related_variants));
-            self.is_inconclusive |= !result.has_genotypes() && !result.is_covered_by_sites_only_file;
-        }
         self.lookup_count += length as usize;
-        self.hit_count += length as usize * usize::from(counts.exists());
     }
 
     /// Takes the carriers out of the `results` of one task.
@@ -214,16 +189,19 @@ impl DatasetTotals {
         let combination = self.combination.take().unwrap_or_default();
         self.group_counts = combination.count_groups(operation, variant_count);
         self.sample_count = self.group_counts.iter().map(|counts| counts.sample_count as u32).sum();
-        self.evidence.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();
-        self.evidence.allele_count = self.group_counts.iter().map(|counts| counts.allele_count).sum();
-        self.evidence.has_carrier = self.evidence.carrier_count > 0;
+        self.evidence.counts.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();
+        self.evidence.counts.allele_count = self.group_counts.iter().map(|counts| counts.allele_count).sum();
+        self.evidence.counts.has_carrier = self.evidence.counts.carrier_count > 0;
         self.can_show_combination = combination.is_genotyped(variant_count);
         if operation == SetOperation::Intersection && variant_count != 1 {
-            let has_uncounted_evidence = std::mem::take(&mut self.evidence.has_uncounted_evidence);
+            let has_uncounted_evidence = std::mem::take(&mut self.evidence.counts.has_uncounted_evidence);
             self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;
-            self.has_possible_hit |=
-                self.has_unknown_carriers || combination.has_related_variants && self.hit_count >= variant_count;
-            self.is_inconclusive |= !self.can_show_combination;
+            self.evidence.witnesses.has_witness = self.can_show_combination;
+            self.evidence.add_reason_if(self.has_unknown_carriers, Reason::NoGenotypes);
+            if self.hit_count >= variant_count {
+                self.evidence.reasons |= combination.reasons;
+                self.has_possible_hit = self.evidence.has_possible_hit();
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{MAX_RELATED_VARIANT_COUNT, RelatedVariant, VariantCounts};
+use fedvar_evaluate::{Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Reasons, RelatedVariant, VariantCounts};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::matching::{Relation, select_components};
@@ -25,6 +25,12 @@ const MAX_NAMED_DATASET_COUNT: usize = 4_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct VariantAnswer {
+    pub decision: Decision,
+    /// Those of its evidence, also beside a hit.
+    #[serde(skip)]
+    pub reasons: Reasons,
+    /// There is no hit, and the filter leaves out the variant or an existing match, so its counts are unknown.
+    pub is_excluded: bool,
     pub totals: VariantTotals,
     pub sample_count: u64,
     pub overlapping_variant_count: u64,
@@ -32,9 +38,6 @@ pub(crate) struct VariantAnswer {
     pub uncovered_datasets: Vec<u32>,
     /// For `records`. A symbolic ALT has one row for each end and subtype.
     pub rows: Vec<MergedRow>,
-    pub lacks_genotypes: bool,
-    /// It is also set by a dataset whose `max_detail` keeps its variants out of `related_variants`.
-    pub has_related_variants: bool,
     /// The text of each, and its carriers unless its only evidence is uncounted.
     pub related_variants: Vec<(String, Option<u64>)>,
     pub groups: Vec<GroupAnswer>,
@@ -42,12 +45,6 @@ pub(crate) struct VariantAnswer {
     pub uncovered_dataset_count: u32,
     /// The index of each lift that does not map the variant, and the cause.
     pub lift_failures: Vec<(usize, String)>,
-    /// There is no hit, and the filter leaves out the variant or an existing match. It is stored in the extension.
-    #[serde(skip)]
-    pub is_filtered: bool,
-    /// An unverified dataset was searched for it. It is stored in the extension.
-    #[serde(skip)]
-    pub is_unverified: bool,
 }
 
 struct RelatedTotals {
@@ -71,13 +68,8 @@ struct VariantBuilder {
     /// Keyed by the lift whose assembly the variant is in, and by whether it is on the mate's contig.
     related_variants: BTreeMap<(Option<usize>, bool, Variant), RelatedTotals>,
     groups: BTreeMap<GroupValues, VariantCounts>,
-    has_genotypes: bool,
-    has_call: bool,
-    is_listed: bool,
-    is_unverified: bool,
-    has_withdrawn_evidence: bool,
-    /// A dataset lists the variant, and nobody in it is called or assumed to be reference.
-    is_listed_without_genotypes: bool,
+    evidence: Evidence,
+    is_excluded: bool,
 }
 
 /// Returns the most datasets that a list in the result of one of `entry_count` variants names.
@@ -89,7 +81,8 @@ pub(crate) fn compute_max_name_count(entry_count: usize) -> usize {
 pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let plan = merger.plan;
     let max_name_count = compute_max_name_count(plan.echo.variants.as_ref().map_or(plan.target.loci.len(), Vec::len));
-    let create_builder = |_| VariantBuilder { max_name_count, ..VariantBuilder::default() };
+    let evidence = Evidence { reasons: merger.list_query_reasons(), ..Evidence::default() };
+    let create_builder = |_| VariantBuilder { max_name_count, evidence: evidence.clone(), ..VariantBuilder::default() };
     let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
     let get_loci = |task_index: usize| match &plan.tasks[task_index].work {
         Work::Lookups(locus_indexes) => locus_indexes.start as usize..locus_indexes.end as usize,
@@ -110,7 +103,9 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
                     }
                 }
                 if plan.datasets[dataset_index].may_hide_target() {
-                    builders[loci.clone()].iter_mut().for_each(|builder| builder.is_unverified = true);
+                    builders[loci.clone()]
+                        .iter_mut()
+                        .for_each(|builder| builder.evidence.reasons |= Reason::UnverifiedDatasets);
                 }
                 next_index = loci.end;
             }
@@ -123,9 +118,7 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
                     }
                     match (loci.len() > 1).then(|| total_unlisted_result(merger, dataset_index, result)).flatten() {
                         Some(totals) => unlisted.add_run(loci, &totals),
-                        None => builders[loci]
-                            .iter_mut()
-                            .for_each(|builder| builder.add_result(merger, dataset_index, result)),
+                        None => loci.for_each(|index| builders[index].add_result(merger, dataset_index, index, result)),
                     }
                 });
             }
@@ -144,30 +137,32 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
 fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupResult) -> Option<UnlistedTotals> {
     let (counts, adds_counts) = (result.counts, merger.plan.datasets[dataset_index].adds_counts);
     let has_variants = result.is_listed || counts.exists() || !result.overlapping_variants.is_empty();
-    let is_sum = !has_variants && result.details.is_none() && merger.get_totals(dataset_index).group_values.is_empty();
+    let is_sum = !has_variants
+        && result.reasons.is_empty()
+        && result.details.is_none()
+        && merger.get_totals(dataset_index).group_values.is_empty();
+    let witnesses = result.to_evidence(false).witnesses;
     is_sum.then(|| UnlistedTotals {
         counts: if adds_counts { counts } else { VariantCounts::default() },
         sample_count: if adds_counts { count_samples(result, merger.plan.echo.kind).into() } else { 0 },
-        genotyped_dataset_count: (counts.has_genotypes() || result.is_covered_by_sites_only_file).into(),
-        called_dataset_count: (counts.called_sample_count > 0).into(),
+        genotyped_dataset_count: witnesses.has_witness.into(),
+        called_dataset_count: witnesses.has_call.into(),
     })
 }
 
 impl VariantBuilder {
     fn add_unlisted_totals(&mut self, totals: UnlistedTotals) {
-        self.has_genotypes |= totals.genotyped_dataset_count > 0;
-        self.has_call |= totals.called_dataset_count > 0;
+        self.evidence.witnesses.has_witness |= totals.genotyped_dataset_count > 0;
+        self.evidence.witnesses.has_call |= totals.called_dataset_count > 0;
         self.sample_count += totals.sample_count.cast_unsigned();
         self.totals.counts += totals.counts;
     }
 
-    fn add_result(&mut self, merger: &Merger, dataset_index: usize, result: &LookupResult) {
+    fn add_result(&mut self, merger: &Merger, dataset_index: usize, locus_index: usize, result: &LookupResult) {
         let (planned, counts) = (&merger.plan.datasets[dataset_index], result.counts);
         let details = result.details.as_deref();
-        self.has_genotypes |= result.has_genotypes() || result.is_covered_by_sites_only_file;
-        self.has_call |= counts.called_sample_count > 0;
-        self.is_listed |= result.is_listed;
-        self.is_listed_without_genotypes |= result.is_listed && !counts.has_genotypes();
+        let is_structural = result.is_listed && merger.plan.target.loci[locus_index].is_structural();
+        self.evidence.merge(&result.to_evidence(is_structural));
         let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
         if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
             self.uncounted_datasets.push(dataset_index as u32);
@@ -182,6 +177,7 @@ impl VariantBuilder {
         self.totals.add_counts(counts, planned.site_index as u32);
         if let Some(details) = details {
             self.baseline += details.baseline;
+            self.is_excluded |= details.is_excluded;
             for (variant, counts) in &details.rows {
                 self.rows.entry(variant.clone()).or_default().add_counts(*counts, planned.site_index as u32);
             }
@@ -201,10 +197,6 @@ impl VariantBuilder {
     }
 
     fn add_related_variant(&mut self, related: RelatedVariant, dataset: &PlannedDataset) {
-        if related.is_withdrawn_evidence() {
-            self.has_withdrawn_evidence = true;
-            return;
-        }
         let is_visible = dataset.discloses_other_variants();
         let RelatedVariant { variant, is_on_mate_contig, relation, carrier_count, has_uncounted_evidence } = related;
         let no_totals = RelatedTotals { relation, is_visible, carrier_count: 0, has_uncounted_evidence: false };
@@ -250,18 +242,20 @@ impl VariantBuilder {
         let locus = &plan.target.loci[locus_index as usize];
         let (contig_index, query) = (locus.contig_index, locus.variant.as_ref().expect("a lookup has a variant"));
         let has_unknown_ploidy = plan.get_ploidy(contig_index).is_unknown(query.position);
-        let mut is_filtered = !plan.keeps_locus(locus_index);
+        self.is_excluded |= !plan.keeps_locus(locus_index);
+        self.evidence.add_reason_if(self.is_excluded, Reason::Filtered);
         for lift_index in [None].into_iter().chain((0..plan.target.lifts.len()).map(Some)) {
             if let Some(query) = plan.target.get_locus(lift_index, locus_index).and_then(|locus| locus.variant.as_ref())
             {
-                is_filtered |= self.related_variants.remove(&(lift_index, false, query.clone())).is_some();
                 self.remove_incomplete_components(lift_index, query);
             }
         }
-        is_filtered &= !self.totals.exists() && self.uncounted_datasets.is_empty();
-        if is_filtered {
-            // The counts take the people on the variant's lines for unlisted. Version 0.2 reads only `has_genotypes`.
-            (self.totals, self.groups, self.has_genotypes) = Default::default();
+        self.evidence.add_reason_if(!self.related_variants.is_empty(), Reason::RelatedVariants);
+        let decision = self.evidence.decide_verdict();
+        let is_excluded = self.is_excluded && decision != Decision::Present;
+        if is_excluded {
+            // The counts take the people on the variant's lines for unlisted.
+            (self.totals, self.groups) = Default::default();
         }
         let related_variants = self.list_related_variants(plan, locus_index, query);
         let lifted_loci = plan.target.lifts.iter().map(|lift| &lift.loci[locus_index as usize]).enumerate();
@@ -280,17 +274,15 @@ impl VariantBuilder {
             let totals = VariantTotals::new(&counts, 0, has_unknown_ploidy);
             groups.push(GroupAnswer { values, sample_count: counts.count_samples() as u64, totals });
         }
-        let needs_call = self.is_listed_without_genotypes || self.is_listed && locus.is_structural();
         VariantAnswer {
+            decision,
+            is_excluded,
+            reasons: self.evidence.reasons,
             totals: self.totals.finish(has_unknown_ploidy),
             sample_count: self.sample_count,
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
             uncounted_datasets: self.uncounted_datasets,
             rows,
-            lacks_genotypes: self.is_unverified || !self.has_genotypes || (needs_call && !self.has_call),
-            has_related_variants: self.has_withdrawn_evidence || !self.related_variants.is_empty(),
-            is_filtered,
-            is_unverified: self.is_unverified,
             related_variants,
             groups,
             lift_failures: lifted_loci
@@ -303,6 +295,6 @@ impl VariantBuilder {
 
 impl VariantAnswer {
     pub fn has_hit(&self) -> bool {
-        self.totals.site_count > 0 || !self.uncounted_datasets.is_empty()
+        self.decision == Decision::Present
     }
 }

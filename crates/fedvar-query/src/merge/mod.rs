@@ -11,20 +11,21 @@ mod reuse;
 mod rows;
 mod runs;
 mod totals;
+mod verdicts;
 
 use std::collections::BTreeMap;
 
-use fedvar_api::query::{Combine, QueryKind};
-use fedvar_evaluate::{Baseline, GenotypeEvidence, LookupResult, RegionCounts, RowBatch, SummedRows};
+use fedvar_api::query::QueryKind;
+use fedvar_evaluate::{Baseline, LookupResult, RegionCounts, RowBatch, SummedRows};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
-pub(crate) use self::dataset::{DatasetTotals, Evidence};
+pub(crate) use self::dataset::DatasetTotals;
 pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
 pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups};
 pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
-use crate::plan::{Plan, TargetForm, Work};
+use crate::plan::{Plan, Work};
 
 #[derive(Clone)]
 struct TaskRows {
@@ -140,7 +141,8 @@ impl<'a> Merger<'a> {
                 merge.totals.add_region(*answer);
                 // Uncounted evidence is reported only without a carrier, so the search for one goes on.
                 let has_people = self.plan.datasets[dataset_index].dataset.sample_count > 0;
-                let is_decided = merge.totals.evidence.has_carrier || merge.totals.evidence.exists() && !has_people;
+                let counts = merge.totals.evidence.counts;
+                let is_decided = counts.has_carrier || (counts.has_hit() && !has_people);
                 if kind == QueryKind::Exists && is_decided && merge.missing_coverage_count == 0 {
                     merge.missing_task_count = 1;
                 }
@@ -202,7 +204,7 @@ impl<'a> Merger<'a> {
     }
 
     pub fn set_variant_count(&mut self, dataset_index: usize, variant_count: u64) {
-        self.datasets[dataset_index].totals.evidence.variant_count = variant_count;
+        self.datasets[dataset_index].totals.variant_count = variant_count;
     }
 
     /// Records that the answer of a dataset rests on data of this age.
@@ -265,19 +267,6 @@ impl<'a> Merger<'a> {
         self.datasets[dataset_index].min_margin
     }
 
-    /// The hit of a dataset that adds no counts is uncounted evidence.
-    pub fn get_evidence(&self, dataset_index: usize) -> Evidence {
-        let mut evidence = self.get_totals(dataset_index).evidence;
-        // The search of a region ends at the first carrier, whatever it has met until then.
-        if self.plan.echo.kind == QueryKind::Exists && matches!(self.plan.target.form, TargetForm::Regions) {
-            evidence.has_uncounted_evidence &= !evidence.has_carrier;
-        }
-        match self.plan.datasets[dataset_index].adds_counts {
-            true => evidence,
-            false => Evidence { has_uncounted_evidence: evidence.exists(), ..Evidence::default() },
-        }
-    }
-
     pub fn get_totals(&self, dataset_index: usize) -> &DatasetTotals {
         &self.datasets[dataset_index].totals
     }
@@ -289,22 +278,6 @@ impl<'a> Merger<'a> {
     fn list_complete_datasets(&self) -> impl Iterator<Item = usize> {
         let site_indexes = (0..self.plan.sites.len()).filter(|&site_index| self.is_complete(site_index));
         site_indexes.flat_map(|site_index| self.plan.sites[site_index].datasets.clone())
-    }
-
-    /// Returns what decides whether the complete sites, if they have no hit, show that the regions have no variant.
-    pub fn merge_genotypes(&self) -> GenotypeEvidence {
-        let mut evidence = GenotypeEvidence::default();
-        self.list_complete_datasets().for_each(|index| self.get_totals(index).merge_genotypes(&mut evidence));
-        evidence
-    }
-
-    /// Returns whether, with `combine: all`, the complete sites may have a carrier whom they cannot count: one has
-    /// uncounted evidence, or none could have shown a carrier.
-    pub fn has_unknown_carriers(&self) -> bool {
-        let list_totals = || self.list_complete_datasets().map(|index| self.get_totals(index));
-        self.plan.echo.combine == Some(Combine::All)
-            && (list_totals().any(|totals| totals.has_unknown_carriers)
-                || !list_totals().any(|totals| totals.can_show_combination))
     }
 
     /// Returns the indexes of the column and the value for each value of `people` that no dataset with tasks has,

@@ -144,7 +144,7 @@ impl<'a> RowMerger<'a> {
         }
         for cursor in &self.cursors {
             let totals = &mut merger.datasets[cursor.dataset_index].totals;
-            (totals.evidence.variant_count, totals.first_rows) = (cursor.variant_count, cursor.first_rows.clone());
+            (totals.variant_count, totals.first_rows) = (cursor.variant_count, cursor.first_rows.clone());
         }
         Ok(MergeStep::Finished)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use fedvar_evaluate::{RegionAnswer, RelatedVariant, RowCursor, RowKey};
+use fedvar_evaluate::{Reason, RegionAnswer, RowCursor, RowKey};
 use fedvar_formats::summary::Section;
 use fedvar_genome::breakend_link::LINKING_CLASSES;
 use fedvar_genome::contig::ContigKey;
@@ -125,8 +125,7 @@ impl Execution<'_> {
                     .any(|mate| matcher.matches(mate) || matcher.relate(key, mate, Default::default()).is_some())
             });
             if self.has_carried_record(&context, links).await? {
-                let related = RelatedVariant::from_withdrawn_evidence(&lookup.variant);
-                result.details.get_or_insert_default().related_variants.push(related);
+                result.reasons |= Reason::RelatedVariants;
             }
         }
         *runs = results.into_iter().collect();
@@ -208,7 +207,7 @@ impl Execution<'_> {
     /// Returns whether one of the task's people may carry a breakend of `check`.
     async fn has_breakend(&self, check: Check) -> Result<bool, TaskError> {
         let answer = self.read_breakends(check, Operation::Exists).await?;
-        Ok(answer.has_hit() || !answer.genotypes.uncalled_variants.is_empty())
+        Ok(answer.has_hit() || answer.evidence.has_possible_hit())
     }
 
     async fn read_breakends(

@@ -41,7 +41,8 @@ pub(super) async fn list_rows_by_position(
     answer.max_left_shift = answer.max_left_shift.max(first_base.max_left_shift);
     // Withdrawn evidence and related variants can start before the selection, and have no row.
     if let TaskAnswer::Region(answer) = &mut answer.value {
-        answer.genotypes.merge(&first_rows.genotypes);
+        answer.evidence.witnesses.merge(&first_rows.evidence.witnesses);
+        answer.evidence.reasons |= first_rows.evidence.reasons;
     }
     Ok(answer)
 }

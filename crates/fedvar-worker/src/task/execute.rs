@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Evaluator, Group, Reason, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
@@ -188,8 +188,7 @@ impl Execution<'_> {
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
         let answer = Box::pin(answer_operation(&context, operation)).await?;
-        let is_final =
-            matches!(&answer.value, TaskAnswer::Region(answer) if answer.has_carrier || answer.genotypes.has_genotypes);
+        let is_final = matches!(&answer.value, TaskAnswer::Region(answer) if answer.evidence.counts.has_carrier || answer.evidence.witnesses.has_witness);
         Ok(is_final.then_some(answer))
     }
 
@@ -268,11 +267,11 @@ impl Execution<'_> {
             let is_unfiltered = self.groups.is_none() && context.options.keeps_every_variant();
             let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;
             if needs_junctions
-                && !answer.genotypes.has_related_variant()
+                && !answer.evidence.reasons.contains(Reason::RelatedVariants)
                 && (Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
                     || Box::pin(has_tandem_copy(&context, selection)).await?)
             {
-                answer.genotypes.add_related_variant();
+                answer.evidence.reasons |= Reason::RelatedVariants;
             }
         }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);

@@ -1,5 +1,6 @@
 //! Finds the junctions of summaries whose first breakend lies further left than the read of a region.
 
+use fedvar_evaluate::Reason;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
@@ -38,5 +39,5 @@ async fn has_summarized_junction(context: &TaskContext, selection: Selection) ->
 
 /// An answer with a hit was not searched for junctions.
 pub(crate) fn may_have_junction(answer: &TaskAnswer) -> bool {
-    matches!(answer, TaskAnswer::Region(answer) if answer.has_hit() || answer.genotypes.has_related_variant())
+    matches!(answer, TaskAnswer::Region(answer) if answer.has_hit() || answer.evidence.reasons.contains(Reason::RelatedVariants))
 }

@@ -102,9 +102,8 @@ fn append_site(whole: &mut SiteResult, part: SiteResult) {
 }
 
 fn append_result(whole: &mut QueryResult, part: QueryResult) {
-    let mut reasons = std::mem::take(&mut whole.verdict_reasons);
-    extend_distinct(&mut reasons, part.verdict_reasons);
-    whole.set_verdict(whole.exists == Some(true) || part.exists == Some(true), reasons);
+    let evidence = fedvar_api::query::Evidence::from_iter([whole.get_decision(), part.get_decision()]);
+    whole.set_decision(evidence.decide_verdict());
     let entries = whole.variants.get_or_insert_default();
     for (index, mut entry) in part.variants.into_iter().flatten().enumerate() {
         if let Some(error) = &mut entry.error {

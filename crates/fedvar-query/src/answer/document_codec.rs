@@ -1,0 +1,46 @@
+//! The bytes of a stored document: a format version, the size of the body, and the body in Zstandard frames.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use fedvar_protocol::codec;
+use zstd::bulk::{Compressor, Decompressor};
+
+use super::{StoredDocument, format_2};
+use crate::{QueryError, format_1};
+
+const DOCUMENT_VERSION: u8 = 3;
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    pub(super) static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid").into();
+    pub(super) static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+impl StoredDocument {
+    /// Compresses the document, most of which is the IDs of sites and datasets.
+    pub fn encode(&self) -> Bytes {
+        let body = codec::encode(self);
+        let frames = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
+        let frames = Bytes::from(frames.expect("the output buffer has the worst-case size"));
+        codec::encode(&(DOCUMENT_VERSION, body.len(), frames)).into()
+    }
+
+    /// Returns the uncompressed size of an encoded document.
+    pub fn read_body_size(bytes: &[u8]) -> Result<usize, QueryError> {
+        Ok(codec::decode_prefix::<(u8, usize)>(bytes)?.1)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
+        let (version, body_size, frames): (u8, usize, &[u8]) = codec::decode(bytes)?;
+        let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frames, body_size));
+        let body = body.map_err(QueryError::internal)?;
+        let document: format_2::StoredDocument = match version {
+            DOCUMENT_VERSION => return Ok(codec::decode(&body)?),
+            2 => codec::decode(&body)?,
+            1 => codec::upgrade::<format_1::StoredDocument, _>(&body)?,
+            _ => return Err(QueryError::internal(format!("stored document version {version} is unknown"))),
+        };
+        Ok(document.convert_to_current(frames)?)
+    }
+}
