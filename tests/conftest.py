@@ -1,4 +1,4 @@
-"""The shared fixtures, and the `known_bug` marker."""
+"""The shared fixtures, the order of the tests, and the `known_bug` marker."""
 
 import shutil
 from contextlib import ExitStack
@@ -13,6 +13,7 @@ from support.known_bugs import KnownBugError
 from support.polling import wait_until
 from support.ports import is_listening, reserve_port
 from support.sample_data import ANNOTATION, DATASETS, IDENTIFIERS, SEQUENCE, write_dataset, write_reference
+from support.scheduling import schedule_tests
 
 
 def pytest_itemcollected(item):
@@ -21,6 +22,11 @@ def pytest_itemcollected(item):
         bug_id, description = marker.args
         item.add_marker(pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"{bug_id}: {description}"))
         item.extra_keyword_matches.add(bug_id)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    schedule_tests(items)
 
 
 @pytest.fixture

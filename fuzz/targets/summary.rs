@@ -7,8 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    PagePlan, PageSource, PagedContig, PagedSummary, PlanOutcome, Precision, Section, TRAILER_SIZE,
-    find_keys,
+    PagePlan, PageSource, PagedContig, PagedSummary, PlanOutcome, Precision, Section, TRAILER_SIZE, find_keys,
 };
 use fedvar_fuzz::evaluation::Query;
 use fedvar_fuzz::{WHOLE_CONTIG, list_operations};
@@ -73,18 +72,13 @@ fn run_paged_summary(mut bytes: Vec<u8>) -> Option<()> {
             let content = &bytes[page.location.range.start as usize..page.location.range.end as usize];
             find_keys(page.interval, content, WHOLE_CONTIG, &mut Vec::new());
         }
-        run_operations(
-            contig.strata.clone(),
-            &[PageSource { contig, file: None }],
-            &bytes,
-        );
+        run_operations(contig.strata.clone(), &[PageSource { contig, file: None }], &bytes);
         let mut profile = FileProfile::COHORT;
         profile.content.has_reference_blocks = size % 2 == 0;
         run_as_files(contig, contig.strata.number_count(), profile, &bytes);
     }
     Some(())
 }
-
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     run_paged_summary(input.to_vec());

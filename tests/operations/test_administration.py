@@ -165,6 +165,7 @@ def test_removal_succeeds_if_its_coordinator_restarts_after_the_commit(tmp_path,
                 assert "not_found" in federation.run_command(*command.split(), check=False).stderr
 
 
+@pytest.mark.slow
 def test_site_check_and_move_pass_at_a_latency_of_one_second(tmp_path):
     with start_federation(tmp_path) as federation, federation.start_site("b", "--latency-median-ms", 1000):
         url = federation.service.administer("GET", "/v1/sites/b", None)["url"]

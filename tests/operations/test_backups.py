@@ -143,6 +143,7 @@ def test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has(source):
             assert restored.service.administer("GET", path, None).get("gaps") == expected_gaps, path
 
 
+@pytest.mark.slow
 def test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock(source):
     with begin_lagging_recovery(source) as restored:
         start_time = time.monotonic()
@@ -154,6 +155,7 @@ def test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock(sourc
 
 @pytest.mark.known_bug("guard-29", "a later audit log that `--audit-only` restores precedes newer records")
 @pytest.mark.parametrize("is_confirmed_first", [False, True])
+@pytest.mark.slow
 def test_order_of_later_audit_log_after_a_recovery(federation, is_confirmed_first):
     positions = list_recovered_audit_positions(federation, is_confirmed_first)
     check_promise(positions == [200, 100], positions)

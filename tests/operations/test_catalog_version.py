@@ -1,5 +1,6 @@
 """The `catalog_version` of a running query at another coordinator than its executor."""
 
+import pytest
 from support.cluster import pause_process
 from support.federation import format_snv, start_federation
 from support.polling import wait_until
@@ -33,6 +34,7 @@ def test_catalog_version_does_not_fall_while_the_executor_is_paused(tmp_path):
         assert any(versions), "every poll of the peer was refused"
 
 
+@pytest.mark.slow
 def test_catalog_version_after_takeover(tmp_path):
     with start_federation(tmp_path, "--coordinators", 3) as federation:
         service = federation.service

@@ -83,6 +83,7 @@ def test_majority_with_disjoint_damage(tmp_path, is_zeroed):
             assert service.send_request("GET", f"/v1/assemblies/other-{index}").status == 200
 
 
+@pytest.mark.slow
 def test_repair_does_not_stop_at_the_end_of_a_lagging_log(tmp_path):
     with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
         service, (current, lagging, restored) = federation.service, federation.get_nodes("coordinator")
@@ -117,6 +118,7 @@ def compile_read_faults(directory):
     return library
 
 
+@pytest.mark.slow
 def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(tmp_path, monkeypatch):
     library, fault_path = compile_read_faults(tmp_path), tmp_path / "fault"
     with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
@@ -143,6 +145,7 @@ def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(t
         wait_until(lambda: service.send_request("GET", "/v1/assemblies/other-19").status == 200)
 
 
+@pytest.mark.slow
 def test_stores_are_reinstated_when_their_read_errors_end(tmp_path, monkeypatch):
     library, fault_path = compile_read_faults(tmp_path), tmp_path / "fault"
     with start_federation(tmp_path) as federation:
