@@ -5,10 +5,7 @@ import shutil
 
 import pytest
 from support.federation import format_snv, start_federation
-from support.paths import FIXTURE_DIRECTORY
 from support.sources import check_verdicts, format_indels, register_source, write_sources
-
-OLD_SUMMARY_DIRECTORY = FIXTURE_DIRECTORY / "summary-0.2"
 
 
 @pytest.fixture(scope="module")
@@ -259,17 +256,6 @@ def test_missing_call_without_alternate_allele_is_not_reference(federation):
     check_verdicts(federation, [federation.write_vcf("cohort", "A B", records)], expected)
     assert federation.get_result(variant="chr1:600:A:G", pass_only=True)["missing_sample_count"] == 1
     assert [row["position"] for row in federation.get_result(kind="records", region="chr1")["records"]] == [100]
-
-
-@pytest.mark.parametrize("source", [["--summary", "summary"], ["summary/P1.vcf.gz", "--summaries"]])
-def test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier(federation, source):
-    """Version 0.2 summarized one person's GT:DP of `0/1:30` at chr1:100:A:G and `0/0:0` at chr1:500:A:G."""
-    shutil.copytree(OLD_SUMMARY_DIRECTORY, federation.directory / "summary")
-    assert register_source(federation, source).returncode == 0
-    expected = {"chr1:100:A:G": "present", "chr1:500:A:G": "inconclusive", "chr1:500-500": "inconclusive"}
-    expected |= {"chr1:501:A:G": "absent", "chr1:400-600": "absent"}
-    for kind in ("exists", "count"):
-        assert {target: federation.get_result(kind=kind, target=target)["verdict"] for target in expected} == expected
 
 
 def test_short_maximum_length_counts_no_symbolic_allele_of_unknown_length(federation):

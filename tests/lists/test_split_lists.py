@@ -124,7 +124,7 @@ def test_people_of_datasets_that_cover_different_parts_add_up(service, client, m
         assert joined.sample_count == document["result"]["sample_count"] == whole.sample_count == 2
 
 
-def test_previous_command_line_never_gets_skipped_sites(service):
+def test_stored_request_shows_its_skipped_sites(service):
     document = service.run_query(kind="count", variants=["17-101-A-G"], skipped_sites=["b"])
     assert document["query"]["skipped_sites"] == ["b"]
     for path, token in [
@@ -134,7 +134,7 @@ def test_previous_command_line_never_gets_skipped_sites(service):
     ]:
         headers = {"Authorization": f"Bearer {token}", "User-Agent": urllib3.util.SKIP_HEADER}
         text = urllib3.request("GET", f"{service.url}/v1/{path}", headers=headers, timeout=60).data.decode()
-        assert document["id"] in text and '"skipped_sites"' not in text, path
+        assert document["id"] in text and '"skipped_sites"' in text, path
 
 
 def test_value_of_people_is_looked_for_in_datasets_without_the_contig(service):

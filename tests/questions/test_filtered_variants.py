@@ -33,13 +33,13 @@ def test_command_line_and_vcf_have_no_counts(service):
     assert info == "VERDICT=inconclusive;PEOPLE=9;REASONS=filtered"
 
 
-def test_client_without_user_agent_gets_only_the_reasons_of_version_0_2(service):
+def test_client_without_user_agent_gets_every_reason(service):
     query_id = service.run_query(kind="count", variants=[VARIANT], filter=FILTER)["id"]
     connection = HTTPConnection(service.url.removeprefix("http://").rstrip("/"))
     connection.request("GET", f"/v1/queries/{query_id}", headers={"Authorization": f"Bearer {service.token}"})
     result = json.load(connection.getresponse())["result"]
     connection.close()
-    assert result["verdict_reasons"] == result["variants"][0]["verdict_reasons"] == ["no_genotypes"]
+    assert result["verdict_reasons"] == result["variants"][0]["verdict_reasons"] == ["filtered"]
 
 
 def test_page_names_the_filter_of_an_earlier_search(page):

@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -109,3 +110,19 @@ class Deployment:
     def start_site(self, name, latency_ms=0):
         latencies = ("--latency-median-ms", str(latency_ms), "--latency-p99-ms", str(latency_ms))
         self.start_node(name, "site", "--directory", "site", "--listen", SITE_ADDRESSES[name], *latencies)
+
+    def start_all_nodes(self):
+        for site in SITE_ADDRESSES:
+            self.start_site(site)
+        self.start_coordinators()
+        self.start_worker()
+        self.wait_for_coordinators()
+
+    def run_command(self, *arguments, expected_status=0):
+        """Runs the binary as an admin in the sites' directory."""
+        environment = os.environ | {"FEDVAR_URL": f"http://127.0.0.1:{HTTP_PORTS['c0']}", "FEDVAR_TOKEN": ADMIN_TOKEN}
+        process = subprocess.run(
+            [self.binary, *arguments], cwd=self.directory / "site", env=environment, capture_output=True, text=True
+        )
+        assert process.returncode == expected_status, process.stdout + process.stderr
+        return process

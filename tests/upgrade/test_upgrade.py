@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import subprocess
 import time
 from pathlib import Path
@@ -12,16 +11,16 @@ from create_fixture import QUERIES, submit_query
 from deployment import ADMIN_TOKEN, FIRST_PORT, SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
 
 BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target/debug/fedvar"))
-PREVIOUS_RELEASE = Path(__file__).parents[2] / ".tools/fedvar-0.2"
-PREVIOUS_BINARY = PREVIOUS_RELEASE / "fedvar"
-NEEDS_PREVIOUS_RELEASE = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
+
+
+def open_archive(directory, name):
+    subprocess.run(["tar", "-xf", Path(__file__).with_name(name)], cwd=directory, check=True)
+    return Deployment(BINARY, directory)
 
 
 @pytest.fixture
 def deployment(tmp_path, request):
-    archive = Path(__file__).with_name(getattr(request, "param", "cluster-0.1.tar.xz"))
-    subprocess.run(["tar", "-xf", archive], cwd=tmp_path, check=True)
-    with Deployment(BINARY, tmp_path) as deployment:
+    with open_archive(tmp_path, getattr(request, "param", "cluster-0.1.tar.xz")) as deployment:
         yield deployment
 
 
@@ -72,6 +71,8 @@ def kill_during_upgrade(deployment):
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_directories_open_whole(deployment, is_interrupted):
     expected = json.loads((deployment.directory / "expected.json").read_text())
+    # The summary of version 1 is ignored.
+    expected["responses"]["/v1/datasets"]["datasets"][0]["is_summarized"] = False
     if is_interrupted:
         kill_during_upgrade(deployment)
     deployment.start_coordinators()
@@ -140,26 +141,8 @@ def test_backup_restores_its_catalog(deployment, uses_command):
     )
 
 
-def purge_log_with_previous_release(deployment):
-    """Lets version 0.2 import the queries, and purge every log entry of version 0.1."""
-    deployment.binary = PREVIOUS_BINARY
-    deployment.start_coordinators("--retained-log-kib", "1")
-    deployment.wait_for_coordinators()
-    wait_until(lambda: not call_api("GET", "/v1/status")["storage"]["is_importing"])
-    for index in range(30):
-        call_api("PATCH", "/v1/sites/s1", {"description": str(index) * 50})
-    for index in range(3):
-        wait_until(lambda index=index: read_log_size(index) < 2048)
-    deployment.kill_nodes("c0", "c1", "c2")
-    deployment.binary = BINARY
-
-
-def read_log_size(index):
-    return float(re.search(rb"^fedvar_ledger_log_bytes (.+)", call_api("GET", "/metrics", index=index), re.M)[1])
-
-
-@pytest.mark.parametrize("is_log_purged", [False, pytest.param(True, marks=NEEDS_PREVIOUS_RELEASE)])
-def test_erasure_after_upgrade(deployment, is_log_purged):
+@pytest.mark.parametrize("deployment", ["cluster-0.1.tar.xz", "purged-log-0.2.tar.xz"], indirect=True)
+def test_erasure_after_upgrade(deployment):
     # The start of the zstd frame in which the archive has the rows of chr1:1-900 at site s1.
     frame_prefix = bytes.fromhex("28b52ffd607302b50600e2ca")
 
@@ -173,8 +156,6 @@ def test_erasure_after_upgrade(deployment, is_log_purged):
     def get_storage_status():
         return call_api("GET", "/v1/status")["storage"]
 
-    if is_log_purged:
-        purge_log_with_previous_release(deployment)
     assert any(path.parent.name == "log" for path in find_files_with_rows())
     deployment.start_coordinators()
     deployment.wait_for_coordinators()

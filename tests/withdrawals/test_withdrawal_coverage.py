@@ -1,12 +1,10 @@
 """A withdrawal exempts the active dataset's files from the check for undeclared panels, and no other file."""
 
 import shutil
-import subprocess
 
 import pytest
 from support.federation import format_snv, start_federation
 from support.paths import FIXTURE_DIRECTORY
-from test_upgrade import NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY
 
 SHEET_OPTIONS = ["--samples", "samples.tsv"]
 
@@ -138,35 +136,6 @@ def test_panel_that_replaces_an_old_summary_in_a_new_directory_is_unverified(fed
         assert ("--whole-genome" in process.stdout + process.stderr) == (expected == "inconclusive")
     federation.add_dataset("--summary", "new")
     assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == "absent"
-
-
-@NEEDS_PREVIOUS_RELEASE
-def test_withdrawal_keeps_the_panels_of_an_old_summary_but_not_without_their_targets(federation):
-    federation.write_table("panel.bed", "chr1 0 1000")
-    names = [write_joint_file(federation, "joint", "A B", [100, 200, 300]), write_panel(federation, "C")]
-    rows = ["path targets_path", *(f"{name} " for name in names), f"{write_panel(federation, 'D')} "]
-    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
-    federation.write_table("files.tsv", *rows[:-1], rows[-1] + "panel.bed")
-    subprocess.run([PREVIOUS_BINARY, *arguments], cwd=federation.directory, check=True)
-    federation.add_dataset("--summary", "summary")
-    write_joint_file(federation, "joint", "B", [100])
-    for targets, is_refused in [("", True), ("panel.bed", False)]:
-        federation.write_table("files.tsv", *rows[:-1], rows[-1] + targets)
-        federation.run_command(*arguments)
-        assert federation.is_refused("--summary", "summary", *SHEET_OPTIONS, whole_genome=False) == is_refused
-    assert count_carriers(federation) == 3
-
-
-@NEEDS_PREVIOUS_RELEASE
-def test_erased_column_can_make_a_file_of_an_old_summary_sparse(federation):
-    federation.write_table("files.tsv", write_joint_file(federation, "joint", "A B C", range(100, 20_000_000, 2000)))
-    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
-    subprocess.run([PREVIOUS_BINARY, *arguments], cwd=federation.directory, check=True)
-    federation.add_dataset("--summary", "summary", whole_genome=False)
-    write_joint_file(federation, "joint", "B C", range(100, 20_000_000, 4000))
-    federation.run_command(*arguments)
-    federation.add_dataset("--summary", "summary", *SHEET_OPTIONS, whole_genome=False)
-    assert count_carriers(federation) == 2
 
 
 @pytest.mark.parametrize(("person", "expected"), [("W", "inconclusive"), ("A", "absent")])

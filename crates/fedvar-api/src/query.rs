@@ -327,20 +327,6 @@ pub struct QueryResult {
 }
 
 impl QueryResult {
-    /// Replaces the reasons that the command line of version 0.2 cannot decode by `no_genotypes`.
-    pub fn replace_new_reasons(&mut self) {
-        use VerdictReason::*;
-        for reason in &mut self.verdict_reasons {
-            if !matches!(reason, IncompleteSites | RelatedVariants | InvalidVariants) {
-                *reason = NoGenotypes;
-            }
-        }
-        self.verdict_reasons.sort();
-        self.verdict_reasons.dedup();
-        let entries = self.variants.iter_mut().flatten();
-        entries.filter_map(|entry| entry.result.as_mut()).for_each(Self::replace_new_reasons);
-    }
-
     /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree.
     pub fn set_decision(&mut self, decision: Decision) {
         self.verdict = match decision {

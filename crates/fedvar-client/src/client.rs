@@ -262,9 +262,7 @@ impl Client {
         if status.is_success() {
             let marker = request.end_marker.as_deref().unwrap_or_default().as_bytes();
             if !marker.is_empty() && !response.headers().contains_key(END_MARKER_HEADER) {
-                let message = format!(
-                    "the header {END_MARKER_HEADER} is missing; an export needs a coordinator of version 0.3 or later"
-                );
+                let message = format!("the header {END_MARKER_HEADER} is missing");
                 return Err(wrap_error(io::Error::other(message)));
             }
             sink.restart_body().map_err(ClientError::Output)?;

@@ -172,7 +172,7 @@ impl RunningAction {
             event.request = Some(truncate_text(&self.request_line, MAX_MESSAGE_LENGTH).to_string());
         }
         let draft = build_draft(&event, self.provisional_id, self.max_pending_size);
-        self.provisional_id = self.state.results.record_provisional_event(&draft).await?;
+        self.provisional_id = Some(self.state.results.record_provisional_event(&draft).await?);
         Ok(())
     }
 
@@ -266,7 +266,7 @@ async fn run_admin_action(
     let mut response = COMMITTED_RESOURCE.scope(resource_sender, next.run(Request::from_parts(parts, body))).await;
     let resource = response.extensions_mut().remove().map(|AuditedResource(resource)| resource);
     // The provisional event lacks the resource, such as the role of a new token.
-    let needs_outcome = resource.is_some() && state.results.supports_pending_events();
+    let needs_outcome = resource.is_some();
     let _ = outcome_sender.send((response.status(), resource));
     let wait = if needs_outcome { RESOURCE_RECORD_TIMEOUT } else { RECORD_WAIT };
     if !matches!(timeout(wait, record).await, Ok(Ok(true))) && needs_outcome {

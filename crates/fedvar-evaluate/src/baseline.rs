@@ -11,7 +11,6 @@ use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 use crate::track::{TrackCursor, Tracks};
-use crate::version::OmittedBefore;
 
 /// Returns the baseline of the variant with `span` and `types`. `cursors` are at its first base.
 pub(crate) fn count_baseline(
@@ -52,7 +51,6 @@ pub struct Baseline {
     /// In ascending order of their ends. Empty if no file has reference blocks.
     pub(crate) tracks: Vec<Tracks>,
     /// In ascending order of their positions, which are equal or disjoint. The first one that applies to a variant is added to its counts.
-    #[serde(with = "OmittedBefore::<3>")]
     pub(crate) invariant_changes: Vec<InvariantChange>,
 }
 

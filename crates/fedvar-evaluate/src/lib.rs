@@ -24,7 +24,6 @@ pub mod sample_set;
 mod strata;
 mod summed_rows;
 mod track;
-pub mod version;
 
 pub use answer::{
     GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RelatedVariant, TaskAnswer,

@@ -10,7 +10,8 @@ use crate::migration::catalog_1;
 use crate::{LedgerError, LedgerResult};
 
 const MAGIC: &[u8] = b"fedvar catalog\n";
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 has the encoding of version 2, and settings that the releases of version 2 would silently drop.
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Backup {
@@ -75,7 +76,7 @@ impl Backup {
         let decoded = match (u32::from_be_bytes(*version), body) {
             (1, Some((&digest, body))) => codec::upgrade::<Vec<catalog_1::CatalogChange>, _>(body)
                 .map(|changes| Self { changes, digest, ..Default::default() }),
-            (FORMAT_VERSION, Some((&digest, body))) => {
+            (2..=FORMAT_VERSION, Some((&digest, body))) => {
                 codec::decode_named(body).map(|backup| Self { digest, ..backup })
             }
             (1..=FORMAT_VERSION, None) => {
@@ -83,7 +84,7 @@ impl Backup {
             }
             (version, _) => {
                 return Err(refuse(&format!(
-                    "it has format version {version}, and this program reads {FORMAT_VERSION}"
+                    "it has format version {version}, and this program reads 1 to {FORMAT_VERSION}"
                 )));
             }
         };

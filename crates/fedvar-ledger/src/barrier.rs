@@ -46,8 +46,8 @@ impl LeaderMethod for ConfirmReadIndex {
     /// the lease policy is only the way to get the index without heartbeats.
     async fn handle(self, node: Arc<Node>, session: Arc<Session>) -> LedgerResult<LogId> {
         if !session.initial_version_raise.initialized() && session.raft.is_leader() {
-            // A new cluster accepts the latest commands from its first request.
-            session.initial_version_raise.get_or_try_init(|| node.raise_command_version(&session)).await?;
+            // An earlier release must refuse the ledger from the first request on.
+            session.initial_version_raise.get_or_try_init(|| node.raise_command_version()).await?;
         }
         let pair = self.confirming_follower.into_iter().chain([node.address.clone()]).collect();
         if is_quorum(&node.get_membership(), &pair)

@@ -17,7 +17,6 @@ use crate::{LedgerError, LedgerResult};
 /// Changes beyond this many inline bytes in one commit are staged, even if they are small.
 const MAX_INLINE_SIZE: usize = 4 << 20;
 const MIN_BLOB_SIZE: usize = 1 << 10;
-const RESTORE_COMMAND_VERSION: u32 = 3;
 
 /// Changes whose large parts are already replicated, so that committing them takes one small entry.
 /// They must be committed within a few minutes.
@@ -28,9 +27,6 @@ pub struct StagedChanges {
 
 pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
     let is_restore_step = changes.iter().any(|change| matches!(change, CatalogChange::SetRestoreStage(..)));
-    if is_restore_step {
-        node.check_command_version(RESTORE_COMMAND_VERSION)?;
-    }
     let encode = move || {
         let encoded = changes.iter().map(encode_value);
         Ok(encoded.map(|bytes| (*blake3::hash(&bytes).as_bytes(), bytes)).collect::<Vec<_>>())

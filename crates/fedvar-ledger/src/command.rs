@@ -61,7 +61,7 @@ pub enum Command {
     BeginRecovery(Recovery),
     /// Numbers sites by their IDs and incarnations, although they are not in the catalog.
     NumberSites(Vec<(Name, u64)>),
-    /// Allows the commands up to this version, which every member supports.
+    /// Makes a release with a lower command version refuse the ledger.
     RaiseVersion(u32),
     /// Stages a part of the encoding of a large [`ManifestCommand`].
     StageCommandPart {
@@ -92,34 +92,6 @@ pub enum Command {
 }
 
 impl Command {
-    /// Returns the version that introduced the command or last changed its effect.
-    pub fn get_version(&self) -> u32 {
-        match self {
-            Self::StageBlobPart { .. }
-            | Self::SubmitQuery { .. }
-            | Self::FinishQuery { .. }
-            | Self::ClaimQuery { .. } => 1,
-            Self::StageCommandPart { .. } | Self::CommitStagedParts(_) => 3,
-            Self::ChangeManifest(
-                ManifestCommand::ReleaseFrames { key: Some(_), .. }
-                | ManifestCommand::ReleaseFrames { shared_size: Some(_), .. },
-            ) => 3,
-            Self::ChangeManifest(ManifestCommand::SetAttempt { .. } | ManifestCommand::EvictCopies { .. }) => 3,
-            Self::ChangeManifest(ManifestCommand::ChangeEvents { .. } | ManifestCommand::AddQuerySites { .. }) => 3,
-            Self::ChangeManifest(ManifestCommand::AddQueryRows { .. } | ManifestCommand::DiscardQueryRows { .. }) => 3,
-            Self::ChangeManifest(
-                ManifestCommand::CommitRowBatch { .. } | ManifestCommand::RemoveUncommittedRows { .. },
-            ) => 3,
-            Self::AdvanceClock(_)
-            | Self::ChangeCatalog { .. }
-            | Self::CommitGrants { .. }
-            | Self::BeginRecovery { .. }
-            | Self::NumberSites(_)
-            | Self::RaiseVersion(_)
-            | Self::ChangeManifest(_) => 2,
-        }
-    }
-
     /// Returns roughly the encoded size, for the limits on batches and queues.
     pub fn estimate_size(&self) -> usize {
         const FIXED_SIZE: usize = 128;

@@ -51,7 +51,7 @@ impl Node {
         Ok(entries.iter().map(|entry| (entry.log_id.index, blake3::hash(&encode_value(entry)).into())).collect())
     }
 
-    /// Version 0.2 does not answer the call. A log that is purged beyond `last_index` sends a snapshot, which
+    /// A log that is purged beyond `last_index` sends a snapshot, which
     /// replaces this node's state.
     async fn has_other_entry_than(&self, address: &str, last_index: u64) -> LedgerResult<bool> {
         let digests = self.call_peer(address, Lane::Control, STATUS_TIMEOUT, &HashEntries(last_index)).await;

@@ -127,7 +127,6 @@ pub async fn run_compaction(node: Arc<Node>) {
         if let Ok(session) = node.get_session() {
             metrics.log_size.set(session.stores.log.get_byte_count() as i64);
             let _ = compact_log(&node, &session).await;
-            let _ = node.raise_command_version(&session).await;
         }
     }
 }

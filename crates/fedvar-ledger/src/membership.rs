@@ -83,7 +83,8 @@ impl ChangeMember {
         let change = match (&self, find_node_id(membership, address)) {
             // An ID is never reused, and a later one is higher.
             (Self::Add(_), None) => {
-                node.check_member_version(address).await?;
+                // The handshake refuses a node of another release or cluster.
+                node.fetch_status(address).await?;
                 let node_id = (log_id.leader_id.term << 40) + log_id.index;
                 ChangeMembers::AddNodes([(node_id, BasicNode::new(address))].into())
             }

@@ -53,7 +53,7 @@ pub struct Session {
     pub required_log_id: Mutex<Option<LogId>>,
     pub has_caught_up: AtomicBool,
     pub membership_lock: tokio::sync::Mutex<()>,
-    /// Set once this node, as the leader, has raised the command version as far as the members allow.
+    /// Set once this node, as the leader, has raised the command version.
     pub initial_version_raise: tokio::sync::OnceCell<()>,
 }
 

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::NodeValues;
-use crate::command_version::get_supported_version;
 use crate::manifest::HolderStatus;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::{LogId, StoredMembership, Vote, list_addresses, list_voter_addresses};
@@ -121,11 +120,8 @@ pub struct PeerStatus {
     pub loss: Option<Loss>,
     /// After the loss of a log, the last entry that this node can have acknowledged, if that is known.
     pub lost_log_id: Option<LogId>,
-    pub command_version: u32,
     pub has_restored_copies: bool,
-    /// `None` from version 0.2.
-    #[serde(default)]
-    pub holder_status: Option<HolderStatus>,
+    pub holder_status: HolderStatus,
     pub cluster_id: Option<u64>,
     /// Set while the node acts as the leader.
     pub leader_identity: Option<Identity>,
@@ -221,9 +217,8 @@ impl Node {
             unreachable_addresses,
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
-            command_version: get_supported_version(),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
-            holder_status: Some(self.holder_status.lock().clone()),
+            holder_status: self.holder_status.lock().clone(),
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),

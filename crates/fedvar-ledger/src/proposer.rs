@@ -21,7 +21,6 @@ const MAX_QUEUE_SIZE: usize = 128 << 20;
 const MAX_BATCH_SIZE: usize = 512 << 10;
 /// A larger command is staged in parts of this size, because every later commit waits for the transfer of an entry.
 const COMMAND_PART_SIZE: usize = 1 << 20;
-const STAGING_COMMAND_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Propose(Proposal);
@@ -73,18 +72,13 @@ pub fn create_proposal_queue() -> (ProposalQueue, ProposalReceiver) {
 impl Node {
     /// Returns when the leader has applied `command`. This node may apply it later.
     pub async fn commit_command(&self, command: Command) -> LedgerResult<Committed> {
-        self.check_command_version(command.get_version())?;
         let size = command.estimate_size();
         if size > MAX_COMMAND_SIZE {
             let message = format!("ledger entry size {size} exceeds the limit of {MAX_COMMAND_SIZE} bytes");
             return Err(LedgerError::InvalidRequest(message));
         }
         match command {
-            Command::ChangeManifest(change)
-                if size > COMMAND_PART_SIZE && self.get_command_version() >= STAGING_COMMAND_VERSION =>
-            {
-                Box::pin(self.commit_in_parts(change)).await
-            }
+            Command::ChangeManifest(change) if size > COMMAND_PART_SIZE => Box::pin(self.commit_in_parts(change)).await,
             command => self.commit_in_one_entry(command).await,
         }
     }

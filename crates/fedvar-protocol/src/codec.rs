@@ -64,20 +64,22 @@ pub fn decode_named<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decode
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
-    /// The fastest. A type can gain fields that are marked with [`crate::version::AddedIn`], and variants at its end.
+    /// The fastest. A type can gain only variants at its end.
     Compact,
     /// A type can gain and lose fields.
     Named,
 }
 
 impl Encoding {
-    /// Returns `None` if `value` sets a field that the current protocol version lacks.
-    pub fn encode_after<T: Serialize + ?Sized>(self, mut prefix: Vec<u8>, value: &T) -> Option<Vec<u8>> {
-        let is_encoded = match self {
-            Self::Compact => postcard::to_extend(value, &mut prefix).is_ok(),
-            Self::Named => rmp_serde::encode::write_named(&mut prefix, value).is_ok(),
-        };
-        is_encoded.then_some(prefix)
+    /// Returns `prefix` followed by the encoding of `value`.
+    pub fn encode_after<T: Serialize + ?Sized>(self, mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
+        match self {
+            Self::Compact => encode_after(prefix, value),
+            Self::Named => {
+                rmp_serde::encode::write_named(&mut prefix, value).expect("writing to a vector cannot fail");
+                prefix
+            }
+        }
     }
 
     pub fn decode<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Result<T, DecodeError> {

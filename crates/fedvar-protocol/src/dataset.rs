@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::request_order::RequestArrival;
-use crate::version::AddedIn;
 use crate::{Digest, Name};
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
@@ -215,11 +214,11 @@ pub struct DatasetFiles {
     #[serde(default)]
     pub registration_record: Bytes,
     /// Of the request that registered the dataset. Workers do not get it.
-    #[serde(default, with = "AddedIn::<3>")]
+    #[serde(default)]
     pub arrival: Option<RequestArrival>,
     /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig. A dataset
     /// of files has only the links that stand for ranges or whole contigs.
-    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
+    #[serde(default)]
     pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }
 

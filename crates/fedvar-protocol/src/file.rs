@@ -159,7 +159,7 @@ pub struct FileContig {
     #[serde(default)]
     pub moved_region: Option<PseudoautosomalRegion>,
     /// The breakends whose mates have no record in the file, or whose junctions are longer than `left_margin`.
-    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
+    #[serde(default)]
     pub breakend_links: Box<[BreakendLink]>,
 }
 

@@ -29,6 +29,4 @@ mod task_error;
 mod task_list;
 pub mod tuning;
 
-pub use fedvar_evaluate::version;
-
 pub use fedvar_genome::{Digest, Name};

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
 pub use crate::task_error::{DataFailure, SiteFailure, SizeFailure, TaskError, WorkerFailure};
-use crate::version::{AddedIn, OmittedBefore};
 use fedvar_evaluate::{CombinedPeople, SetOperation};
 pub use fedvar_evaluate::{
     EvaluationOptions, Lookup, LookupResult, LookupResults, Operation, RegionAnswer, Selection, TaskAnswer,
@@ -85,7 +84,6 @@ pub struct TaskSpec {
     /// The query has no other task for the dataset, so a region's answer can have numbers of people in place of sets.
     pub is_only_task: bool,
     /// For `combine`: how [`TaskOutput::combined_people`] joins the people of the lookups.
-    #[serde(with = "AddedIn::<3>")]
     pub set_operation: Option<SetOperation>,
 }
 
@@ -103,9 +101,7 @@ pub struct TaskOutput {
     /// The age of the oldest confirmation by the site on which data from memory rests.
     pub data_age_ms: u64,
     /// For [`TaskSpec::set_operation`], by group. Empty if the dataset lacks the contig.
-    #[serde(with = "AddedIn::<3>")]
     pub combined_people: Vec<CombinedPeople>,
     /// For each of [`PeopleQuery::conditions`], the ascending indexes of the values that nobody in the dataset has.
-    #[serde(with = "OmittedBefore::<3>")]
     pub unknown_value_indexes: Vec<Vec<usize>>,
 }

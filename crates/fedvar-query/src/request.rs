@@ -167,7 +167,7 @@ pub(crate) fn decode_versioned(bytes: &[u8]) -> Result<StoredRequest, QueryError
     })
 }
 
-/// Appends the catalog version of a running query's first plan. Version 0.2 cannot decode the result.
+/// Appends the catalog version of a running query's first plan.
 pub(crate) fn append_catalog_version(encoded_request: &[u8], catalog_version: u64) -> Bytes {
     codec::encode_after(encoded_request.to_vec(), &catalog_version).into()
 }

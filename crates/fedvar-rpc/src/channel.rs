@@ -27,29 +27,30 @@ struct Session {
     sender: FrameSender,
     calls: Arc<CallTable>,
     next_call_id: AtomicU64,
-    /// The protocol version that the handshake negotiates.
-    version: Shared<oneshot::Receiver<u32>>,
+    /// Resolves when the handshake has succeeded.
+    handshake: Shared<oneshot::Receiver<()>>,
 }
 
 impl Session {
     fn start(channel: &ChannelState) -> Arc<Self> {
-        let ((sender, queue), (version_sender, version)) = (create_frame_queue(), oneshot::channel());
+        let ((sender, queue), (handshake_sender, handshake)) = (create_frame_queue(), oneshot::channel());
         let calls = Arc::new(Mutex::new(Ok(BTreeMap::new())));
-        let session = Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0), version: version.shared() };
+        let session =
+            Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0), handshake: handshake.shared() };
         let destination = channel.destination.clone();
         channel.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {
-            // The sender outlives the connection, so that a call that waits for the version finds the error.
-            let mut version_sender = Some(version_sender);
-            let error = destination.run_connection(queue, &calls, &mut version_sender).await;
+            // The sender outlives the connection, so that a call that waits for the handshake finds the error.
+            let mut handshake_sender = Some(handshake_sender);
+            let error = destination.run_connection(queue, &calls, &mut handshake_sender).await;
             *calls.lock() = Err(error);
         });
         Arc::new(session)
     }
 
-    async fn wait_for_version(&self) -> Result<u32, RpcError> {
-        match self.version.peek() {
-            Some(Ok(version)) => Ok(*version),
-            _ => self.version.clone().await.map_err(|_| self.get_error()),
+    async fn wait_for_handshake(&self) -> Result<(), RpcError> {
+        match self.handshake.peek() {
+            Some(Ok(())) => Ok(()),
+            _ => self.handshake.clone().await.map_err(|_| self.get_error()),
         }
     }
 
@@ -76,7 +77,7 @@ impl Destination {
         self,
         queue: FrameQueue,
         calls: &CallTable,
-        version_sender: &mut Option<oneshot::Sender<u32>>,
+        handshake_sender: &mut Option<oneshot::Sender<()>>,
     ) -> RpcError {
         let Self { address, node_id, lane, connector, local_node } = self;
         let connect = async {
@@ -88,7 +89,7 @@ impl Destination {
             Err(error) => return RpcError::Connect { address, cause: error.to_string() },
         };
         let exchange = async {
-            let _ = version_sender.take().map(|sender| sender.send(local_node.negotiate_version(&peer)));
+            let _ = handshake_sender.take().map(|sender| sender.send(()));
             exchange_frames(socket, queue, |frame| deliver_frame(calls, frame)).await
         };
         tokio::select! {
@@ -145,20 +146,13 @@ impl Channel {
     /// Queues `request`, after connecting if necessary.
     pub async fn open_stream<M: Method>(&self, request: &M) -> Result<ResponseStream<M>, RpcError> {
         let session = self.get_session();
-        let version = session.wait_for_version().await?;
+        session.wait_for_handshake().await?;
         let call_id = session.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = EncodedFrame::from_request(version, call_id, request)?;
+        let frame = EncodedFrame::from_request(call_id, request)?;
         let (sender, receiver) = mpsc::unbounded_channel();
         session.calls.lock().as_mut().map_err(|error| error.clone())?.insert(call_id, sender);
-        let stream = ResponseStream {
-            session,
-            version,
-            call_id,
-            receiver,
-            consumed_size: 0,
-            has_ended: false,
-            method: PhantomData,
-        };
+        let stream =
+            ResponseStream { session, call_id, receiver, consumed_size: 0, has_ended: false, method: PhantomData };
         stream.session.sender.send_frame(frame).await;
         Ok(stream)
     }
@@ -173,7 +167,6 @@ impl Channel {
 /// The responses of one call. Dropping the stream before its end cancels the handler.
 pub struct ResponseStream<M> {
     session: Arc<Session>,
-    version: u32,
     call_id: u64,
     receiver: mpsc::UnboundedReceiver<Frame>,
     consumed_size: u32,
@@ -198,7 +191,7 @@ impl<M: Method> ResponseStream<M> {
             FrameKind::Reply => {}
             _ => return Some(Err(codec::decode(&frame.body).map_or_else(RpcError::from, RpcError::Remote))),
         }
-        Some(decode_message::<M, _>(self.version, &frame.body))
+        Some(decode_message::<M, _>(&frame.body))
     }
 
     fn return_credit(&mut self, body_size: usize) {

@@ -18,8 +18,6 @@ pub enum RpcError {
     /// The peer does not know the method, cannot decode the request, or panicked.
     #[error("the node failed the call: {0}")]
     Remote(String),
-    #[error("the message sets a field that protocol version {0} lacks; upgrade the older node")]
-    Unsupported(u32),
     #[error("message size {0} exceeds the limit of {MAX_MESSAGE_SIZE} bytes")]
     TooLarge(usize),
     #[error(transparent)]

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use fedvar_protocol::codec;
-use fedvar_protocol::version::run_with_version;
 use futures::StreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -57,48 +56,35 @@ pub(crate) struct Frame {
     pub body: Bytes,
 }
 
-fn encode_message<M: Method>(version: u32, header: Vec<u8>, message: &impl Serialize) -> Result<Vec<u8>, RpcError> {
-    run_with_version(version, || M::ENCODING.encode_after(header, message)).ok_or(RpcError::Unsupported(version))
-}
-
-pub(crate) fn decode_message<M: Method, T: DeserializeOwned>(version: u32, body: &[u8]) -> Result<T, RpcError> {
-    Ok(run_with_version(version, || M::ENCODING.decode(body))?)
+pub(crate) fn decode_message<M: Method, T: DeserializeOwned>(body: &[u8]) -> Result<T, RpcError> {
+    Ok(M::ENCODING.decode(body)?)
 }
 
 pub(crate) struct EncodedFrame(Vec<u8>);
 
 impl EncodedFrame {
     pub fn new(call_id: u64, kind: FrameKind, body: &(impl Serialize + ?Sized)) -> Result<Self, RpcError> {
-        Self::build(call_id, kind, |header| Ok(codec::encode_after(header, body)))
+        Self::build(call_id, kind, |header| codec::encode_after(header, body))
     }
 
-    pub fn from_request<M: Method>(version: u32, call_id: u64, request: &M) -> Result<Self, RpcError> {
+    pub fn from_request<M: Method>(call_id: u64, request: &M) -> Result<Self, RpcError> {
         Self::build(call_id, FrameKind::Request, |mut header| {
             header.push(M::NAME.len() as u8);
             header.extend(M::NAME.as_bytes());
-            encode_message::<M>(version, header, request)
+            M::ENCODING.encode_after(header, request)
         })
     }
 
-    pub fn from_response<M: Method>(
-        version: u32,
-        call_id: u64,
-        kind: FrameKind,
-        response: &M::Response,
-    ) -> Result<Self, RpcError> {
-        Self::build(call_id, kind, |header| encode_message::<M>(version, header, response))
+    pub fn from_response<M: Method>(call_id: u64, kind: FrameKind, response: &M::Response) -> Result<Self, RpcError> {
+        Self::build(call_id, kind, |header| M::ENCODING.encode_after(header, response))
     }
 
-    fn build(
-        call_id: u64,
-        kind: FrameKind,
-        append_body: impl FnOnce(Vec<u8>) -> Result<Vec<u8>, RpcError>,
-    ) -> Result<Self, RpcError> {
+    fn build(call_id: u64, kind: FrameKind, append_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Result<Self, RpcError> {
         let mut header = Vec::with_capacity(256);
         header.extend([0; LENGTH_SIZE]);
         header.extend(call_id.to_be_bytes());
         header.push(kind as u8);
-        let mut frame = Self(append_body(header)?);
+        let mut frame = Self(append_body(header));
         let body_size = frame.body_size();
         if body_size > MAX_MESSAGE_SIZE {
             return Err(RpcError::TooLarge(body_size));

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_protocol::codec::{self, Encoding};
-use fedvar_protocol::version::PROTOCOL_VERSION;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,8 +14,8 @@ use tokio::time::Instant;
 
 use crate::{Method, Socket};
 
-/// The first version with a handshake.
-const FIRST_PROTOCOL_VERSION: u32 = 2;
+/// Increases with each release that changes a message. Nodes of different versions refuse each other.
+pub const PROTOCOL_VERSION: u32 = 4;
 const MAGIC: &[u8; 6] = b"fedvar";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -26,6 +25,7 @@ const MAX_LOGGED_REFUSAL_COUNT: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
     pub protocol_version: u32,
+    /// Equals `protocol_version`. A node of fedvar 0.3 needs it to refuse the connection, and to log why.
     pub min_protocol_version: u32,
     pub program_version: String,
     /// `None` until the node has joined a cluster.
@@ -40,7 +40,7 @@ pub struct Greeting {
 pub enum Incompatibility {
     #[error(
         "it runs fedvar {program_version} with protocol version {protocol_version}, which is incompatible with \
-         protocol version {local_version}; upgrade the older node, one release at a time"
+         protocol version {local_version}; stop all nodes, and start them on the same release"
     )]
     Version { program_version: String, protocol_version: u32, local_version: u32 },
     #[error("it belongs to another cluster ({actual_id:016x}, not {expected_id:016x})")]
@@ -90,7 +90,7 @@ impl LocalNode {
     pub fn create_greeting(&self) -> Greeting {
         Greeting {
             protocol_version: self.protocol_version,
-            min_protocol_version: self.get_min_version(),
+            min_protocol_version: self.protocol_version,
             program_version: match fedvar_faults::get_version_offset() {
                 0 => env!("CARGO_PKG_VERSION").into(),
                 offset => format!("{}+{offset}", env!("CARGO_PKG_VERSION")),
@@ -115,21 +115,13 @@ impl LocalNode {
             socket.read_exact(&mut body).await?;
             codec::decode_named(&body).map_err(io::Error::other)
         };
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange).await?.map_err(|error| {
-            io::Error::other(format!("the peer sent no greeting ({error}); if it runs fedvar 0.1, upgrade it"))
-        })
-    }
-
-    fn get_min_version(&self) -> u32 {
-        FIRST_PROTOCOL_VERSION.max(self.protocol_version - 1)
-    }
-
-    pub(crate) fn negotiate_version(&self, peer: &Greeting) -> u32 {
-        self.protocol_version.min(peer.protocol_version)
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange)
+            .await?
+            .map_err(|error| io::Error::other(format!("the peer sent no greeting ({error})")))
     }
 
     fn check_peer(&self, peer: &Greeting, expected_node_id: Option<u64>) -> Result<(), Incompatibility> {
-        if self.negotiate_version(peer) < self.get_min_version().max(peer.min_protocol_version) {
+        if peer.protocol_version != self.protocol_version {
             let Greeting { program_version, protocol_version, .. } = peer.clone();
             let local_version = self.protocol_version;
             return Err(Incompatibility::Version { program_version, protocol_version, local_version });

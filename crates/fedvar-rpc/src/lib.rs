@@ -23,7 +23,7 @@ pub use channel::{Channel, ResponseStream};
 pub use error::RpcError;
 pub use fedvar_protocol::method::Method;
 pub use frame::MAX_MESSAGE_SIZE;
-pub use handshake::{FetchGreeting, Greeting, Incompatibility, LocalNode};
+pub use handshake::{FetchGreeting, Greeting, Incompatibility, LocalNode, PROTOCOL_VERSION};
 pub use repoll::repoll_when_woken;
 pub use router::{ResponseSender, Router};
 pub use runtimes::Runtimes;

@@ -25,8 +25,6 @@ type Handler = Arc<dyn Fn(Bytes, Arc<Call>) -> BoxFuture<'static, Result<Encoded
 
 struct Call {
     id: u64,
-    /// The protocol version of the connection.
-    version: u32,
     sender: FrameSender,
     window: Semaphore,
     /// Set when a response could not be sent, so that the stream does not end normally.
@@ -46,14 +44,9 @@ impl<M> Clone for ResponseSender<M> {
 }
 
 impl<M: Method> ResponseSender<M> {
-    /// Returns the protocol version of the caller's connection.
-    pub fn get_protocol_version(&self) -> u32 {
-        self.call.version
-    }
-
     /// Waits while the caller is more than the stream window behind. Fails once the call has ended.
     pub async fn send(&self, response: &M::Response) -> Result<(), RpcError> {
-        let frame = EncodedFrame::from_response::<M>(self.call.version, self.call.id, FrameKind::Item, response)
+        let frame = EncodedFrame::from_response::<M>(self.call.id, FrameKind::Item, response)
             .map_err(|error| self.call.error.get_or_init(|| error).clone())?;
         let credit = self.call.window.acquire_many(compute_window_cost(frame.body_size())).await;
         credit.map_err(|_| RpcError::Disconnected("the call has ended".into()))?.forget();
@@ -90,9 +83,7 @@ impl Router {
         F: Future<Output = M::Response> + Send + 'static,
     {
         self.add_method(move |request, call| {
-            handler(request).map(move |response| {
-                EncodedFrame::from_response::<M>(call.version, call.id, FrameKind::Reply, &response)
-            })
+            handler(request).map(move |response| EncodedFrame::from_response::<M>(call.id, FrameKind::Reply, &response))
         })
     }
 
@@ -115,7 +106,7 @@ impl Router {
     where
         F: Future<Output = Result<EncodedFrame, RpcError>> + Send + 'static,
     {
-        let handler: Handler = Arc::new(move |body, call| match decode_message::<M, M>(call.version, &body) {
+        let handler: Handler = Arc::new(move |body, call| match decode_message::<M, M>(&body) {
             Ok(request) => handler(request, call).boxed(),
             Err(error) => std::future::ready(Err(error)).boxed(),
         });
@@ -143,15 +134,15 @@ impl Router {
         tokio::select! {
             biased;
             incompatibility = local_node.wait_until_incompatible(&peer, None) => Err(io::Error::other(incompatibility)),
-            () = self.serve_calls(local_node.negotiate_version(&peer), socket) => Ok(()),
+            () = self.serve_calls( socket) => Ok(()),
         }
     }
 
-    async fn serve_calls(&self, version: u32, socket: impl Socket) {
+    async fn serve_calls(&self, socket: impl Socket) {
         let (sender, queue) = create_frame_queue();
         let open_calls = Arc::new(OpenCalls::default());
         let error = exchange_frames(socket, queue, |frame| match frame.kind {
-            FrameKind::Request => self.start_call(version, frame, sender.clone(), &open_calls),
+            FrameKind::Request => self.start_call(frame, sender.clone(), &open_calls),
             FrameKind::Credit => {
                 if let (Some(open_call), Ok(size)) =
                     (open_calls.lock().get(&frame.call_id), codec::decode::<u32>(&frame.body))
@@ -165,7 +156,7 @@ impl Router {
         tracing::debug!(%error, "node connection closed");
     }
 
-    fn start_call(&self, version: u32, frame: Frame, sender: FrameSender, open_calls: &Arc<OpenCalls>) {
+    fn start_call(&self, frame: Frame, sender: FrameSender, open_calls: &Arc<OpenCalls>) {
         let Frame { call_id, mut body, .. } = frame;
         let name_length = usize::from(body.try_get_u8().unwrap_or_default());
         let name = body.split_to(name_length.min(body.len()));
@@ -174,7 +165,7 @@ impl Router {
             return sender.send_control(call_id, FrameKind::Error, &format!("unknown method {name:?}"));
         };
         let window = Semaphore::new(STREAM_WINDOW_SIZE as usize);
-        let call = Arc::new(Call { id: call_id, version, sender, window, error: OnceLock::new() });
+        let call = Arc::new(Call { id: call_id, sender, window, error: OnceLock::new() });
         let run_call = {
             let (call, open_calls) = (call.clone(), Arc::downgrade(open_calls));
             async move {

@@ -3,7 +3,6 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fedvar_protocol::codec::Encoding;
-use fedvar_protocol::version::{AddedIn, PROTOCOL_VERSION};
 use fedvar_rpc::*;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -227,50 +226,14 @@ async fn request_for_one_node_does_not_reach_another() {
 }
 
 #[tokio::test]
-async fn nodes_refuse_each_other_if_their_versions_are_not_adjacent() {
+async fn nodes_refuse_each_other_if_their_versions_differ() {
     let create_transport = |offset| Transport::plain().with_protocol_version(PROTOCOL_VERSION + offset);
-    for (client_offset, server_offset) in [(0, 2), (2, 0)] {
+    for (client_offset, server_offset) in [(0, 1), (1, 0)] {
         let router = create_router(Arc::default());
         let (channel, _task) = start_server(&create_transport(server_offset), "127.0.0.1:0", router).await;
         let channel = create_transport(client_offset).get_channel(channel.address(), Lane::Control);
         let message = channel.call(&Divide(6, 2)).await.unwrap_err().to_string();
         let expected = format!("with protocol version {}, which is incompatible", PROTOCOL_VERSION + server_offset);
-        assert!(message.contains(&expected) && message.contains("upgrade the older node"), "{message}");
+        assert!(message.contains(&expected) && message.contains("the same release"), "{message}");
     }
-}
-
-#[tokio::test]
-async fn compact_message_can_gain_a_field_that_is_never_ignored() {
-    const NEXT_VERSION: u32 = PROTOCOL_VERSION + 1;
-    #[derive(Serialize, Deserialize)]
-    struct Echo<T>(Vec<T>);
-    impl<T: Serialize + serde::de::DeserializeOwned + Send + Sync + 'static> Method for Echo<T> {
-        const NAME: &str = "echo";
-        type Response = Vec<T>;
-    }
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-    struct Older {
-        count: u32,
-    }
-    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-    struct Newer {
-        #[serde(with = "AddedIn::<NEXT_VERSION>")]
-        limit: Option<u32>,
-        count: u32,
-    }
-    let (older, newer) = (Transport::plain(), Transport::plain().with_protocol_version(NEXT_VERSION));
-    let router = Router::new().add_unary(|Echo::<Older>(items)| async move { items });
-    let (older_to_older, _task) = start_server(&older, "127.0.0.1:0", router).await;
-    let router = Router::new().add_unary(|Echo::<Newer>(items)| async move { items });
-    let (newer_to_newer, _task) = start_server(&newer, "127.0.0.1:0", router).await;
-    let older_to_newer = older.get_channel(newer_to_newer.address(), Lane::Control);
-    let newer_to_older = newer.get_channel(older_to_older.address(), Lane::Control);
-
-    let items = vec![Older { count: 2 }; 3];
-    assert_eq!(older_to_newer.call(&Echo(items.clone())).await.unwrap(), items);
-    let items = vec![Newer { limit: None, count: 2 }; 3];
-    assert_eq!(newer_to_older.call(&Echo(items.clone())).await.unwrap(), items);
-    let items = vec![Newer { limit: Some(1), count: 2 }; 3];
-    assert_eq!(newer_to_newer.call(&Echo(items.clone())).await.unwrap(), items);
-    assert!(matches!(newer_to_older.call(&Echo(items)).await, Err(RpcError::Unsupported(PROTOCOL_VERSION))));
 }

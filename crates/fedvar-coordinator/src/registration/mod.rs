@@ -283,7 +283,7 @@ pub async fn register_dataset(
         site: site.clone(),
         assembly: assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
-        open_attempt_count: state.ledger.has_command_version(3).into(),
+        open_attempt_count: 1,
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());

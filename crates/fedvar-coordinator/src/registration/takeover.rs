@@ -116,8 +116,7 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
     let registration = Arc::new(Registration {
         arrival,
         attempt: attempt.id,
-        // A coordinator of version 0.2 would drop the count from its copy of the catalog.
-        open_attempt_count: previous.open_attempt_count + u32::from(state.ledger.has_command_version(3)),
+        open_attempt_count: previous.open_attempt_count + 1,
         site: previous.site.clone(),
         assembly: previous.assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.to_owned() },

@@ -121,8 +121,6 @@ impl AuditReader {
         site_ids: &BTreeMap<u32, Name>,
     ) -> ApiResult<AuditEntry> {
         let mut query = decode_request(request)?;
-        // The command line of version 0.2 fails on this field.
-        query.skipped_sites = None;
         let [variant_count, region_count] = [&query.variants, &query.regions].map(|list| list.as_ref().map(Vec::len));
         if !self.shows_lists {
             (query.variants, query.regions) = (None, None);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_LOCATION, CONTENT_TYPE, USER_AGENT};
+use axum::http::header::{CONTENT_LOCATION, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::json::{encode_document, encode_page};
 use fedvar_api::listing::QueryList;
-use fedvar_api::query::{QueryDocument, QueryRequest, QueryResult, QueryState, RecordPage};
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
 use fedvar_query::QuerySubmission;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -73,30 +73,10 @@ fn build_json_response(status: StatusCode, body: serde_json::Result<Vec<u8>>) ->
     Ok((status, [(CONTENT_TYPE, "application/json")], body.map_err(ApiError::internal)?).into_response())
 }
 
-/// The form of a document that the client can decode.
-struct DocumentEncoder {
-    /// The command line of version 0.2 sends no `User-Agent`, and fails on an unknown verdict reason or request field.
-    accepts_new_reasons: bool,
-}
-
-impl FromRequestParts<SharedState> for DocumentEncoder {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &SharedState) -> ApiResult<Self> {
-        Ok(Self { accepts_new_reasons: parts.headers.contains_key(USER_AGENT) })
-    }
-}
-
-impl DocumentEncoder {
-    fn build_response(&self, mut document: QueryDocument) -> ApiResult<Response> {
-        if !self.accepts_new_reasons {
-            document.result.iter_mut().chain(&mut document.interim).for_each(QueryResult::replace_new_reasons);
-            document.query.skipped_sites = None;
-        }
-        let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
-        let path = format!("/v1/queries/{}", document.id);
-        Ok(([(CONTENT_LOCATION, path)], build_json_response(status, encode_document(document))?).into_response())
-    }
+fn build_document_response(document: QueryDocument) -> ApiResult<Response> {
+    let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let path = format!("/v1/queries/{}", document.id);
+    Ok(([(CONTENT_LOCATION, path)], build_json_response(status, encode_document(document))?).into_response())
 }
 
 /// Submit a query
@@ -109,19 +89,14 @@ async fn submit_query(
     State(state): State<SharedState>,
     provisional: ProvisionalCaller,
     Parameters(parameters): Parameters<WaitParameters>,
-    encoder: DocumentEncoder,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
-    // A coordinator of version 0.2 could neither show nor take over the stored request.
-    if request.skipped_sites.is_some() && !state.ledger.has_command_version(3) {
-        return Err(ApiError::malformed("skipped_sites requires version 0.3 or later on every coordinator"));
-    }
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-    encoder.build_response(provisional.submit_query(&state, submission).await?)
+    build_document_response(provisional.submit_query(&state, submission).await?)
 }
 
 /// Get a query (its owner or an admin)
@@ -133,7 +108,6 @@ async fn get_query(
     caller: Caller,
     PathId(id): PathId,
     Parameters(parameters): Parameters<WaitParameters>,
-    encoder: DocumentEncoder,
 ) -> ApiResult<Response> {
     let _reservation = state.wait_budget.reserve(caller.principal.user.clone(), 1)?;
     let read_query = |wait| state.engine.get_query(&id, &caller.principal, wait);
@@ -141,20 +115,15 @@ async fn get_query(
         Some(document) => document,
         None => read_query(Duration::ZERO).await,
     };
-    encoder.build_response(document?)
+    build_document_response(document?)
 }
 
 /// Cancel a query (its owner or an admin)
 #[utoipa::path(delete, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
     responses((status = OK, description = "The terminal state, which is unchanged if the query had ended",
         body = QueryDocument)))]
-async fn cancel_query(
-    State(state): State<SharedState>,
-    caller: Caller,
-    PathId(id): PathId,
-    encoder: DocumentEncoder,
-) -> ApiResult<Response> {
-    encoder.build_response(state.engine.cancel_query(&id, &caller.principal).await?)
+async fn cancel_query(State(state): State<SharedState>, caller: Caller, PathId(id): PathId) -> ApiResult<Response> {
+    build_document_response(state.engine.cancel_query(&id, &caller.principal).await?)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -213,8 +182,6 @@ async fn list_queries(
     Parameters(parameters): Parameters<ListParameters>,
 ) -> ApiResult<Json<QueryList>> {
     let limit = check_range("limit", parameters.limit.unwrap_or(100), 1..=1_000)?;
-    let mut list = state.engine.list_queries(&caller.principal, parameters.cursor.as_deref(), limit as usize).await?;
-    // The command line of version 0.2 fails on this field.
-    list.queries.iter_mut().for_each(|entry| entry.query.skipped_sites = None);
+    let list = state.engine.list_queries(&caller.principal, parameters.cursor.as_deref(), limit as usize).await?;
     Ok(Json(list))
 }

@@ -26,7 +26,7 @@ pub struct HolderStatus {
     pub is_directory_unreadable: bool,
     /// The segments whose copies were written without frames that no holder could read.
     pub incomplete_segments: BTreeSet<SegmentId>,
-    /// No unreported extra copy has a frame of these sites. `None` from version 0.2, which makes no such copies.
+    /// No unreported extra copy has a frame of these sites. `None` before the first inventory.
     pub checked_erased_sites: Option<BitSet>,
     /// The files of its Raft log can hold results of format 1.
     pub has_format_1_log: bool,
@@ -105,9 +105,8 @@ impl Ledger {
         );
         let mut restored_members = BTreeSet::from_iter(self.has_restored_copies().then(|| node.address.clone()));
         for (address, peer) in node.peers.lock().iter() {
-            let default_status = HolderStatus { has_reported_copies: peer.is_ready, ..Default::default() };
             if !peer.is_disk_hung {
-                reporting_members.insert(address.clone(), peer.holder_status.clone().unwrap_or(default_status));
+                reporting_members.insert(address.clone(), peer.holder_status.clone());
             }
             restored_members.extend(peer.has_restored_copies.then(|| address.clone()));
             live_members.insert(address.clone());

@@ -70,7 +70,7 @@ pub struct Progress {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Registry {
     pub membership: StoredMembership,
-    /// The address of every present and former member. Version 0.2 requires the field.
+    /// The address of every present and former member.
     pub known_addresses: BTreeSet<String>,
     /// The bit of each site, by its ID and incarnation, in a [`BitSet`]. Numbers are never reused.
     pub site_numbers: BTreeMap<(Name, u64), u32>,

@@ -145,15 +145,6 @@ async fn slow_disks_keep_their_leader_and_elect_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_cluster_has_the_latest_command_version_at_its_first_request() {
-    for node_count in [1, 3, 5] {
-        let cluster = Cluster::start(node_count, LedgerConfig::default()).await;
-        assert!((0..node_count).all(|node_index| cluster[node_index].has_command_version(3)));
-        assert!(!cluster[0].has_command_version(4));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn node_below_the_free_space_limit_receives_a_snapshot() {
     let cluster = Cluster::start(3, create_short_log_config()).await;
     let leader = cluster.find_leader().await;

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Site;
 use crate::file::ObjectVersion;
 use crate::method::Method;
-use crate::version::OmittedBefore;
 
 /// Reads a few bytes of each object, one request at a time. Unary; served by workers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,7 +16,6 @@ pub struct CheckSite {
     /// Paths, each with its registered version if it has one.
     pub objects: Vec<(String, Option<ObjectVersion>)>,
     /// The URL is not at the site's registered server, and one request is reserved there, so no permit is needed.
-    #[serde(with = "OmittedBefore::<3>")]
     pub is_reserved: bool,
 }
 

@@ -117,9 +117,7 @@ impl QueryEngine {
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let plan = self.plan_query(&stored_request, &catalog).await?;
         drop(planning_permit);
-        // A coordinator of version 0.2 would refuse the repetition of a redacted request.
-        let redacted_entries =
-            if self.0.ledger.has_command_version(3) { &plan.target.redacted_entries[..] } else { &[] };
+        let redacted_entries = &plan.target.redacted_entries;
         let user = stored_request.principal.user.clone();
         let encoded_request = encode_redacted(&stored_request, redacted_entries);
         // The result keeps the text of redacted entries.
@@ -180,9 +178,7 @@ impl QueryEngine {
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
             let (engine, mut submission) = (self.clone(), uncommitted.build_submission());
-            if self.0.ledger.has_command_version(3) {
-                submission.request = append_catalog_version(&submission.request, catalog.version);
-            }
+            submission.request = append_catalog_version(&submission.request, catalog.version);
             let (record_sender, record_receiver) = oneshot::channel();
             // The task outlives the request, so a client that disconnects cannot orphan a committed query.
             tokio::spawn(async move {

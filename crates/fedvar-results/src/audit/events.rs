@@ -17,8 +17,6 @@ use crate::segment::batch::PlainFrames;
 use crate::segment::frame::FrameKind;
 use crate::store::{ResultStore, Store};
 
-/// The command version of [`ManifestCommand::ChangeEvents`].
-const COMMAND_VERSION: u32 = 3;
 /// After this time, an event is committed to the manifest instead.
 const SEGMENT_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A provisional event of this age is moved to a segment. It exceeds the longest `wait` of a request.
@@ -101,19 +99,11 @@ impl Store {
 }
 
 impl ResultStore {
-    /// Returns whether every coordinator supports events in the manifest.
-    pub fn supports_pending_events(&self) -> bool {
-        self.store.ledger.has_command_version(COMMAND_VERSION)
-    }
-
-    /// Records an action that has not ended. Returns `None`, and records nothing, during an upgrade from version 0.2.
-    pub async fn record_provisional_event(&self, draft: &EventDraft) -> LedgerResult<Option<QueryId>> {
-        if !self.supports_pending_events() {
-            return Ok(None);
-        }
+    /// Records an action that has not ended.
+    pub async fn record_provisional_event(&self, draft: &EventDraft) -> LedgerResult<QueryId> {
         let event = self.store.create_event(draft, true);
         let id = event.id;
-        self.store.add_pending_event(event, draft).await.map(|()| Some(id))
+        self.store.add_pending_event(event, draft).await.map(|()| id)
     }
 
     /// Removes the provisional event of an action that was refused.
@@ -125,9 +115,6 @@ impl ResultStore {
     pub async fn record_event(&self, draft: &EventDraft) -> LedgerResult<()> {
         let (store, event) = (&self.store, self.store.create_event(draft, false));
         let write = store.write_events(vec![event.clone()]);
-        if !self.supports_pending_events() {
-            return write.await;
-        }
         if !matches!(timeout(SEGMENT_WRITE_TIMEOUT, write).await, Ok(Ok(()))) {
             return store.add_pending_event(event, draft).await;
         }

@@ -37,11 +37,8 @@ impl Store {
         MIN_RESERVE_MIB + (file_size >> 20) / 2
     }
 
-    /// Before command version 3, an extra copy could not be evicted.
     pub(super) fn has_space_for_extra_copies(&self) -> bool {
-        self.tuning.makes_extra_copies
-            && self.ledger.has_command_version(3)
-            && self.ledger.compute_disk_shortage(self.compute_reserve_mib()) == 0
+        self.tuning.makes_extra_copies && self.ledger.compute_disk_shortage(self.compute_reserve_mib()) == 0
     }
 
     /// Frees space up to half of the reserve, which is too little for a new extra copy.
@@ -50,7 +47,7 @@ impl Store {
     pub(super) async fn evict_extra_copies(&self) -> LedgerResult<()> {
         let mut shortage = self.ledger.compute_disk_shortage(self.compute_reserve_mib() / 2);
         let (address, topology) = (self.ledger.get_rpc_address(), self.ledger.get_topology());
-        if shortage == 0 || !topology.voters.contains(address) || !self.ledger.has_command_version(3) {
+        if shortage == 0 || !topology.voters.contains(address) {
             return Ok(());
         }
         let mut candidates = Vec::from_iter(self.list_segments());

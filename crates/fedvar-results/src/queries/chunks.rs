@@ -218,7 +218,6 @@ impl ChunkWriter {
                 frames
             };
             let frames = store.local.run_computation(encode).await?;
-            let query_id = query_id.filter(|_| store.ledger.has_command_version(3));
             let frames = RowFrames { frames, query_id, executor: store.ledger.get_executor_id(), owner };
             let result = store.get_writer(SegmentKind::Rows).write_frames(frames).await;
             let locations = result

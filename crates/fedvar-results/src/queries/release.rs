@@ -31,12 +31,8 @@ impl ResultStore {
         let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
         let mut frames = vec![(location, location.size + stored.added_chunk_size)];
         frames.extend(stored.own_chunks.iter().map(|location| (*location, location.size)));
-        let key = stored
-            .key_hash
-            .filter(|_| self.store.ledger.has_command_version(3))
-            .map(|hash| (hash, stored.finished_at_ms));
-        let shared_size =
-            Some(stored.added_chunk_size).filter(|size| *size > 0 && self.store.ledger.has_command_version(3));
+        let key = stored.key_hash.map(|hash| (hash, stored.finished_at_ms));
+        let shared_size = Some(stored.added_chunk_size).filter(|size| *size > 0);
         let command =
             ManifestCommand::ReleaseFrames { owner: hash_owner(&stored.header.owner), frames, key, shared_size };
         self.store.ledger.change_manifest(command).await.map(drop)

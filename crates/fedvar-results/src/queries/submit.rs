@@ -269,10 +269,7 @@ impl ResultStore {
         catalog_version: u64,
     ) -> LedgerResult<QueryRecord> {
         let store = &self.store;
-        let precondition = match store.ledger.has_command_version(3) {
-            true => Precondition::IsRunningOnCatalog { catalog_version },
-            false => Precondition::IsRunning,
-        };
+        let precondition = Precondition::IsRunningOnCatalog { catalog_version };
         loop {
             if let Some(running) = store.find_running_query(id) {
                 let is_discarded = |location: &Location| running.discarded_row_segments.contains(&location.segment);
@@ -318,7 +315,7 @@ impl ResultStore {
     pub async fn set_executor_attempt(&self, id: QueryId, executor: ExecutorId, is_open: bool) -> LedgerResult<()> {
         let ledger = &self.store.ledger;
         let is_change = |query: Arc<RunningQuery>| query.open_attempts.contains(&executor) != is_open;
-        if ledger.has_command_version(3) && self.find_running_query(id).is_some_and(is_change) {
+        if self.find_running_query(id).is_some_and(is_change) {
             ledger.change_manifest(ManifestCommand::SetAttempt { id, executor, is_open }).await?;
         }
         Ok(())
@@ -330,7 +327,7 @@ impl ResultStore {
         let has_sites = |query: Arc<RunningQuery>| {
             query.min_catalog_version >= catalog_version && sites.iter().all(|number| query.sites.contains(number))
         };
-        if self.store.ledger.has_command_version(3) && !self.find_running_query(id).is_some_and(has_sites) {
+        if !self.find_running_query(id).is_some_and(has_sites) {
             self.store.ledger.change_manifest(ManifestCommand::AddQuerySites { id, sites, catalog_version }).await?;
         }
         Ok(())

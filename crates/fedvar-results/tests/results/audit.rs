@@ -17,7 +17,7 @@ async fn manifest_keeps_events_through_a_restart_until_a_segment_takes_them() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     cluster.segments.values().for_each(|directory| directory.set_full(true));
     let results = &cluster[0].results;
-    let replaced_id = results.record_provisional_event(&create_draft("started")).await.unwrap();
+    let replaced_id = Some(results.record_provisional_event(&create_draft("started")).await.unwrap());
     results.record_event(&EventDraft { replaced_id, ..create_draft("ended") }).await.unwrap();
     results.record_provisional_event(&create_draft("interrupted")).await.unwrap();
     results.record_provisional_event(&create_draft("above max_pending_size")).await.unwrap_err();

@@ -1,6 +1,5 @@
 //! Nodes of different releases. An injected offset of its versions makes a process act as a later release.
 
-use std::cell::Cell;
 use std::fs;
 
 use fedvar_cluster::ClusterOptions;
@@ -27,62 +26,38 @@ async fn assert_count(test: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_keeps_answers_complete_and_enables_new_commands_last() {
-    const RAISE_MESSAGE: &str = "the cluster uses command version 4";
+async fn upgrade_keeps_results_and_cannot_be_undone() {
+    const RAISE_MESSAGE: &str = "the cluster uses command version 5";
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     let admin = test.get_admin_session(0);
-    // Every query then needs a worker.
-    admin.fetch_document("PATCH /v1/sites/s1", json!({"cache_ttl_s": 0})).await;
-    let (first_query, query_count) = (admin.query_variant("records").await, Cell::new(0));
-    let run_queries = async {
-        loop {
-            assert_count(&test).await;
-            query_count.set(query_count.get() + 1);
-        }
-    };
-    let upgrade_nodes = async {
-        // Workers and coordinators alternate, so that each version calls the other.
-        for node_index in [3, 0, 4, 1, 5, 2] {
-            if node_index == 2 {
-                // An upgraded coordinator then leads, and checks the versions once a second.
-                restart_with_version(&test, 2, 0).await;
-                test.cluster.wait_until_ready(2).await.unwrap();
-                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-            }
-            assert!(!has_logged(&test, 0, RAISE_MESSAGE), "coordinator 2 does not support the version");
-            restart_with_version(&test, node_index, 1).await;
-            test.cluster.wait_until_ready(node_index).await.unwrap();
-            let expected_count = query_count.get() + 20;
-            wait_until("the mixed cluster has answered", async || query_count.get() >= expected_count).await;
-            let status = admin.fetch_document("GET /v1/status", NO_BODY).await.to_string();
-            assert_eq!(status.contains("but most nodes have"), node_index != 2, "{status}");
-        }
-    };
-    tokio::select! {
-        () = run_queries => {}
-        () = upgrade_nodes => {}
+    let first_query = admin.query_variant("records").await;
+    for node_index in 0..NODE_COUNT {
+        restart_with_version(&test, node_index, 1).await;
     }
+    for node_index in 0..NODE_COUNT {
+        test.cluster.wait_until_ready(node_index).await.unwrap();
+    }
+    assert_count(&test).await;
     wait_until("the version is raised", async || (0..3).all(|index| has_logged(&test, index, RAISE_MESSAGE))).await;
     let route = format!("GET /v1/queries/{}", first_query["id"].as_str().unwrap());
     assert_eq!(admin.fetch_document(&route, NO_BODY).await["result"], first_query["result"]);
-    assert!((0..NODE_COUNT).all(|node_index| !has_logged(&test, node_index, "incompatible")));
     test.assert_nodes_are_healthy();
 
     restart_with_version(&test, 2, 0).await;
     wait_until("the downgraded coordinator exits", async || test.cluster.get_exit_status(2).is_some()).await;
-    assert!(has_logged(&test, 2, "supports only command version 3"));
+    assert!(has_logged(&test, 2, "supports only command version 4"));
     assert_count(&test).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nodes_that_are_two_releases_apart_refuse_each_other_and_log_the_cause() {
+async fn nodes_of_different_releases_refuse_each_other_and_log_the_cause() {
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     for node_index in [5, 2] {
-        restart_with_version(&test, node_index, 2).await;
-        let message = "with protocol version 3, which is incompatible with protocol version 5; upgrade the older node";
+        restart_with_version(&test, node_index, 1).await;
+        let message = "with protocol version 4, which is incompatible with protocol version 5; stop all nodes";
         wait_until("the newer node logs the cause", async || has_logged(&test, node_index, message)).await;
     }
-    let message = "with protocol version 5, which is incompatible with protocol version 3; upgrade the older node";
+    let message = "with protocol version 5, which is incompatible with protocol version 4; stop all nodes";
     wait_until("the older node logs and reports the cause", async || {
         let status = test.get_admin_session(0).fetch_document("GET /v1/status", NO_BODY).await;
         has_logged(&test, 0, message) && status.to_string().contains(message)

@@ -39,12 +39,8 @@ pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Re
 
 async fn post_backup_data(client: &Client, route: &str, content: Vec<u8>) -> Result<()> {
     let body = Some(("application/octet-stream", content.into()));
-    match client.fetch_bytes(&Request { body, ..Request::build_change(Method::POST, &["v1", "backup", route]) }).await {
-        Err(error) if matches!(error.get_status(), Some(404 | 405)) => {
-            Err(error).context("a restore needs coordinators of version 0.3 or later, or the command of their version")
-        }
-        result => Ok(result.map(drop)?),
-    }
+    client.fetch_bytes(&Request { body, ..Request::build_change(Method::POST, &["v1", "backup", route]) }).await?;
+    Ok(())
 }
 
 pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> Result<()> {

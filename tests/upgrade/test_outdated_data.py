@@ -1,0 +1,88 @@
+"""The results, the backups and the datasets of the clusters that `create_dataset_fixture.py` archived."""
+
+import json
+import shutil
+from contextlib import contextmanager
+
+import pytest
+from create_dataset_fixture import DATASETS, submit_query
+from deployment import call_api
+from test_upgrade import assert_superset, open_archive
+
+RELEASES = ["0.2", "0.3"]
+COUNT_FIELDS = {"carrier_count", "allele_count", "homozygous_count", "allele_number", "carrier_frequency"}
+COUNT_FIELDS |= {"sample_count", "called_sample_count", "missing_sample_count", "unlisted_sample_count"}
+COUNT_FIELDS |= {"allele_frequency", "filtered_carrier_count", "uncounted_datasets", "position", "alternate"}
+
+
+def correct_frequencies(result):
+    """Version 0.2 showed a frequency of 0 beside an uncounted hit. Since 0.3, its stored results show none."""
+    if result.get("carrier_count") is None and result.get("carrier_frequency") == 0:
+        return result | {"carrier_frequency": None, "allele_frequency": None}
+    return result
+
+
+@contextmanager
+def start_upgraded_cluster(directory, release):
+    with open_archive(directory, f"cluster-{release}.tar.xz") as deployment:
+        deployment.start_all_nodes()
+        yield deployment, json.loads((directory / "expected.json").read_text(), object_hook=correct_frequencies)
+
+
+def iter_documents(expected, dataset):
+    return (expected["responses"][f"/v1/queries/{query_id}"] for query_id in expected["ids"][dataset])
+
+
+def get_result(dataset, **query):
+    document = submit_query(dataset, {"kind": "count", **query})
+    assert document.get("state") == "complete", document
+    return document["result"]
+
+
+def select_counts(result):
+    lists = {name: list(map(select_counts, result.get(name, []))) for name in ("variants", "records", "groups")}
+    return lists | {name: value for name, value in result.items() if name in COUNT_FIELDS}
+
+
+def check_counts(expected, dataset):
+    for document in iter_documents(expected, dataset):
+        assert_superset(
+            select_counts(get_result(dataset, **document["query"])),
+            select_counts(document["result"]),
+            f"{dataset} {document['query']}",
+        )
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_results_and_audit_records_open_whole(tmp_path, release):
+    with start_upgraded_cluster(tmp_path, release) as (_, expected):
+        for index in range(3):
+            for path, body in expected["responses"].items():
+                assert_superset(call_api("GET", path, index=index), body, path)
+        entries = call_api("GET", "/v1/audit?limit=1000")["entries"]
+        assert_superset(entries[-len(expected["audit_entries"]) :], expected["audit_entries"], "audit")
+        document = call_api("GET", f"/v1/queries/{expected['running_id']}?wait=100")
+        assert (document["state"], document["result"]["carrier_count"]) == ("complete", 1)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_backup_restores_its_datasets_withdrawals_and_audit_records(tmp_path, release):
+    with open_archive(tmp_path, f"cluster-{release}.tar.xz") as deployment:
+        for index in range(3):
+            shutil.rmtree(tmp_path / f"c{index}")
+        deployment.start_all_nodes()
+        deployment.run_command("admin", "restore", tmp_path / "backup")
+        deployment.run_command("admin", "confirm-recovery")
+        for dataset in DATASETS:
+            assert get_result(dataset, variant="chr1:101:A:G")["carrier_count"] == 4, dataset
+        expected_entries = json.loads((tmp_path / "expected.json").read_text())["audit_entries"]
+        entries = call_api("GET", "/v1/audit?limit=1000")["entries"]
+        assert_superset(entries[-len(expected_entries) :], expected_entries, "audit")
+
+
+def test_summaries_of_0_3_keep_every_count_and_support_no_absence(tmp_path):
+    with start_upgraded_cluster(tmp_path, "0.3") as (_, expected):
+        for dataset in ("file-summaries", "summary", "gaps"):
+            check_counts(expected, dataset)
+            result = get_result(dataset, variant="chr1:15001:A:G")
+            assert (result["verdict_reasons"], result["unverified_datasets"]) == (["unverified_datasets"], [dataset])
