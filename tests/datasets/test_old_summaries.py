@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from support.federation import start_federation
+from support.known_bugs import check_promise
 from support.paths import FIXTURE_DIRECTORY
 
 SUMMARY_SOURCE = ["--summary", "summary"]
@@ -50,7 +51,14 @@ def test_miss_is_inconclusive(federation, name, withdrawn_people, target):
     assert result["unverified_datasets"] == ["lab"] and "unverified_datasets" in result["verdict_reasons"]
 
 
-@pytest.mark.parametrize(("name", "source"), [("shared-line", ["summary/cohort.vcf.gz", "--summaries"])])
+@pytest.mark.parametrize(
+    ("name", "source"),
+    [
+        ("line-without-genotype", SUMMARY_SOURCE),
+        ("sites-only-file", SUMMARY_SOURCE),
+        ("shared-line", ["summary/cohort.vcf.gz", "--summaries"]),
+    ],
+)
 def test_withdrawal_removes_evidence_without_genotypes(federation, name, source):
     """P1 and P2 are genotyped at chr1:100. A line without GT at chr1:500 can be that of P1."""
     for withdrawn_people, expected in [([], "present"), (["P1"], "inconclusive")]:
@@ -65,3 +73,10 @@ def test_summary_of_one_file_is_ignored(federation):
     (federation.directory / "summary/junction.vcf.gz.fvs").unlink()
     result = federation.get_result(region="chr1:5000-5100")
     assert result["verdict_reasons"] == ["related_variants"] and "unverified_datasets" not in result
+
+
+@pytest.mark.known_bug("count-16", "a summary of 0.2 counts a call without reads in a frequency")
+def test_call_without_reads_is_in_no_frequency(federation):
+    register_summary(federation, "call-without-reads")
+    frequency = federation.get_result(variant="chr1:100:A:G")["carrier_frequency"]
+    check_promise(frequency is None, frequency)

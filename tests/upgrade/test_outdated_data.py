@@ -86,3 +86,17 @@ def test_summaries_of_0_3_keep_every_count_and_support_no_absence(tmp_path):
             check_counts(expected, dataset)
             result = get_result(dataset, variant="chr1:15001:A:G")
             assert (result["verdict_reasons"], result["unverified_datasets"]) == (["unverified_datasets"], [dataset])
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_rebuilt_summary_and_files_become_current_and_keep_their_withdrawals(tmp_path, release):
+    with start_upgraded_cluster(tmp_path, release) as (deployment, _):
+        options = ["--manifest", "summary.tsv", "--output", "summary/versions", "--reference", "reference.fa"]
+        assert "5 people" in deployment.run_command("summarize", *options).stdout
+        assert get_result("summary", variant="chr1:15001:A:G")["verdict"] == "inconclusive"
+        output = deployment.run_command("admin", "register-summaries", expected_status=1).stdout
+        assert "summary is current" in output and "gaps stays outdated" in output, output
+        deployment.run_command("dataset", "add", "files", "--site=s1", "--assembly=test", "--manifest=files.tsv")
+        for dataset in ("summary", "files"):
+            result = get_result(dataset, variants=[f"chr1:{position}:A:G" for position in (101, 401, 501, 15001)])
+            assert [entry["verdict"] for entry in result["variants"]] == ["present", "absent", "absent", "absent"]

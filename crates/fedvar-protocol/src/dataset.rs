@@ -115,7 +115,17 @@ impl Dataset {
 
     /// Returns the types of the variants that the dataset can hold on its contigs without a hit.
     pub fn get_unverified_types(&self) -> TypeSet {
-        if self.is_verified { self.evidence_version.get_outdated_types() } else { TypeSet::ALL }
+        if self.is_verified && !self.hides_uncounted_evidence() {
+            self.evidence_version.get_outdated_types()
+        } else {
+            TypeSet::ALL
+        }
+    }
+
+    /// Returns whether evidence without genotypes can be that of a withdrawn person, so that answers must omit it.
+    pub fn hides_uncounted_evidence(&self) -> bool {
+        let lacks_owners = self.summary_path.is_some() && self.evidence_version == EvidenceVersion::BEFORE_0_3;
+        lacks_owners && self.excluded_count > 0
     }
 
     /// Returns whether the dataset is unverified for some type.

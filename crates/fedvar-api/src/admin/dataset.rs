@@ -169,6 +169,9 @@ pub struct ActiveDataset {
     /// Every file was read whole. Otherwise answers name the dataset in `unverified_datasets`.
     #[serde(default)]
     pub is_verified: bool,
+    /// An earlier release read its files, so answers name the dataset in `unverified_datasets`.
+    #[serde(default)]
+    pub is_outdated: bool,
     /// The contigs whose records are not used, because the reference lacks or contradicts them.
     #[serde(default)]
     pub ignored_contigs: Vec<String>,

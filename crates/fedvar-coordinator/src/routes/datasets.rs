@@ -121,6 +121,7 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
             AnswerDetail::Records => QueryKind::Records,
         },
         is_verified: dataset.is_verified,
+        is_outdated: dataset.evidence_version.is_outdated(),
         ignored_contigs: dataset.ignored_contigs.clone(),
         queryable_columns: dataset.queryable_columns.iter().map(ToString::to_string).collect(),
         name: dataset.name.clone(),

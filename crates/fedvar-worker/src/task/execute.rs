@@ -28,6 +28,7 @@ use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
 use crate::task::tandem_copies::has_tandem_copy;
+use crate::task::uncounted_evidence::remove_uncounted_evidence;
 use crate::worker::Worker;
 
 /// A row must fit into a stored chunk of 32 MiB.
@@ -94,6 +95,9 @@ async fn answer_task(
         && access.dataset.has_breakend_links
     {
         Box::pin(execution.relate_unpaired_mates(lookups, &mut answer)).await?;
+    }
+    if access.dataset.definition.hides_uncounted_evidence() {
+        remove_uncounted_evidence(&mut answer);
     }
     let (answer, combined_people) = match task.set_operation {
         Some(operation) => Box::pin(execution.combine_people(answer, operation)).await?,

@@ -11,3 +11,4 @@ mod preemption;
 pub(crate) mod service;
 mod split;
 mod tandem_copies;
+mod uncounted_evidence;

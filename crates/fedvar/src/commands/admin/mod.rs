@@ -8,6 +8,7 @@ mod site;
 mod site_access;
 mod site_check;
 mod status;
+mod summaries;
 mod token;
 
 use std::path::PathBuf;
@@ -90,6 +91,8 @@ enum Resource {
         #[arg(long)]
         keep_tokens: bool,
     },
+    /// Registers the newest summary of each outdated dataset, after an upgrade.
+    RegisterSummaries,
     /// Loads a backup into a cluster with an empty catalog.
     Restore {
         file: PathBuf,
@@ -111,6 +114,7 @@ pub async fn run(Arguments { resource, format, connection }: Arguments) -> Resul
         Resource::Audit { events_only, options } => audit::show_whole_log(client, events_only, options, format).await,
         Resource::Backup { file, catalog_only } => backup::save_backup(client, &file, catalog_only).await,
         Resource::ConfirmRecovery { keep_tokens } => backup::confirm_recovery(client, keep_tokens).await,
+        Resource::RegisterSummaries => summaries::register_summaries(client).await,
         Resource::Restore { file, audit_only } => backup::restore_backup(client, &file, audit_only).await,
     }
 }
