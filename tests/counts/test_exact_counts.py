@@ -179,13 +179,14 @@ def test_spellings_of_a_structural_allele_are_one_variant(federation, contigs):
         assert federation.get_result(region="chr1:29000-31000")["allele_count"] == 4, source
 
 
+@pytest.mark.known_bug("count-16", "a structural row of a summary of 0.2 is counted under its own spelling")
 def test_rows_of_a_summary_of_version_3_merge_with_those_of_files(federation):
     """The summary was written by fedvar 0.2 from `write_structural_calls(federation, "P1", "P1", "1", "G")`."""
     shutil.copytree(FIXTURE_DIRECTORY / "breakend-summary-0.2", federation.directory / "summary")
     federation.add_dataset("--summary", "summary")
     federation.add_dataset(write_structural_calls(federation, "other", "P2", "1", "G"), dataset_id="cohort")
-    assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)]
     assert federation.get_result(region="chr1:29000-31000")["carrier_count"] == 2
+    check_promise(list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)], list_rows(federation))
 
 
 @pytest.mark.known_bug("count-14", "the count of an unverified dataset misses a record that its index hides")

@@ -95,8 +95,17 @@ def test_rebuilt_summary_and_files_become_current_and_keep_their_withdrawals(tmp
         assert "5 people" in deployment.run_command("summarize", *options).stdout
         assert get_result("summary", variant="chr1:15001:A:G")["verdict"] == "inconclusive"
         output = deployment.run_command("admin", "register-summaries", expected_status=1).stdout
-        assert "summary is current" in output and "gaps stays outdated" in output, output
-        deployment.run_command("dataset", "add", "files", "--site=s1", "--assembly=test", "--manifest=files.tsv")
+        assert "gaps stays outdated" in output, output
+        if release == "0.2":
+            # That release stored no declaration of whole genomes.
+            assert "--whole-genome" in output, output
+            options = ["--site=s1", "--assembly=test", "--summary=summary/versions", "--whole-genome"]
+            deployment.run_command("dataset", "add", "summary", *options)
+        else:
+            assert "summary is current" in output, output
+        deployment.run_command(
+            "dataset", "add", "files", "--site=s1", "--assembly=test", "--manifest=files.tsv", "--whole-genome"
+        )
         for dataset in ("summary", "files"):
             result = get_result(dataset, variants=[f"chr1:{position}:A:G" for position in (101, 401, 501, 15001)])
             assert [entry["verdict"] for entry in result["variants"]] == ["present", "absent", "absent", "absent"]
