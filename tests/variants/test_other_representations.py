@@ -1,4 +1,4 @@
-"""Carried variants whose records are not related to a query in another representation."""
+"""Carried variants that a query states in another representation."""
 
 import pytest
 from support.federation import format_snv
@@ -18,9 +18,6 @@ def register_records(federation, alleles):
         assert federation.get_result(variant="chr1:{}:{}:{}".format(*allele))["verdict"] == "present"
 
 
-@pytest.mark.known_bug(
-    "absent-67", "an indel is not related to an MNV record, nor an MNV to indels without a balanced pair"
-)
 @pytest.mark.parametrize(
     ("alleles", "variant"),
     [
@@ -31,7 +28,7 @@ def register_records(federation, alleles):
 )
 def test_haplotype_with_another_alignment(federation, alleles, variant):
     register_records(federation, alleles)
-    federation.check_not_absent(variant=variant)
+    assert federation.get_result(variant=variant)["verdict_reasons"] == ["related_variants"]
 
 
 @pytest.mark.known_bug("absent-34", "a region lacks an indel that is written inside it and left-aligns before it")

@@ -150,6 +150,9 @@ pub struct RegionAnswer {
     /// Set, like the covered people, by [`crate::Evaluator::finish_answer`].
     pub coverage: Option<Coverage>,
     pub rows: RowBatch,
+    /// For [`crate::Evaluator::list_composite_searches`]. They stay on the worker.
+    #[serde(skip)]
+    pub cluster_tile_indexes: Vec<u64>,
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
@@ -182,6 +185,7 @@ impl RegionAnswer {
         self.groups.extend(other_groups);
         self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
         self.rows.append(&other.rows);
+        self.cluster_tile_indexes.extend(other.cluster_tile_indexes);
         self.saturated_intervals.extend(other.saturated_intervals);
         self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);

@@ -3,6 +3,8 @@
 //! A merged block holds counts and no people. It declines each question that counts cannot decide exactly, and the
 //! caller then asks an [`crate::Evaluator`].
 
+pub(crate) mod composites;
+
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -16,6 +18,7 @@ use fedvar_genome::varint::{read_varint, write_varint};
 
 use crate::answer::{LookupResult, RegionAnswer};
 use crate::baseline::{Baseline, BaselineCursor, create_unlisted_result};
+use crate::composite_query::CompositeQuery;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::key::RowKey;
@@ -365,6 +368,11 @@ impl MergedBlock {
         let (matcher, types) = (VariantMatcher::new(contig, query, None, sequence), key.classify());
         let is_small = TypeSet::SMALL.contains(types) && classify_allele(key.alternate) == AlleleKind::Sequence;
         if !is_small || !self.interval.contains(matcher.get_interval()) {
+            return None;
+        }
+        if CompositeQuery::from_variant(&matcher, sequence)
+            .is_some_and(|query| self.may_have_composite(query, |_| true))
+        {
             return None;
         }
         let mut results = Vec::with_capacity(self.parts.len());

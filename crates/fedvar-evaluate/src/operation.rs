@@ -57,6 +57,8 @@ pub struct Lookup {
     pub search_interval: Interval,
     /// Set to the contig of the breakend `variant` if the intervals are those of its mate, where nothing matches.
     pub breakend_contig: Option<ContigKey>,
+    /// Set if the lookup only searches for the composites that are related to this part of a region, and not for `variant`.
+    pub composite_region: Option<Interval>,
 }
 
 impl Lookup {
@@ -68,7 +70,14 @@ impl Lookup {
         search_interval: Interval,
     ) -> Self {
         let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
-        Self { variant, other_reading: other_reading.map(Box::new), interval, search_interval, breakend_contig: None }
+        Self {
+            variant,
+            other_reading: other_reading.map(Box::new),
+            interval,
+            search_interval,
+            breakend_contig: None,
+            composite_region: None,
+        }
     }
 
     /// Returns the lookup with an `interval` that includes the related variants elsewhere in a repeat of `sequence`.

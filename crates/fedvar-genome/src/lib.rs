@@ -15,6 +15,7 @@ pub mod coverage_class;
 pub mod filter;
 pub mod gaps;
 pub mod genotype_sample;
+pub mod haplotype;
 pub mod interval;
 pub mod matching;
 pub mod normalize;

@@ -2,10 +2,13 @@
 
 mod structural;
 
+use std::cell::OnceCell;
+
 pub(crate) use self::structural::MAX_BREAKPOINT_DISTANCE;
 use self::structural::{StructuralEvent, compute_max_shift, is_near, matches_structural_allele, widen_interval};
 use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
+use crate::haplotype::{Allele, compute_neighborhood, compute_row_interval};
 use crate::interval::Interval;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
 use crate::variant::{Variant, VariantAttributes};
@@ -17,8 +20,8 @@ const MAX_REPEAT_LENGTH: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Relation {
-    /// A part of the queried substitution. It is related only if [`select_components`] selects it.
-    Component,
+    /// It is a related composite, or a part of one, in the people who do not carry the query itself.
+    Composite,
     /// It is related if it exists.
     Related,
     /// Its REF and ALT are exchanged, so it is related even without a carrier.
@@ -37,6 +40,8 @@ pub struct VariantMatcher<'a> {
     other_reading: Option<&'a Variant>,
     stated_end: Option<u64>,
     sequence: Option<&'a dyn ContigSequence>,
+    query_allele: OnceCell<Option<Allele>>,
+    neighborhood: OnceCell<Interval>,
 }
 
 /// Returns the END of the symbolic allele `query`, if its text states one.
@@ -61,7 +66,20 @@ impl<'a> VariantMatcher<'a> {
         let with_end = stated_end.and(other_reading).unwrap_or(query);
         let event = StructuralEvent::from_variant(with_end, class, attributes, sequence);
         let repeat_span = compute_repeat_span(query, class, sequence);
-        Self { contig, query, class, repeat_span, event, mate, other_reading, stated_end, sequence }
+        let (query_allele, neighborhood) = Default::default();
+        Self {
+            contig,
+            query,
+            class,
+            repeat_span,
+            event,
+            mate,
+            other_reading,
+            stated_end,
+            sequence,
+            query_allele,
+            neighborhood,
+        }
     }
 
     /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
@@ -69,23 +87,21 @@ impl<'a> VariantMatcher<'a> {
     pub fn get_interval(&self) -> Interval {
         let span = self.repeat_span.extend_left(self.sequence.map_or(0, |sequence| self.compute_left_margin(sequence)));
         let span = self.other_reading.map_or(span, |variant| span.enclose(variant.span()));
-        if self.event.is_some() { widen_interval(span) } else { span }
+        let span = if self.event.is_some() { widen_interval(span) } else { span };
+        if self.class.is_spelled() {
+            span.enclose(compute_row_interval(self.get_neighborhood(), self.sequence))
+        } else {
+            span
+        }
     }
 
-    /// Returns how far left of a query that is not left-aligned itself a related, left-aligned indel can start.
+    /// Returns how far left of a structural query that is not left-aligned itself a related, left-aligned indel can start.
     fn compute_left_margin(&self, sequence: &dyn ContigSequence) -> u64 {
         let measure_repeat = |period| (period, count_periodic_bases(sequence, self.query.position, period));
-        let add_lengths = |(period, base_count)| period + base_count + 1;
-        let short_periods = (1..MIN_STRUCTURAL_LENGTH).take_while(|_| self.class.is_complex() || self.is_short_mnv());
         let is_unaligned_event = self.event.is_some() && (self.class.is_complex() || !self.class.is_spelled());
-        let mut long_repeats = (1..=MAX_REPEAT_PERIOD).take_while(|_| is_unaligned_event).map(measure_repeat);
-        let long_repeat = long_repeats.find(|&(_, base_count)| base_count >= MIN_STRUCTURAL_LENGTH);
-        short_periods.map(measure_repeat).chain(long_repeat).map(add_lengths).max().unwrap_or(0)
-    }
-
-    /// Such a query can be written as an insertion and a deletion. A longer one would contain unrelated pairs of them.
-    fn is_short_mnv(&self) -> bool {
-        self.class == VariantClass::Mnv && (self.query.reference.len() as u64) < MIN_STRUCTURAL_LENGTH
+        let mut repeats = (1..=MAX_REPEAT_PERIOD).take_while(|_| is_unaligned_event).map(measure_repeat);
+        let long_repeat = repeats.find(|&(_, base_count)| base_count >= MIN_STRUCTURAL_LENGTH);
+        long_repeat.map_or(0, |(period, base_count)| period + base_count + 1)
     }
 
     /// Returns the locus of the breakends that are related through the mate of a queried breakend.
@@ -131,22 +147,47 @@ impl<'a> VariantMatcher<'a> {
         }
         let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position);
         let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
-        let is_indel_component = self.is_short_mnv()
-            && matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion)
-            && compute_repeat_span(variant, class, self.sequence).overlaps(self.query.span());
-        let relation = relation.max(is_indel_component.then_some(Relation::Component));
-        if variant.span().overlaps(self.query.span()) {
-            return relation.max(self.relate_overlapping(variant, class));
-        }
-        // Trimming leaves a complex allele at the right end of a repeat, and an indel is aligned to the left end.
-        let is_in_same_repeat = class.is_complex() && variant.span().overlaps(self.repeat_span)
-            || self.class.is_complex()
-                && class.is_small()
-                && compute_repeat_span(variant, class, self.sequence).overlaps(self.query.span());
-        relation.max(is_in_same_repeat.then_some(Relation::Related))
+        let is_overlapping = variant.span().overlaps(self.query.span());
+        let invalid_relation = is_overlapping.then(|| self.relate_invalid_alleles(variant, class)).flatten();
+        relation
+            .max(invalid_relation)
+            .or_else(|| self.is_related_composite(variant, class).then_some(Relation::Composite))
     }
 
-    fn relate_overlapping(&self, variant: &Variant, class: VariantClass) -> Option<Relation> {
+    /// Returns the query as an allele, if it can be related to a composite.
+    pub fn get_query_allele(&self) -> Option<&Allele> {
+        let is_comparable = |allele: &Allele| allele.can_be_aligned() || allele.is_composite();
+        self.query_allele.get_or_init(|| Allele::new(self.query, self.sequence).filter(is_comparable)).as_ref()
+    }
+
+    /// See [`compute_neighborhood`].
+    pub fn get_neighborhood(&self) -> Interval {
+        *self.neighborhood.get_or_init(|| compute_neighborhood(self.repeat_span, self.sequence))
+    }
+
+    fn is_related_composite(&self, variant: &Variant, class: VariantClass) -> bool {
+        let is_short_indel = matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion);
+        let has_complex_allele = class.is_complex() || (is_short_indel && self.class.is_complex());
+        if !has_complex_allele && class != VariantClass::Mnv {
+            return false;
+        }
+        let repeat_span = compute_repeat_span(variant, class, self.sequence);
+        if !repeat_span.overlaps(self.get_neighborhood()) {
+            return false;
+        }
+        let mut is_aligned = false;
+        if let Some((query, allele)) = self.get_query_allele().zip(Allele::new(variant, self.sequence)) {
+            if allele.contains_allele(query, self.sequence) {
+                return true;
+            }
+            is_aligned = self.sequence.is_some() && query.can_be_aligned() && allele.can_be_aligned();
+        }
+        // Without an alignment, a complex allele can consist of any variants that it overlaps.
+        has_complex_allele && !is_aligned && repeat_span.overlaps(self.repeat_span)
+    }
+
+    /// Relates an overlapping record whose REF contradicts the reference, or whose alleles are not bases.
+    fn relate_invalid_alleles(&self, variant: &Variant, class: VariantClass) -> Option<Relation> {
         let query = self.query;
         let is_exchanged_query = (variant.position, &variant.reference, &variant.alternate)
             == (query.position, &query.alternate, &query.reference);
@@ -154,26 +195,11 @@ impl<'a> VariantMatcher<'a> {
             Some(sequence) if !matches_bases(variant.position, &variant.reference, sequence) => {
                 let is_exchanged = is_exchanged_query
                     || class.is_substitution() && matches_bases(variant.position, &variant.alternate, sequence);
-                return Some(if is_exchanged { Relation::Exchanged } else { Relation::Related });
+                Some(if is_exchanged { Relation::Exchanged } else { Relation::Related })
             }
-            None if is_exchanged_query && class.is_substitution() => return Some(Relation::Exchanged),
-            _ => {}
+            None if is_exchanged_query && class.is_substitution() => Some(Relation::Exchanged),
+            _ => (class.is_spelled() && !self.has_only_bases(variant)).then_some(Relation::Related),
         }
-        let is_short_length_change =
-            matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion | VariantClass::ShortComplex);
-        if class.is_complex()
-            || self.class.is_complex() && is_short_length_change
-            || class.is_spelled() && !self.has_only_bases(variant)
-        {
-            return Some(Relation::Related);
-        }
-        if !class.is_substitution() || !self.class.is_substitution() {
-            return None;
-        }
-        if contains_substitution(variant, query) {
-            return Some(Relation::Related);
-        }
-        (variant.span() != query.span() && has_equal_shared_bases(query, variant)).then_some(Relation::Component)
     }
 
     /// Returns whether both alleles are A, C, G and T, apart from letters over ambiguous bases of the reference.
@@ -186,37 +212,6 @@ impl<'a> VariantMatcher<'a> {
             .iter()
             .all(|allele| allele.bytes().zip(variant.position..).all(is_valid))
     }
-}
-
-/// Returns which of `components`, all of which exist and are a [`Relation::Component`] of `query`, are related:
-/// the substitutions if together they make every change of `query`, and each pair that meets [`is_balanced_pair`].
-pub fn select_components(query: &Variant, components: &[&Variant]) -> Vec<bool> {
-    let substitutions = components.iter().filter(|component| compute_length_change(component) == 0);
-    let spans = crate::interval::merge_intervals(substitutions.map(|component| component.span()).collect());
-    let mut bases = query.reference.bytes().zip(query.alternate.bytes()).zip(query.position..);
-    let is_complete = bases.all(|((reference, alternate), position)| {
-        reference == alternate || crate::interval::overlaps_any(&spans, Interval::new(position, position))
-    });
-    let is_selected = |component: &&Variant| match compute_length_change(component) {
-        0 => is_complete,
-        _ => !is_unpaired_indel(component, components.iter().copied()),
-    };
-    components.iter().map(is_selected).collect()
-}
-
-/// Returns whether `component` changes the length, and forms a balanced pair with none of `components`.
-pub fn is_unpaired_indel<'a>(component: &Variant, mut components: impl Iterator<Item = &'a Variant>) -> bool {
-    compute_length_change(component) != 0 && !components.any(|other| is_balanced_pair(component, other))
-}
-
-fn compute_length_change(variant: &Variant) -> isize {
-    variant.alternate.len().cast_signed() - variant.reference.len().cast_signed()
-}
-
-/// Returns whether two indels together keep the length and change the bases. The gain and the loss of one repeat unit cancel.
-fn is_balanced_pair(left: &Variant, right: &Variant) -> bool {
-    compute_length_change(left) == -compute_length_change(right)
-        && (left.position, &left.reference, &left.alternate) != (right.position, &right.alternate, &right.reference)
 }
 
 /// Returns the union of the spans of all spellings of `variant`. That of an insertion includes the next base.
@@ -237,20 +232,4 @@ fn count_periodic_bases(sequence: &dyn ContigSequence, position: u64, period: u6
             .is_some_and(|base| is_base(base) && sequence.get_base(position - period) == Some(base))
     };
     (period + 1..position).rev().take(MAX_REPEAT_LENGTH).take_while(is_repeated).count() as u64
-}
-
-/// Returns whether the substitution `outer` writes the ALT of the substitution `inner` at its position.
-fn contains_substitution(outer: &Variant, inner: &Variant) -> bool {
-    let offset = inner.position.checked_sub(outer.position);
-    let bases = offset.and_then(|offset| outer.alternate.as_bytes().get(offset as usize..));
-    outer.alternate.len() > inner.alternate.len()
-        && bases.is_some_and(|bases| bases.starts_with(inner.alternate.as_bytes()))
-}
-
-/// Returns whether two overlapping substitutions have the same ALT base at each shared position.
-fn has_equal_shared_bases(left: &Variant, right: &Variant) -> bool {
-    let start = left.position.max(right.position);
-    let [left_bases, right_bases] =
-        [left, right].map(|variant| variant.alternate.bytes().skip((start - variant.position) as usize));
-    left_bases.zip(right_bases).all(|(left_base, right_base)| left_base == right_base)
 }

@@ -1,7 +1,7 @@
 //! Matching and related spellings.
 
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::matching::{Relation, VariantMatcher, select_components};
+use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
@@ -21,7 +21,7 @@ fn check_outcomes(sequence: Option<&dyn ContigSequence>, cases: &[(&str, &str, &
             None if matcher.matches(&record) => "match",
             None => "unrelated",
             Some(Relation::Related) => "related",
-            Some(Relation::Component) => "component",
+            Some(Relation::Composite) => "composite",
             Some(Relation::Exchanged) => "exchanged",
         };
         assert_eq!(outcome, expected, "query {query_text}, record {record_text}");
@@ -75,17 +75,12 @@ fn small_spellings_match_or_are_related() {
             ("2 C T", "2 T C", "exchanged"),
             ("2 C T", "2 G A", "related"),
             ("2 C T", "2 C A", "unrelated"),
-            ("2 C T", "1 AC GT", "related"),
-            ("1 AC GT", "2 C T", "component"),
-            ("2 C T", "1 ACG TT", "related"),
-            ("2 CG T", "1 AC A", "related"),
+            ("2 C T", "1 AC GT", "composite"),
+            ("1 AC GT", "2 C T", "unrelated"),
+            ("2 C T", "1 ACG TT", "composite"),
+            ("2 C G", "1 ACG TT", "unrelated"),
+            ("7 AT A", "8 TGCA GCAG", "composite"),
+            ("2 CG T", "1 AC A", "unrelated"),
         ],
     );
-}
-
-#[test]
-fn components_must_make_every_change() {
-    let [query, first, last] = ["1 ACG TCA", "1 A T", "3 G A"].map(|text| parse_record(text, None));
-    assert_eq!(select_components(&query, &[&first, &last]), [true, true]);
-    assert_eq!(select_components(&query, &[&first]), [false]);
 }

@@ -5,10 +5,12 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::VariantClass;
 
 use super::Evaluator;
 use crate::answer::{LookupDetails, LookupResult};
 use crate::block::Row;
+use crate::composite_query::CompositeQuery;
 use crate::key::RowKey;
 use crate::operation::Lookup;
 use crate::{EvaluateError, SitesOnlyEvidence};
@@ -70,6 +72,13 @@ pub struct ListedKey {
     pub variant: Variant,
     pub attributes: VariantAttributes,
     pub bits: KeyBits,
+    /// See [`crate::mark_clustered_rows`].
+    pub may_be_clustered: bool,
+}
+
+fn is_composite(variant: &Variant) -> bool {
+    let class = VariantClass::from_variant(variant, VariantAttributes::default());
+    class == VariantClass::Mnv || class.is_complex()
 }
 
 impl Evaluator<'_> {
@@ -92,6 +101,23 @@ impl Evaluator<'_> {
         lookups.iter().take_while(is_equal).count().max(1)
     }
 
+    fn may_have_composite(&self, matcher: &VariantMatcher<'_>, lookup: &Lookup, keys: &[ListedKey]) -> bool {
+        let keys = self.select_composite_keys(keys, is_composite(&lookup.variant));
+        keys.len() > 1
+            && CompositeQuery::from_variant(matcher, self.sequence).is_some_and(|query| query.needs_carriers(keys))
+    }
+
+    /// Returns the `keys` that can be in a composite. For a query that `ignores_gaps`, all variants are one cluster.
+    fn select_composite_keys<'k>(&self, keys: &'k [ListedKey], ignores_gaps: bool) -> Vec<RowKey<'k>> {
+        let get_bits = |key: &ListedKey| key.bits.select_bits(self.options.pass_only);
+        let possible_keys = keys.iter().filter(|key| ![0, IS_LISTED | HAS_CALL].contains(&get_bits(key)));
+        // The marks are those of carriers, and other evidence can be anybody's.
+        let has_only_carriers = |key| get_bits(key) & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == HAS_CARRIER;
+        let uses_marks = !ignores_gaps && possible_keys.clone().all(has_only_carriers);
+        let keys = possible_keys.filter(|key| !uses_marks || key.may_be_clustered || is_composite(&key.variant));
+        keys.map(|key| RowKey::new(&key.variant, key.attributes)).collect()
+    }
+
     /// `keys` are all variants that overlap the lookup's interval. Returns `None` if the answer needs blocks.
     ///
     /// For [`crate::EvaluationOptions::is_existence_test`], the counts of a listed variant are at most 1.
@@ -99,12 +125,20 @@ impl Evaluator<'_> {
         if lookup.breakend_contig.is_some() {
             return None;
         }
+        if let Some(region) = lookup.composite_region {
+            let query = self.create_region_query(region);
+            return (!query.needs_carriers(self.select_composite_keys(keys, false))).then(LookupResult::default);
+        }
         let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
         let (mut last_end, mut has_uncalled_line) = (0, false);
-        for ListedKey { variant, attributes, bits } in keys {
+        for ListedKey { variant, attributes, bits, .. } in keys {
             let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
             if bits == 0 || is_junction(key.alternate) {
+                continue;
+            }
+            let is_related = matcher.relate(self.contig, variant, *attributes).is_some();
+            if !is_related && !key.span.overlaps(lookup.search_interval.enclose(lookup.variant.span())) {
                 continue;
             }
             // The bits are those of everybody, and do not tell who is missing.
@@ -126,10 +160,13 @@ impl Evaluator<'_> {
             }
             has_uncalled_line |= bits & (IS_LISTED | HAS_CALL) == IS_LISTED
                 && key.shares_first_base(&RowKey::new(&lookup.variant, Default::default()));
-            has_related_variant |= matcher.relate(self.contig, variant, *attributes).is_some();
+            has_related_variant |= is_related;
             if bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0 && key.span.overlaps(lookup.variant.span()) {
                 result.overlapping_variants.push(key.compute_hash());
             }
+        }
+        if matching_bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == 0 {
+            has_related_variant = has_related_variant || self.may_have_composite(&matcher, lookup, keys);
         }
         let key = lookup.create_key(last_end, self.coverage);
         self.add_variant_coverage(&key, &mut result);

@@ -59,6 +59,10 @@ impl Evaluator<'_> {
         counted_variants: &mut BTreeSet<Variant>,
     ) -> Result<LookupResult, EvaluateError> {
         let blocks = select_blocks(blocks, lookup.interval)?;
+        if let Some(region) = lookup.composite_region {
+            return self.search_region_composites(region, blocks);
+        }
+        let mut nearby_rows = Vec::new();
         let query_contig = lookup.breakend_contig.as_ref().unwrap_or(self.contig);
         let matcher =
             VariantMatcher::new(query_contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
@@ -75,6 +79,7 @@ impl Evaluator<'_> {
                 invariant_rows.extend((row.key.is_invariant() && has_first_base).then_some(row));
                 return Ok(ControlFlow::Continue(()));
             }
+            nearby_rows.extend((!is_mate_search).then_some(row));
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 has_withdrawn_evidence |= self.has_withdrawn_evidence(&row, &mut decoder)?;
@@ -108,7 +113,8 @@ impl Evaluator<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        limit_related_variants(&mut details.related_variants);
+        has_withdrawn_evidence |= self.relate_composites(&matcher, &nearby_rows, &mut details.related_variants)?;
+        details.related_variants.truncate(MAX_RELATED_VARIANT_COUNT);
         if has_withdrawn_evidence {
             result.reasons |= Reason::RelatedVariants;
         }
@@ -401,13 +407,4 @@ fn sum_record_copies(selected_rows: &[PersonRow], pass_only: bool) -> Option<(u8
         }
     }
     sums.into_iter().map(|((_, called_count), sum)| (sum, sum == called_count)).max()
-}
-
-/// Keeps the first related variants, and every component, because those count only if all of them exist.
-fn limit_related_variants(variants: &mut Vec<RelatedVariant>) {
-    let mut kept_count = 0;
-    variants.retain(|related| {
-        kept_count += usize::from(related.relation != Relation::Component);
-        related.relation == Relation::Component || kept_count <= MAX_RELATED_VARIANT_COUNT
-    });
 }

@@ -1,6 +1,7 @@
 //! Answers an operation from blocks.
 
 mod combination;
+mod composites;
 mod invariant_lines;
 mod keys;
 mod left_margin;

@@ -50,6 +50,7 @@ impl Evaluator<'_> {
         if !answer.has_hit() {
             self.find_genotypes(selection, selected_blocks, answer)?;
             self.find_possible_variants(selection, selected_blocks, answer)?;
+            self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
         Ok(())
     }

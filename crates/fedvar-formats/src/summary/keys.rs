@@ -30,18 +30,22 @@ const MAX_DISTANCE_WIDTH: u32 = 48;
 const MAX_SNV_WIDTH: u32 = 10;
 const BASES: &[u8; 4] = b"ACGT";
 
-pub(super) type Key<'a> = (RowKey<'a>, KeyBits);
+/// A flag beside a chunk's Rice width: a bitmap of [`ListedKey::may_be_clustered`] follows. Without it, all are true.
+const HAS_CLUSTER_MARKS: u64 = 64;
+
+/// The last field is [`ListedKey::may_be_clustered`].
+pub(super) type Key<'a> = (RowKey<'a>, KeyBits, bool);
 
 /// Returns the start and the content of each page. `keys` are ascending, and all that overlap the pages from `start` on.
 pub(super) fn encode_pages(mut start: u64, mut keys: &[Key<'_>]) -> Vec<(u64, Bytes)> {
     let (mut pages, mut table, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
     let (mut page_start, mut chunk_keys) = (start, Vec::<Key<'_>>::new());
     loop {
-        chunk_keys.retain(|(key, _)| key.span.end >= start);
+        chunk_keys.retain(|(key, ..)| key.span.end >= start);
         let min_count = KEYS_PER_CHUNK.max(chunk_keys.len()).min(keys.len());
-        let last_position = keys[..min_count].last().map_or(start, |(key, _)| key.span.start.max(start));
+        let last_position = keys[..min_count].last().map_or(start, |(key, ..)| key.span.start.max(start));
         let own_keys;
-        (own_keys, keys) = keys.split_at(keys.partition_point(|(key, _)| key.span.start <= last_position));
+        (own_keys, keys) = keys.split_at(keys.partition_point(|(key, ..)| key.span.start <= last_position));
         chunk_keys.extend(own_keys);
         encode_chunk(start, &chunk_keys, &mut chunks);
         table.extend((start - page_start).to_le_bytes());
@@ -60,17 +64,18 @@ pub(super) fn encode_pages(mut start: u64, mut keys: &[Key<'_>]) -> Vec<(u64, By
 }
 
 fn encode_chunk(start: u64, keys: &[Key<'_>], output: &mut Vec<u8>) {
-    let mut position = keys.first().map_or(start, |(key, _)| key.span.start.min(start));
+    let mut position = keys.first().map_or(start, |(key, ..)| key.span.start.min(start));
     // The median suits exomes, whose few long distances would dominate the mean.
     let mut distances: Vec<u64> = keys.windows(2).map(|pair| pair[1].0.span.start - pair[0].0.span.start).collect();
     distances.sort_unstable();
     let median = distances.get(distances.len() / 2).copied().unwrap_or(0);
     let distance_width = (median + median / 3).max(1).ilog2().min(MAX_DISTANCE_WIDTH);
-    for value in [keys.len() as u64, start - position, distance_width.into()] {
+    for value in [keys.len() as u64, start - position, u64::from(distance_width) | HAS_CLUSTER_MARKS] {
         write_varint(value, output);
     }
+    output.extend(keys.chunks(8).map(|keys| keys.iter().rfold(0, |byte, key| byte << 1 | u8::from(key.2))));
     let (mut writer, mut other_keys) = (BitWriter::default(), Vec::new());
-    for (key, bits) in keys {
+    for (key, bits, _) in keys {
         writer.write_rice(key.span.start - std::mem::replace(&mut position, key.span.start), distance_width);
         if *bits != KeyBits::FREQUENT[0] {
             let index = KeyBits::FREQUENT.iter().position(|frequent_bits| frequent_bits == bits);
@@ -154,13 +159,18 @@ pub fn find_keys(
 
 fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut Vec<ListedKey>) -> Option<()> {
     let (key_count, mut position) = (read_varint(&mut chunk)?, start.checked_sub(read_varint(&mut chunk)?)?);
-    let distance_width = read_varint(&mut chunk).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
+    let width_code = read_varint(&mut chunk)?;
+    let distance_width =
+        Some(width_code & !HAS_CLUSTER_MARKS).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
+    let marks =
+        chunk.split_off(..if width_code & HAS_CLUSTER_MARKS == 0 { 0 } else { key_count.div_ceil(8) as usize })?;
     let (mut other_keys, mut reader) = (read_byte_string(&mut chunk)?, BitReader::new(chunk));
     let mut remaining_count = key_count;
     loop {
         skip_snvs(&mut reader, distance_width, selection.interval.start, &mut position, &mut remaining_count)?;
         let Some(count) = remaining_count.checked_sub(1) else { break };
-        remaining_count = count;
+        let key_index = (key_count - std::mem::replace(&mut remaining_count, count)) as usize;
+        let may_be_clustered = marks.get(key_index / 8).is_none_or(|byte| byte >> (key_index % 8) & 1 == 1);
         position = position.checked_add(reader.read_rice(distance_width)?)?;
         if position > selection.interval.end {
             break;
@@ -176,7 +186,7 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
         let key = match code {
             DELETION | INSERTION => {
                 if let Some(variant) = read_indel(&mut reader, position, code == DELETION, selection)? {
-                    keys.push(ListedKey { variant, attributes: Default::default(), bits });
+                    keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered });
                 }
                 continue;
             }
@@ -187,7 +197,7 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
             }
         };
         if selection.selects(key.span) {
-            keys.push(ListedKey { variant: key.to_variant(), attributes: key.attributes, bits });
+            keys.push(ListedKey { variant: key.to_variant(), attributes: key.attributes, bits, may_be_clustered });
         }
     }
     Some(())
@@ -270,11 +280,14 @@ mod tests {
                 Variant { position, reference: reference.into(), alternate: alternate.into(), end: position + length };
             let bits =
                 if random.random() { *KeyBits::FREQUENT.choose(random).unwrap() } else { KeyBits(random.random()) };
-            keys.push(ListedKey { variant, attributes: Default::default(), bits });
+            keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered: random.random() });
         }
         let pages = encode_pages(
             0,
-            &keys.iter().map(|key| (RowKey::new(&key.variant, key.attributes), key.bits)).collect::<Vec<_>>(),
+            &keys
+                .iter()
+                .map(|key| (RowKey::new(&key.variant, key.attributes), key.bits, key.may_be_clustered))
+                .collect::<Vec<_>>(),
         );
         assert!(pages.len() > 2);
         let positions =

@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Detail, EvaluateError, KeyBits, PersonSpan, Selection, Strata, visit_rows,
+    Block, BlockBuilder, BlockOptions, Detail, EvaluateError, KeyBits, PersonSpan, Selection, Strata,
+    mark_clustered_rows, visit_rows,
 };
 use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
@@ -82,19 +83,19 @@ impl EncodedPart {
             checkpoints: Vec::new(),
             saturated_intervals,
         };
-        part.encode_keys().expect("the blocks were just encoded");
+        part.encode_keys(strata.number_count()).expect("the blocks were just encoded");
         part.sum_dosages(strata.number_count(), calls_page_size).expect("the blocks were just encoded");
         Ok(part)
     }
 
-    fn encode_keys(&mut self) -> Result<(), EvaluateError> {
-        let mut keys = Vec::new();
+    fn encode_keys(&mut self, number_count: u32) -> Result<(), EvaluateError> {
+        let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, number_count)?);
         visit_rows(&self.counts, Selection::overlapping(self.interval), |row| {
-            keys.push((row.key, KeyBits::from_row(&row)?));
+            keys.push((row.key, KeyBits::from_row(&row)?, marks[keys.len()]));
             Ok(ControlFlow::Continue(()))
         })?;
         let spans =
-            keys.iter().map(|(key, _)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
+            keys.iter().map(|(key, ..)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
         self.extent = spans.reduce(Interval::enclose);
         self.keys = encode_pages(self.interval.start, &keys);
         Ok(())

@@ -47,9 +47,12 @@ impl Query {
                 &lines.build_blocks(&self.strata, interval, BlockOptions { detail, size, has_totals }),
             )
         };
-        match evaluate(evaluator.predict_detail(operation)) {
-            Err(EvaluateError::NeedsDetail(detail)) => evaluate(detail).unwrap(),
-            outcome => outcome.unwrap(),
+        let mut detail = evaluator.predict_detail(operation);
+        loop {
+            match evaluate(detail) {
+                Err(EvaluateError::NeedsDetail(next_detail)) if next_detail > detail => detail = next_detail,
+                outcome => return outcome.unwrap(),
+            }
         }
     }
 
@@ -118,7 +121,14 @@ impl Query {
 
 pub fn create_lookup(variant: Variant) -> Lookup {
     let interval = variant.span();
-    Lookup { variant, other_reading: None, interval, search_interval: interval, breakend_contig: None }
+    Lookup {
+        variant,
+        other_reading: None,
+        interval,
+        search_interval: interval,
+        breakend_contig: None,
+        composite_region: None,
+    }
 }
 
 /// Returns a summary of one contig, with a part that starts at each of the ascending `part_starts`.

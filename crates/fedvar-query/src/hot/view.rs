@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Coverage, PartSums, RegionCounts, RowSelection, count_region};
+use fedvar_evaluate::{Coverage, PartSums, RegionCounts, RowSelection, count_region, may_have_composite_at_edge};
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail;
 use futures::future::join_all;
@@ -167,11 +168,15 @@ impl HotView<'_> {
         has_rows.then_some(self)
     }
 
+    fn get_sequence(&self) -> Option<&dyn ContigSequence> {
+        let contig = &self.plan.target.contigs[self.plan.target.loci[0].contig_index as usize].key;
+        self.blocks[0].block.reference.as_ref()?.get_contig(contig)
+    }
+
     fn look_up(&self, variant: &Variant, merger: &mut Merger) {
         let [UsableBlock { block, part_indexes, .. }] = &self.blocks[..] else { return };
         let contig = &self.plan.target.contigs[self.plan.target.loci[0].contig_index as usize].key;
-        let sequence = block.reference.as_ref().and_then(|reference| reference.get_contig(contig));
-        let Some(mut results) = block.merged.look_up(contig, sequence, variant) else { return };
+        let Some(mut results) = block.merged.look_up(contig, self.get_sequence(), variant) else { return };
         for (dataset_index, part_index) in part_indexes.iter().enumerate() {
             if let Some(part_index) = *part_index {
                 merger.accept_lookup(dataset_index, std::mem::take(&mut results[part_index]));
@@ -187,7 +192,11 @@ impl HotView<'_> {
             let parts = self.blocks.iter().filter_map(|usable| {
                 usable.part_indexes[dataset_index].map(|index| (&usable.block.merged, index, usable.sums[index]))
             });
-            answers.extend(count_region(self.interval, parts).map(|counts| (dataset_index, counts)));
+            let block_parts = parts.clone().map(|(block, part_index, _)| (block, part_index));
+            let is_exact = |counts: &RegionCounts| {
+                counts.variant_count > 0 || !may_have_composite_at_edge(self.interval, block_parts, self.get_sequence())
+            };
+            answers.extend(count_region(self.interval, parts).filter(is_exact).map(|counts| (dataset_index, counts)));
         }
         let is_decided = |counts: &RegionCounts| counts.variant_count > 0 || counts.has_genotypes;
         // Who is called in a dataset that covers nothing matters only if no other dataset decides the verdict.

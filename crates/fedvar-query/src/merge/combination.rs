@@ -2,7 +2,7 @@
 
 use fedvar_evaluate::{CombinedPeople, LookupResults, Reason, Reasons, SampleSet, SetOperation};
 
-use super::dataset::{GroupCounts, may_contain_query};
+use super::dataset::GroupCounts;
 
 #[derive(Default)]
 struct CombinedGroup {
@@ -47,7 +47,7 @@ impl Combination {
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
             self.reasons |= result.reasons;
-            if may_contain_query(&details.related_variants) {
+            if !details.related_variants.is_empty() {
                 self.reasons |= Reason::RelatedVariants;
             }
             let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();

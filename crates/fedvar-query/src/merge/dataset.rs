@@ -3,10 +3,7 @@
 use std::collections::BTreeSet;
 
 use fedvar_api::query::{DatasetRow, QueryKind};
-use fedvar_evaluate::{
-    CombinedPeople, Coverage, Evidence, HitCounts, Reason, RegionCounts, RelatedVariant, SetOperation, Witnesses,
-};
-use fedvar_genome::matching::{Relation, is_unpaired_indel};
+use fedvar_evaluate::{CombinedPeople, Coverage, Evidence, HitCounts, Reason, RegionCounts, SetOperation, Witnesses};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
@@ -66,15 +63,6 @@ pub(crate) struct DatasetTotals {
 /// Returns the `sample_count` of a variant in one dataset.
 pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
     if kind == QueryKind::Exists { result.covered_sample_count } else { result.counts.count_samples().cast_unsigned() }
-}
-
-/// Returns whether the `related_variants` of one dataset may represent the queried allele.
-/// An indel component cannot unless the same dataset has its balanced partner.
-pub(super) fn may_contain_query(related_variants: &[RelatedVariant]) -> bool {
-    let variants = related_variants.iter().map(|related| &related.variant);
-    related_variants.iter().any(|related| {
-        related.relation != Relation::Component || !is_unpaired_indel(&related.variant, variants.clone())
-    })
 }
 
 impl DatasetTotals {
@@ -163,7 +151,7 @@ impl DatasetTotals {
             self.hit_count += length as usize;
             self.variant_count += u64::from(length) * u64::from(details.is_none_or(|details| details.rows.is_empty()));
         } else {
-            let has_related_variants = details.is_some_and(|details| may_contain_query(&details.related_variants));
+            let has_related_variants = details.is_some_and(|details| !details.related_variants.is_empty());
             evidence.add_reason_if(has_related_variants, Reason::RelatedVariants);
             self.has_possible_hit |= evidence.has_possible_hit();
             self.evidence.add_decision(evidence.decide_verdict());

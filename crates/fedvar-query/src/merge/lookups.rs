@@ -6,7 +6,6 @@ use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Reasons, RelatedVariant, VariantCounts};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
-use fedvar_genome::matching::{Relation, select_components};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::{GroupValues, LookupResult};
@@ -47,8 +46,8 @@ pub(crate) struct VariantAnswer {
     pub lift_failures: Vec<(usize, String)>,
 }
 
+#[derive(Default)]
 struct RelatedTotals {
-    relation: Relation,
     /// A dataset that may disclose it has it.
     is_visible: bool,
     carrier_count: u64,
@@ -198,24 +197,13 @@ impl VariantBuilder {
 
     fn add_related_variant(&mut self, related: RelatedVariant, dataset: &PlannedDataset) {
         let is_visible = dataset.discloses_other_variants();
-        let RelatedVariant { variant, is_on_mate_contig, relation, carrier_count, has_uncounted_evidence } = related;
-        let no_totals = RelatedTotals { relation, is_visible, carrier_count: 0, has_uncounted_evidence: false };
-        let totals = self.related_variants.entry((dataset.lift_index, is_on_mate_contig, variant)).or_insert(no_totals);
+        let RelatedVariant { variant, is_on_mate_contig, carrier_count, has_uncounted_evidence, .. } = related;
+        let totals = self.related_variants.entry((dataset.lift_index, is_on_mate_contig, variant)).or_default();
         if is_visible {
             totals.is_visible = true;
             totals.carrier_count += u64::from(carrier_count);
             totals.has_uncounted_evidence |= has_uncounted_evidence;
         }
-    }
-
-    /// Removes the parts of a substitution that do not together make up `query`.
-    fn remove_incomplete_components(&mut self, lift_index: Option<usize>, query: &Variant) {
-        let is_component =
-            |index, totals: &RelatedTotals| index == lift_index && totals.relation == Relation::Component;
-        let components = self.related_variants.iter().filter(|(key, totals)| is_component(key.0, totals));
-        let components: Vec<_> = components.map(|((.., variant), _)| variant).collect();
-        let mut is_selected = select_components(query, &components).into_iter();
-        self.related_variants.retain(|key, totals| !is_component(key.0, totals) || is_selected.next() == Some(true));
     }
 
     /// A variant of a lifted dataset keeps the coordinates of its assembly, and names it.
@@ -244,12 +232,6 @@ impl VariantBuilder {
         let has_unknown_ploidy = plan.get_ploidy(contig_index).is_unknown(query.position);
         self.is_excluded |= !plan.keeps_locus(locus_index);
         self.evidence.add_reason_if(self.is_excluded, Reason::Filtered);
-        for lift_index in [None].into_iter().chain((0..plan.target.lifts.len()).map(Some)) {
-            if let Some(query) = plan.target.get_locus(lift_index, locus_index).and_then(|locus| locus.variant.as_ref())
-            {
-                self.remove_incomplete_components(lift_index, query);
-            }
-        }
         self.evidence.add_reason_if(!self.related_variants.is_empty(), Reason::RelatedVariants);
         let decision = self.evidence.decide_verdict();
         let is_excluded = self.is_excluded && decision != Decision::Present;

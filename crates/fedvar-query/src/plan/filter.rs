@@ -17,6 +17,9 @@ use crate::QueryError;
 /// A file with a change of this length covers structural variants, and a file without one may not.
 const MIN_STRUCTURAL_OVERLAP: f64 = 1000.0;
 
+/// The variants this near a selection can be in a composite at its edge, whose frequency is theirs.
+const COMPOSITE_MARGIN: u64 = 100;
+
 /// The contig index and the variant of each row, in ascending order.
 pub(crate) type CommonVariants = Vec<(u32, Variant)>;
 
@@ -82,7 +85,9 @@ impl Plan {
         let Some(matcher) = &self.matcher else { return (None, Vec::new()) };
         let (task, lift_index) = (&self.tasks[task_index], self.get_task_dataset(task_index).lift_index);
         let positions = match &task.work {
-            Work::Selection(selection) => Interval::new(selection.min_position, selection.interval.end),
+            Work::Selection(selection) => Interval::new(selection.min_position, selection.interval.end)
+                .extend_left(COMPOSITE_MARGIN)
+                .extend_right(COMPOSITE_MARGIN),
             Work::Lookups(indexes) if lift_index.is_none() => {
                 let [first, last] = [indexes.start, indexes.end - 1].map(|index| &self.target.loci[index as usize]);
                 Interval::new(first.interval.start, last.interval.start)

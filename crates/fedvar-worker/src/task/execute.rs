@@ -22,6 +22,7 @@ use crate::source::file::junctions::{has_distant_junction, may_have_junction};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::breakend_links::select_links;
+use crate::task::composites::add_related_composites;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::list_rows_by_position;
 use crate::task::groups::{PeopleGroups, divide_people};
@@ -267,6 +268,7 @@ impl Execution<'_> {
         };
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
+            Box::pin(add_related_composites(&context, selection, answer)).await?;
             // Also beside a hit, so that the rows do not become a hot block.
             let is_unfiltered = self.groups.is_none() && context.options.keeps_every_variant();
             let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;

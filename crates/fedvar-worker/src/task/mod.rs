@@ -2,6 +2,7 @@
 
 mod breakend_links;
 pub(crate) mod calls;
+mod composites;
 pub(crate) mod context;
 mod early_rows;
 pub(crate) mod execute;

@@ -68,7 +68,7 @@ fn draw_file(random: &mut ChaCha8Rng, sample_names: &[&str], has_blocks: bool) -
     text.extend(sample_names.first().map(|_| format!("\tFORMAT\t{}", sample_names.join("\t"))));
     let mut position = POSITIONS.start;
     while position < POSITIONS.end {
-        let (step, is_block) = (random.random_range(1..14), has_blocks && random.random_bool(0.5));
+        let (step, is_block) = (random.random_range(1..40), has_blocks && random.random_bool(0.5));
         let ((reference, alternate), info) = match random.random_range(0..20) {
             _ if is_block => (("A", "<NON_REF>"), format!("END={}", position + step - 1)),
             0 => (("A", "<DEL>"), format!("END={}", position + random.random_range(60..150))),

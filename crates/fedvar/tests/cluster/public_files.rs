@@ -123,8 +123,7 @@ fn list_reasons(
     let nearby_variants = variants.iter().filter(|(other, _)| other.0 <= query.end + 100 && other.3 + 100 >= key.0);
     let has_related_variant = { nearby_variants }.any(|(other, variant)| {
         let relation = matcher.relate(&contig_key, &create_variant(other), Default::default());
-        relation >= Some(Relation::Related) && variant.exists()
-            || relation == Some(Relation::Exchanged) && variant.is_listed
+        relation.is_some() && variant.exists() || relation == Some(Relation::Exchanged) && variant.is_listed
     });
     let has_genotypes = match variants.get(key).filter(|variant| variant.is_listed) {
         Some(variant) => !variant.calls.is_empty(),

@@ -13,6 +13,7 @@ use std::fs;
 use fedvar_api::admin::{DatasetFile, DatasetRequest};
 use fedvar_cluster::ClusterOptions;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::haplotype::{Allele, CompositeSearch, RegionTarget, Target};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -144,6 +145,23 @@ fn extract_totals(result: &Value) -> Value {
     json!([result["exists"], result["carrier_count"], result["allele_count"]])
 }
 
+/// Returns whether `result` names related variants, and the variants near `interval` can form a composite that is related
+/// to `target`. Who carries it has its own tests.
+fn has_composite(
+    result: &Value,
+    target: Target<'_>,
+    scan: &NaiveScan,
+    contig: &str,
+    interval: Interval,
+    dataset: &RandomDataset<'_>,
+) -> bool {
+    let variants = scan.select_variants(contig, Selection::overlapping(interval.extend_left(50).extend_right(50)));
+    let variants = variants.filter(|(_, variant)| variant.compute_counts().exists());
+    let alleles = variants.filter_map(|(key, _)| Allele::new(key, Some(dataset.sequence)));
+    result["verdict_reasons"].as_array().is_some_and(|reasons| reasons.contains(&json!("related_variants")))
+        && CompositeSearch::new(target, &Vec::from_iter(alleles), Some(dataset.sequence)).may_find_alleles()
+}
+
 /// Sends every kind of query on `interval`.
 async fn check_region(
     cluster: &TestCluster,
@@ -163,7 +181,9 @@ async fn check_region(
     let lacks_genotypes = variants.iter().any(|(key, variant)| {
         interval == Interval::new(key.position, key.position) && variant.is_uncalled(dataset.person_count)
     });
-    let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), lacks_genotypes);
+    let target = Target::Region(RegionTarget { interval, filter: None, frequent_variants: &[] });
+    let is_inconclusive = lacks_genotypes || has_composite(&count_result, target, scan, contig, interval, dataset);
+    let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
     assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
 
@@ -197,7 +217,10 @@ async fn check_region(
             matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
         };
         let is_inconclusive = variant.is_uncalled(dataset.person_count)
-            || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related);
+            || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
+            || matcher
+                .get_query_allele()
+                .is_some_and(|query| has_composite(result, Target::Variant(query), scan, contig, key.span(), dataset));
         assert_eq!(
             extract_totals(result),
             compute_totals([variant].into_iter(), is_inconclusive),

@@ -164,8 +164,9 @@ impl<'a> AnswerChecker<'a> {
             let expected_rows = oracle.list_rows(*contig_index, *interval);
             history.iter_row_lists().try_for_each(|rows| check_rows(&oracle, *contig_index, rows, &expected_rows))?;
         }
-        let Some(counts) = carriers.map(|carriers| oracle.count_carriers_by_site(&carriers)) else { return Ok(()) };
-        let absence_support = list_absence_support(&oracle, query);
+        let Some(carriers) = carriers else { return Ok(()) };
+        let counts = oracle.count_carriers_by_site(&carriers);
+        let absence_support = list_absence_support(&oracle, query, &carriers);
         for site in document.sites.iter().filter(|site| site.state == SiteState::Complete) {
             let cohorts =
                 choice.iter().filter(|(other_site, _)| other_site.id == site.id).map(|&(_, (cohort, _))| cohort);

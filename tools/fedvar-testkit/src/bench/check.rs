@@ -14,10 +14,11 @@ use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::question::is_rare;
 use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::format_site_id;
-use crate::oracle::{AbsenceSupport, Counts, Oracle, Row};
+use crate::oracle::{AbsenceSupport, Counts, Oracle, RelatedComposites, Row};
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
 const MAX_CACHED_ORACLE_COUNT: usize = 16;
@@ -123,7 +124,7 @@ impl<'a> Checker<'a> {
     ) -> Result<()> {
         check_field!(document.sites.len(), self.site_ids.len());
         let carrier_counts = oracle.count_carriers_by_site(carriers);
-        let absence_support = list_absence_support(oracle, query);
+        let absence_support = list_absence_support(oracle, query, carriers);
         let check_site = |site: &api::SiteResult| {
             let site_index = self.find_site(&site.id)?;
             let datasets = self.model.datasets.iter().filter(|dataset| dataset.site_index == site_index);
@@ -170,15 +171,19 @@ pub fn check_result(
     }
 }
 
-pub fn list_absence_support(oracle: &Oracle, query: &Query) -> AbsenceSupport {
+pub fn list_absence_support(oracle: &Oracle, query: &Query, carriers: &FixedBitSet) -> AbsenceSupport {
     match (&query.target, query.origin) {
         _ if oracle.is_unverified => vec![Some(false); oracle.model.options.site_count],
         (Target::Variant(target), _) => oracle.list_variant_support(target.contig_index, &target.variant),
         (target, Origin::Question(question)) => {
             let (contig_index, intervals) = question.get_intervals(oracle.model, target);
-            oracle.list_region_support(contig_index, intervals)
+            oracle.list_region_support(contig_index, intervals, carriers, |variant| {
+                is_rare(&oracle.look_up_variant(contig_index, variant).0)
+            })
         }
-        (&Target::Region { contig_index, interval }, _) => oracle.list_region_support(contig_index, &[interval]),
+        (&Target::Region { contig_index, interval }, _) => {
+            oracle.list_region_support(contig_index, &[interval], carriers, |_| true)
+        }
         (Target::Panel(_), _) => unreachable!("the sites of a panel are not checked"),
     }
 }
@@ -280,17 +285,19 @@ pub(super) fn check_variant(
     let (contig_index, variant) = (target.contig_index, &target.variant);
     let (expected, carriers) = oracle.look_up_variant(contig_index, variant);
     let related_rows = oracle.list_related_rows(contig_index, variant);
+    let composites = oracle.find_related_composites(contig_index, variant);
     let evidence = Evidence {
         has_hit: expected.carrier_count > 0,
         is_complete,
         has_genotypes: expected.called_sample_count + expected.unlisted_sample_count > 0,
-        has_related_variants: !related_rows.is_empty(),
+        has_related_variants: !related_rows.is_empty() || !composites.people.is_empty(),
     };
     check_verdict(oracle, result, evidence)?;
     if kind == QueryKind::Count || result.verdict == Verdict::Inconclusive {
         check_related_variants(
             result.related_variants.as_ref().context("related_variants is missing")?,
             &related_rows,
+            &composites,
         )?;
     }
     if kind != QueryKind::Count {
@@ -308,13 +315,30 @@ pub(super) fn check_variant(
     Ok(carriers)
 }
 
-fn check_related_variants(related_variants: &[api::RelatedVariant], expected_rows: &[Row]) -> Result<()> {
+/// A person can have several related composites, of which the answer lists the variants of one.
+fn check_related_variants(
+    related_variants: &[api::RelatedVariant],
+    expected_rows: &[Row],
+    composites: &RelatedComposites,
+) -> Result<()> {
     let remove_contig = |related: &api::RelatedVariant| {
         (related.variant.split_once(':').unwrap_or_default().1.to_owned(), related.carrier_count)
     };
     let describe_row =
         |row: &Row| (format!("{}:{}:{}", row.position, row.reference, row.alternate), Some(row.counts.carrier_count));
-    let related_variants = related_variants.iter().map(remove_contig).sorted().collect_vec();
+    let is_in_composite = |(text, _): &(String, _)| {
+        composites
+            .variants
+            .iter()
+            .any(|part| *text == format!("{}:{}:{}", part.position, part.reference, part.alternate))
+    };
+    let (parts, related_variants): (Vec<_>, Vec<_>) =
+        related_variants.iter().map(remove_contig).sorted().partition(is_in_composite);
+    let (counts, person_count) = (parts.iter().map(|part| part.1.unwrap_or(0)), composites.people.len() as u64);
+    ensure!(
+        counts.clone().all(|count| (1..=person_count).contains(&count)) && counts.sum::<u64>() >= 2 * person_count,
+        "related_variants has {parts:?}, expected the composites of {person_count} people"
+    );
     check_field!(related_variants, expected_rows.iter().map(describe_row).sorted().collect_vec());
     Ok(())
 }
@@ -331,7 +355,9 @@ fn check_region(
     let expected = oracle.count_region(contig_index, interval);
     let has_genotypes = oracle.count_region_samples(contig_index, interval, None) > 0;
     let has_hit = expected.variant_count > 0;
-    check_verdict(oracle, result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants: false })?;
+    let has_composite = |site_index| oracle.has_composite_at_edge(contig_index, site_index, &[interval], |_| true);
+    let has_related_variants = !has_hit && (0..oracle.model.options.site_count).any(has_composite);
+    check_verdict(oracle, result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants })?;
     let counted_carriers = (kind != QueryKind::Exists).then_some(&expected.carriers);
     check_field!(result.sample_count, oracle.count_region_samples(contig_index, interval, counted_carriers));
     match kind {

@@ -122,6 +122,10 @@ fn check_variant_group(group: &GroupResult, expected: Counts) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn is_rare(counts: &Counts) -> bool {
+    counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY)
+}
+
 fn check_burden(
     oracle: &Oracle,
     contig_index: usize,
@@ -129,7 +133,7 @@ fn check_burden(
     result: &QueryResult,
 ) -> Result<FixedBitSet> {
     let rare_variants = (intervals.iter().flat_map(|&interval| oracle.iter_rows(contig_index, interval)))
-        .filter(|row| row.counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY))
+        .filter(|row| is_rare(&row.counts))
         .map(|row| row.to_variant())
         .sorted()
         .dedup()

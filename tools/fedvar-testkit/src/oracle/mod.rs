@@ -1,5 +1,7 @@
 //! Expected answers, computed from the model and never from the files.
 
+pub mod alignment;
+pub mod composites;
 mod counts;
 mod coverage;
 mod groups;
@@ -17,6 +19,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+pub use self::composites::RelatedComposites;
 pub use self::counts::Counts;
 pub(crate) use self::coverage::CoverageCache;
 use self::coverage::is_structural;
@@ -178,7 +181,7 @@ impl<'a> Oracle<'a> {
 
     /// Returns the existing variants that may be the same allele as `variant`.
     ///
-    /// In the model, these are only the structural deletions that overlap a deletion reciprocally.
+    /// In the model, apart from composites, these are only the structural deletions that overlap a deletion reciprocally.
     pub fn list_related_rows(&self, contig_index: usize, variant: &Variant) -> Vec<Row> {
         if variant.end == variant.position {
             return Vec::new();

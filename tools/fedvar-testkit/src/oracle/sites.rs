@@ -2,6 +2,7 @@
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fixedbitset::FixedBitSet;
 
 use super::coverage::is_structural;
 use super::{Counts, Oracle};
@@ -11,11 +12,23 @@ use crate::model::cohort::{Dataset, FileLayout};
 pub type AbsenceSupport = Vec<Option<bool>>;
 
 impl Oracle<'_> {
-    pub fn list_region_support(&self, contig_index: usize, intervals: &[Interval]) -> AbsenceSupport {
+    /// The result is exact only for the sites that have none of `carriers`.
+    pub fn list_region_support(
+        &self,
+        contig_index: usize,
+        intervals: &[Interval],
+        carriers: &FixedBitSet,
+        is_kept: impl Fn(&Variant) -> bool,
+    ) -> AbsenceSupport {
         let mut support = vec![None; self.model.options.site_count];
         for dataset in self.iter_datasets().filter(|dataset| self.has_people(contig_index, dataset)) {
             if intervals.iter().any(|&interval| self.is_covered(contig_index, dataset, interval, false)) {
                 support[dataset.site_index] = Some(true);
+            }
+        }
+        for (site_index, carrier_count) in self.count_carriers_by_site(carriers).into_iter().enumerate() {
+            if carrier_count == 0 && self.has_composite_at_edge(contig_index, site_index, intervals, &is_kept) {
+                support[site_index] = Some(false);
             }
         }
         support
@@ -42,6 +55,7 @@ impl Oracle<'_> {
         let related_variants: Vec<_> =
             self.list_related_rows(contig_index, variant).iter().map(|row| row.to_variant()).collect();
         let related = (!related_variants.is_empty()).then(|| self.count_variants(contig_index, &related_variants));
+        let composites = self.find_related_composites(contig_index, variant);
         // The batches of one registered dataset are consecutive, and have its ID.
         for batches in self.iter_datasets().collect::<Vec<_>>().chunk_by(|left, right| left.id == right.id) {
             let is_covered = |batch: &&Dataset| {
@@ -52,6 +66,7 @@ impl Oracle<'_> {
                 |batch: &&Dataset| listed_genotypes[batch.index].unwrap_or_else(|| has_genotypes(batch, None));
             let has_related_variant = |batch: &&Dataset| {
                 related.as_ref().is_some_and(|related| related.carriers.count_ones(batch.get_person_indexes()) > 0)
+                    || composites.people.range(batch.people.clone()).next().is_some()
             };
             let is_uncalled = batches.iter().any(|batch| {
                 listed_genotypes[batch.index].is_some()

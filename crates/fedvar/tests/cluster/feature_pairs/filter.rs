@@ -51,7 +51,11 @@ impl Filter {
     }
 
     pub fn keeps_variant(self, variant: &Variant) -> bool {
-        let spelled_type = if variant.reference.len() > 1 { "DEL" } else { "SNV" };
+        let spelled_type = match (variant.reference.len(), variant.alternate.len()) {
+            (1, 1) => "SNV",
+            (1, _) => "INS",
+            _ => "DEL",
+        };
         match self {
             Self::Type("CNV" | "SV") => is_structural(variant),
             Self::Type(name) => name == get_symbolic_type(&variant.alternate).unwrap_or(spelled_type),

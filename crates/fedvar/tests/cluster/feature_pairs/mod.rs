@@ -2,6 +2,7 @@
 //!
 //! `FEDVAR_SEEDS=$(seq 100)` selects other federations.
 
+mod composites;
 mod federation;
 mod fields;
 mod filter;

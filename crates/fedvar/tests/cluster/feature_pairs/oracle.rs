@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::Combine;
 use fedvar_evaluate::VariantCounts;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
 use serde_json::{Value, json};
 
+use super::composites::{has_region_composite, has_variant_composite};
 use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
@@ -312,7 +313,8 @@ impl<'a> Oracle<'a> {
         ["sample_count", "carrier_count", "allele_count"].into_iter().map(get_count).collect()
     }
 
-    /// Only symbolic queries have related variants here. They have no end, so the distance of POS decides.
+    /// Apart from composites, only symbolic queries have related variants here.
+    /// They have no end, so the distance of POS decides.
     fn list_related_lookups(&self, query: &Variant) -> Vec<Vec<Lookup>> {
         let variants = self.list_unlifted_variants().into_iter().filter(|variant| {
             has_same_type(query, variant)
@@ -347,15 +349,18 @@ impl<'a> Oracle<'a> {
             && has_lookup(|lookup| lookup.is_listed)
             && !has_lookup(|lookup| lookup.counts.called_sample_count > 0);
         let related_lookups = self.list_related_lookups(query);
+        let has_composite = self.cohorts.iter().any(|cohort| {
+            cohort
+                .map_variant(query)
+                .is_some_and(|query| has_variant_composite(&cohort.dataset.model, &cohort.people, &query))
+        });
         let evidence = Evidence {
             has_hit,
             is_filtered,
             lacks_genotypes: !is_filtered && !has_lookup(Lookup::supports_absence),
             is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
-            has_related_variants: related_lookups
-                .iter()
-                .flatten()
-                .any(|lookup| lookup.is_related() || lookup.has_withdrawn_evidence)
+            has_related_variants: has_composite
+                || related_lookups.iter().flatten().any(|lookup| lookup.is_related() || lookup.has_withdrawn_evidence)
                 || unfiltered_lookups.iter().any(|lookup| lookup.has_withdrawn_evidence),
             has_invalid_entry: false,
         };
@@ -377,7 +382,10 @@ impl<'a> Oracle<'a> {
             Records => json!({"sample_count": counts.count_samples()}),
         };
         let related_entries = self.list_related_entries(&related_lookups);
-        if (kind == Count || !has_hit && !evidence.is_absent()) && related_entries.len() <= MAX_RELATED_VARIANT_COUNT {
+        if (kind == Count || !has_hit && !evidence.is_absent())
+            && related_entries.len() <= MAX_RELATED_VARIANT_COUNT
+            && !has_composite
+        {
             fields["related_variants"] = related_entries.into();
         }
         (evidence, merge_fields(fields, json!({"uncounted_datasets": uncounted_ids})))
@@ -492,6 +500,20 @@ impl<'a> Oracle<'a> {
                 evidence.is_uncalled |= is_one_position && is_listed_without_genotypes(&lookups);
                 kept_lookups.push(lookups);
             }
+        }
+        let has_composite = |Cohort { dataset, people, .. }: &Cohort| {
+            let is_common = &|variant: &Variant| self.common_variants.contains(variant);
+            has_region_composite(
+                &dataset.model,
+                people,
+                &merge_intervals(regions.to_vec()),
+                &|variant| self.is_kept(variant),
+                is_common,
+            )
+        };
+        let has_hit = kept_lookups.iter().flatten().any(|lookup| lookup.counts.exists());
+        if !has_hit && !evidence.has_related_variants && types.contains(&false) {
+            evidence.has_related_variants = self.cohorts.iter().any(has_composite);
         }
         if evidence.has_related_variants {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);

@@ -1,0 +1,153 @@
+//! A sequence-resolved variant as an edit of the reference.
+
+use std::ops::Range;
+
+use super::distance::{compute_distance, trim_sequences};
+use crate::interval::Interval;
+use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
+use crate::variant::Variant;
+
+/// An allele of a higher cost is compared only without gaps. Each allele of under 50 bases costs less.
+const MAX_ALIGNED_COST: usize = 128;
+
+/// Replaces the bases at the positions from `start` to before `end`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Edit {
+    pub start: u64,
+    pub end: u64,
+    pub bases: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Allele {
+    pub(super) variant: Variant,
+    /// Its leftmost placement and, for an indel in a repeat, its rightmost.
+    pub(super) placements: Vec<Edit>,
+    /// Its distance from the reference, or one more than [`MAX_ALIGNED_COST`].
+    pub(super) cost: usize,
+}
+
+impl Allele {
+    /// Returns `None` unless the normalized `variant` is sequence-resolved, and its REF agrees with `sequence`.
+    pub fn new(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Option<Self> {
+        let (reference, alternate) = (variant.reference.as_bytes(), variant.alternate.as_bytes());
+        let is_resolved = classify_allele(&variant.alternate) == AlleleKind::Sequence
+            && reference != alternate
+            && reference.iter().chain(alternate).all(u8::is_ascii_alphabetic);
+        if !is_resolved
+            || sequence.is_some_and(|sequence| !matches_bases(variant.position, &variant.reference, sequence))
+        {
+            return None;
+        }
+        let (prefix_length, deleted, inserted) = trim_sequences(reference, alternate);
+        let start = variant.position + prefix_length as u64;
+        let end = start + deleted.len() as u64;
+        let mut placements = vec![Edit { start, end, bases: inserted.to_vec() }];
+        if let (Some(sequence), ([], unit) | (unit, [])) = (sequence, (deleted, inserted)) {
+            let is_repeated =
+                |&(&base, position): &(&u8, u64)| is_base(base) && sequence.get_base(position) == Some(base);
+            let shift = unit.iter().cycle().zip(end..).take_while(is_repeated).count();
+            let bases = inserted.iter().cycle().skip(shift).take(inserted.len()).copied();
+            placements.extend((shift > 0).then(|| Edit {
+                start: start + shift as u64,
+                end: end + shift as u64,
+                bases: bases.collect(),
+            }));
+        }
+        let cost = compute_distance(deleted, inserted, MAX_ALIGNED_COST).unwrap_or(MAX_ALIGNED_COST + 1);
+        Some(Self { variant: variant.clone(), placements, cost })
+    }
+
+    pub fn can_be_aligned(&self) -> bool {
+        self.cost <= MAX_ALIGNED_COST
+    }
+
+    /// Returns whether it is an MNV or a complex allele.
+    pub fn is_composite(&self) -> bool {
+        let Edit { start, end, bases } = &self.placements[0];
+        !matches!((end - start, bases.len()), (0, _) | (_, 0) | (1, 1))
+    }
+
+    /// Returns whether its fully justified interval overlaps or touches `interval`.
+    pub fn overlaps(&self, interval: Interval) -> bool {
+        let positions = self.get_positions();
+        Interval::new(positions.start.saturating_sub(1), positions.end).overlaps(interval)
+    }
+
+    pub(super) fn keeps_length(&self) -> bool {
+        self.variant.reference.len() == self.variant.alternate.len()
+    }
+
+    /// Returns the positions of its fully justified interval.
+    pub(super) fn get_positions(&self) -> Range<u64> {
+        self.placements[0].start..self.placements[self.placements.len() - 1].end
+    }
+
+    /// Returns the number of bases between the two fully justified intervals.
+    pub(super) fn measure_gap(&self, other: &Self) -> u64 {
+        let (own, other) = (self.get_positions(), other.get_positions());
+        own.start.max(other.start).saturating_sub(own.end.min(other.end))
+    }
+}
+
+/// Consecutive bases of the reference.
+pub(super) struct Window {
+    pub start: u64,
+    pub bases: Vec<u8>,
+}
+
+/// Marks an unknown base. The other bits are those of its position, so that it matches no base nearby.
+const UNKNOWN_BASE_FLAG: u8 = 0x80;
+
+impl Window {
+    pub fn read_sequence(positions: Range<u64>, sequence: &dyn ContigSequence) -> Self {
+        let get_base = |position| sequence.get_base(position).filter(|&base| is_base(base)).unwrap_or(b'N');
+        Self { start: positions.start, bases: positions.map(get_base).collect() }
+    }
+
+    /// Returns the window of all placements of `alleles`. Without `sequence`, only the bases of their REFs are known,
+    /// and the result is `None` if two of those contradict each other.
+    pub fn enclose_alleles<'a>(
+        alleles: impl Iterator<Item = &'a Allele> + Clone,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> Option<Self> {
+        let start = alleles.clone().map(|allele| allele.variant.position).min()?;
+        let end = alleles
+            .clone()
+            .map(|allele| {
+                allele.get_positions().end.max(allele.variant.position + allele.variant.reference.len() as u64)
+            })
+            .max()?;
+        if let Some(sequence) = sequence {
+            return Some(Self::read_sequence(start..end, sequence));
+        }
+        let mut bases = Vec::from_iter((start..end).map(|position| position as u8 | UNKNOWN_BASE_FLAG));
+        for Allele { variant, .. } in alleles {
+            for (base, stated_base) in
+                bases[(variant.position - start) as usize..].iter_mut().zip(variant.reference.bytes())
+            {
+                if *base & UNKNOWN_BASE_FLAG == 0 && *base != stated_base {
+                    return None;
+                }
+                *base = stated_base;
+            }
+        }
+        Some(Self { start, bases })
+    }
+
+    pub fn get_offset(&self, position: u64) -> usize {
+        (position - self.start) as usize
+    }
+
+    /// Returns the bases after the ascending, disjoint `edits`.
+    pub fn apply_edits(&self, edits: &[&Edit]) -> Vec<u8> {
+        let (mut bases, mut offset) = (Vec::with_capacity(self.bases.len()), 0);
+        for edit in edits {
+            bases.extend(&self.bases[offset..self.get_offset(edit.start)]);
+            bases.extend(&edit.bases);
+            offset = self.get_offset(edit.end);
+        }
+        bases.extend(&self.bases[offset..]);
+        bases
+    }
+}

@@ -1,0 +1,111 @@
+//! Lists the variants as which callers can report a composite.
+
+use super::allele::Window;
+use super::composite::Composite;
+use super::distance::{COST_TOLERANCE, Column, GAP_OPENING_COST, MISMATCH_COST};
+use super::{MAX_CLUSTER_GAP, include_repeats};
+use crate::interval::Interval;
+use crate::normalize::{ContigSequence, SpanFields, normalize_allele};
+use crate::variant::Variant;
+use crate::variant_type::MIN_STRUCTURAL_LENGTH;
+
+/// The time and the memory grow with the square of the window's length.
+const MAX_WINDOW_LENGTH: usize = 400;
+
+pub(super) struct Decomposition {
+    /// The whole composite, unless it has an unknown base or changes nothing.
+    pub whole: Option<Variant>,
+    /// The SNVs and indels of its ungapped alignment, and of all nearly optimal ones.
+    pub parts: Vec<Variant>,
+    /// The composite's interval, if it is too long to align with gaps.
+    pub unaligned_interval: Option<Interval>,
+    /// The cells of the alignment tables.
+    pub cell_count: usize,
+}
+
+pub(super) fn decompose_composite(
+    composite: &Composite<'_>,
+    sequence: Option<&dyn ContigSequence>,
+) -> Option<Decomposition> {
+    let mut window = Window::enclose_alleles(composite.alleles.iter().copied(), sequence)?;
+    let interval = Interval::new(window.start, window.start + window.bases.len() as u64 - 1);
+    if let Some(sequence) = sequence {
+        // An indel moves the other changes by at most its length.
+        let extent = include_repeats(interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP), sequence);
+        let start = extent.start.max(interval.start.saturating_sub(MIN_STRUCTURAL_LENGTH)).max(1);
+        let end = extent.end.min(interval.end + MIN_STRUCTURAL_LENGTH).min(sequence.base_count());
+        window = Window::read_sequence(start.min(interval.start)..end.max(interval.end) + 1, sequence);
+    }
+    let haplotype = window.apply_edits(&composite.edits);
+    let create_variant = |start: usize, end: usize, bases: &[u8]| create_variant(&window, start, end, bases, sequence);
+    let whole = create_variant(0, window.bases.len(), &haplotype);
+    let mut parts = Vec::new();
+    if haplotype.len() == window.bases.len() {
+        let changed_offsets = (0..haplotype.len()).filter(|&offset| haplotype[offset] != window.bases[offset]);
+        parts.extend(
+            changed_offsets.filter_map(|offset| create_variant(offset, offset + 1, &haplotype[offset..=offset])),
+        );
+    }
+    if window.bases.len().max(haplotype.len()) > MAX_WINDOW_LENGTH {
+        return Some(Decomposition { whole, parts, unaligned_interval: Some(interval), cell_count: haplotype.len() });
+    }
+    visit_aligned_edits(&window.bases, &haplotype, |start, end, bases| parts.extend(create_variant(start, end, bases)));
+    Some(Decomposition { whole, parts, unaligned_interval: None, cell_count: 2 * haplotype.len() * window.bases.len() })
+}
+
+/// Returns the normalized variant that replaces the bases of `window` from the offset `start` to before `end`.
+fn create_variant(
+    window: &Window,
+    start: usize,
+    end: usize,
+    bases: &[u8],
+    sequence: Option<&dyn ContigSequence>,
+) -> Option<Variant> {
+    let needs_anchor = start == end || bases.is_empty();
+    let anchor = start.checked_sub(1).map(|offset| window.bases[offset]).filter(u8::is_ascii).unwrap_or(b'N');
+    let format_allele = |bases: &[u8]| {
+        let letters = needs_anchor.then_some(&anchor).into_iter().chain(bases);
+        bases.is_ascii().then(|| letters.map(|&base| char::from(base)).collect::<String>())
+    };
+    let position = (window.start + start as u64).checked_sub(needs_anchor.into())?;
+    let (reference, alternate) = (format_allele(&window.bases[start..end])?, format_allele(bases)?);
+    Some(normalize_allele(position, &reference, &alternate, SpanFields::default(), sequence)?.variant)
+}
+
+/// Returns the distance of each prefix of `reference` from each prefix of `haplotype`.
+fn compute_prefix_costs(reference: &[u8], haplotype: &[u8]) -> Vec<Vec<i32>> {
+    let mut column = Column::new(haplotype);
+    let mut table = vec![column.costs.clone()];
+    for &base in reference {
+        column.push_base(base, haplotype);
+        table.push(column.costs.clone());
+    }
+    table
+}
+
+/// Visits each mismatch and gap of a nearly optimal alignment, as its offsets in `reference` and its new bases.
+fn visit_aligned_edits(reference: &[u8], haplotype: &[u8], mut visit: impl FnMut(usize, usize, &[u8])) {
+    let reverse_bases = |bases: &[u8]| Vec::from_iter(bases.iter().rev().copied());
+    let prefix_costs = compute_prefix_costs(reference, haplotype);
+    let suffix_costs = compute_prefix_costs(&reverse_bases(reference), &reverse_bases(haplotype));
+    let get_suffix_cost = |row: usize, column: usize| suffix_costs[reference.len() - row][haplotype.len() - column];
+    let max_cost = get_suffix_cost(0, 0) + COST_TOLERANCE as i32;
+    for (row, costs) in prefix_costs.iter().enumerate() {
+        for (column, &prefix_cost) in costs.iter().enumerate() {
+            if prefix_cost + get_suffix_cost(row, column) > max_cost {
+                continue;
+            }
+            let is_mismatch = reference.get(row).zip(haplotype.get(column)).is_some_and(|(left, right)| left != right);
+            let deletions = (1..=reference.len() - row).map(|length| (length, 0, GAP_OPENING_COST + length));
+            let insertions = (1..=haplotype.len() - column).map(|length| (0, length, GAP_OPENING_COST + length));
+            for (deleted_count, inserted_count, cost) in
+                deletions.chain(insertions).chain(is_mismatch.then_some((1, 1, MISMATCH_COST)))
+            {
+                let (end_row, end_column) = (row + deleted_count, column + inserted_count);
+                if prefix_cost + cost as i32 + get_suffix_cost(end_row, end_column) <= max_cost {
+                    visit(row, end_row, &haplotype[column..end_column]);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The least cost of a global alignment with affine gaps.
+
+pub(super) const MISMATCH_COST: usize = 3;
+/// A gap costs this much, plus its length.
+pub(super) const GAP_OPENING_COST: usize = 3;
+/// The extra cost of a nearly optimal alignment. It is below that of opening a gap, so that a part of an indel is not
+/// related to the indel.
+pub(super) const COST_TOLERANCE: usize = 2;
+
+/// Returns the length of the common prefix, and both sequences without it and without their common suffix.
+pub(super) fn trim_sequences<'a>(first: &'a [u8], second: &'a [u8]) -> (usize, &'a [u8], &'a [u8]) {
+    let is_equal = |(left, right): &(&u8, &u8)| left == right;
+    let prefix_length = first.iter().zip(second).take_while(is_equal).count();
+    let (first, second) = (&first[prefix_length..], &second[prefix_length..]);
+    let suffix_length = first.iter().rev().zip(second.iter().rev()).take_while(is_equal).count();
+    (prefix_length, &first[..first.len() - suffix_length], &second[..second.len() - suffix_length])
+}
+
+/// The most bases of the first sequence that alignments of one cost consume on one diagonal, by their last column.
+#[derive(Clone, Copy)]
+struct Offsets {
+    any: i32,
+    insertion: i32,
+    deletion: i32,
+}
+
+const UNREACHED: i32 = i32::MIN / 2;
+
+/// Returns `None` if the cost exceeds `max_cost`. This is the wavefront algorithm (Marco-Sola et al., 2021), whose time
+/// grows with the square of the cost, and not of the lengths.
+pub(super) fn compute_distance(first: &[u8], second: &[u8], max_cost: usize) -> Option<usize> {
+    let (_, first, second) = trim_sequences(first, second);
+    let cost = match (first.len(), second.len()) {
+        (0, 0) => 0,
+        (1, 1) => MISMATCH_COST,
+        (0, length) | (length, 0) => GAP_OPENING_COST + length,
+        _ => return search_wavefronts(first, second, max_cost as i32),
+    };
+    (cost <= max_cost).then_some(cost)
+}
+
+fn search_wavefronts(first: &[u8], second: &[u8], max_cost: i32) -> Option<usize> {
+    let (first_length, second_length) = (first.len() as i32, second.len() as i32);
+    // The wavefront of a cost has the diagonals from -cost to cost.
+    let mut wavefronts: Vec<Offsets> = Vec::new();
+    for cost in 0..=max_cost {
+        for diagonal in -cost..=cost {
+            let get_earlier = |step_cost: usize, diagonal: i32| match cost - step_cost as i32 {
+                cost if diagonal.abs() <= cost => wavefronts[(cost * cost + cost + diagonal) as usize],
+                _ => Offsets { any: UNREACHED, insertion: UNREACHED, deletion: UNREACHED },
+            };
+            let max_offset = first_length.min(second_length - diagonal);
+            let check_offset = |offset| if (0..=max_offset).contains(&offset) { offset } else { UNREACHED };
+            let open_gap = |diagonal| get_earlier(GAP_OPENING_COST + 1, diagonal).any;
+            let insertion = check_offset(open_gap(diagonal - 1).max(get_earlier(1, diagonal - 1).insertion));
+            let deletion = check_offset(open_gap(diagonal + 1).max(get_earlier(1, diagonal + 1).deletion) + 1);
+            let mismatch = check_offset(get_earlier(MISMATCH_COST, diagonal).any + 1);
+            let mut any = if cost == 0 { 0 } else { mismatch.max(insertion).max(deletion) };
+            while (0..max_offset).contains(&any) && first[any as usize] == second[(any + diagonal) as usize] {
+                any += 1;
+            }
+            if (any, any + diagonal) == (first_length, second_length) {
+                return Some(cost as usize);
+            }
+            wavefronts.push(Offsets { any, insertion, deletion });
+        }
+    }
+    None
+}
+
+/// A column of Gotoh's table: the costs of aligning some bases to each prefix of a target.
+#[derive(Clone)]
+pub(super) struct Column {
+    pub costs: Vec<i32>,
+    /// Those of the alignments whose last base is in a gap.
+    gap_costs: Vec<i32>,
+}
+
+/// In a target, it matches every base.
+pub(super) const WILDCARD: u8 = 0;
+const INFINITE_COST: i32 = i32::MAX / 2;
+
+impl Column {
+    /// Returns the column before the first base.
+    pub fn new(target: &[u8]) -> Self {
+        let gap_costs = (1..=target.len()).map(|length| (GAP_OPENING_COST + length) as i32);
+        Self { costs: [0].into_iter().chain(gap_costs).collect(), gap_costs: vec![INFINITE_COST; target.len() + 1] }
+    }
+
+    pub fn push_base(&mut self, base: u8, target: &[u8]) {
+        let (mut pair_cost, mut target_gap_cost) = (INFINITE_COST, INFINITE_COST);
+        let next_bases = target.iter().chain(&[WILDCARD]);
+        for ((cost, gap_cost), &next_base) in self.costs.iter_mut().zip(&mut self.gap_costs).zip(next_bases) {
+            let earlier_cost = *cost;
+            *gap_cost = (*gap_cost).min(earlier_cost + GAP_OPENING_COST as i32) + 1;
+            *cost = pair_cost.min(*gap_cost).min(target_gap_cost);
+            target_gap_cost = target_gap_cost.min(*cost + GAP_OPENING_COST as i32) + 1;
+            pair_cost =
+                earlier_cost + if next_base == base || next_base == WILDCARD { 0 } else { MISMATCH_COST as i32 };
+        }
+    }
+
+    pub fn subtract_cost(&mut self, amount: usize) {
+        self.costs.iter_mut().chain(&mut self.gap_costs).for_each(|cost| *cost -= amount as i32);
+    }
+
+    /// Keeps the lower of each two costs.
+    pub fn merge(&mut self, other: &Self) {
+        for (costs, other_costs) in [(&mut self.costs, &other.costs), (&mut self.gap_costs, &other.gap_costs)] {
+            costs.iter_mut().zip(other_costs).for_each(|(cost, other_cost)| *cost = (*cost).min(*other_cost));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wavefronts_agree_with_the_full_table() {
+        let decode_sequence =
+            |code: u32| Vec::from_iter((0..code.ilog2()).map(|bit| b"AC"[(code >> bit & 1) as usize]));
+        let sequences = Vec::from_iter((1..256).map(decode_sequence));
+        for first in &sequences {
+            for second in &sequences {
+                let mut column = Column::new(second);
+                first.iter().for_each(|&base| column.push_base(base, second));
+                let expected = column.costs[second.len()] as usize;
+                assert_eq!(compute_distance(first, second, expected), Some(expected), "{first:?} {second:?}");
+                assert!(expected == 0 || compute_distance(first, second, expected - 1).is_none());
+            }
+        }
+        assert_eq!(compute_distance(b"ACGT", b"CGTA", 20), Some(8));
+    }
+}

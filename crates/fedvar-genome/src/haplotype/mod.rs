@@ -1,0 +1,61 @@
+//! Compares haplotypes, because aligners and callers divide one haplotype into variants in different ways.
+//!
+//! A *composite* is the haplotype of an MNV, of a complex allele, or of several nearby variants of one person. A query
+//! is related to it if some alignment of the composite to the reference, of nearly the least cost, contains the query.
+
+mod allele;
+mod bound;
+mod composite;
+mod decomposition;
+mod distance;
+mod search;
+#[cfg(test)]
+mod tests;
+
+pub use self::allele::Allele;
+pub use self::composite::{CarriedAllele, Phase};
+pub use self::search::{CompositeSearch, RegionTarget, Target};
+use crate::interval::Interval;
+use crate::normalize::{ContigSequence, is_base};
+use crate::variant_type::MIN_STRUCTURAL_LENGTH;
+
+/// The most bases between two consecutive variants of a cluster.
+pub const MAX_CLUSTER_GAP: u64 = 10;
+/// The bases of a repeat, after its first unit, that show that it is one.
+const MIN_REPEATED_BASE_COUNT: u64 = 8;
+const MAX_REPEAT_LENGTH: u64 = 1000;
+
+/// Returns the interval that a variant must overlap to be in a composite that is related to a target with
+/// `affected_bases`. It has two cluster gaps on each side, and the tandem repeats that continue past the first.
+pub fn compute_neighborhood(affected_bases: Interval, sequence: Option<&dyn ContigSequence>) -> Interval {
+    let add_gaps = |interval: Interval| interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP);
+    let inner = add_gaps(affected_bases);
+    add_gaps(sequence.map_or(inner, |sequence| include_repeats(inner, sequence)))
+}
+
+/// Returns an interval that the left-aligned span of each variant of `neighborhood` overlaps. A duplication is
+/// written before the bases that it repeats.
+pub fn compute_row_interval(neighborhood: Interval, sequence: Option<&dyn ContigSequence>) -> Interval {
+    let margin = if sequence.is_some() { MIN_STRUCTURAL_LENGTH } else { 0 };
+    Interval::new(neighborhood.start.saturating_sub(margin).max(1), neighborhood.end)
+}
+
+/// Extends `interval` by the tandem repeats that are adjacent to it.
+fn include_repeats(interval: Interval, sequence: &dyn ContigSequence) -> Interval {
+    let left_length = measure_repeat(|distance| sequence.get_base(interval.start.checked_sub(distance)?));
+    let right_length = measure_repeat(|distance| sequence.get_base(interval.end + distance));
+    interval.extend_left(left_length).extend_right(right_length)
+}
+
+/// Returns the length of the longest repeat of a short unit in the bases at the distances from 1 on, or 0.
+fn measure_repeat(get_base: impl Fn(u64) -> Option<u8>) -> u64 {
+    let Some(first_base) = get_base(1).filter(|&base| is_base(base)) else { return 0 };
+    let measure_period = |period: u64| {
+        let is_repeated =
+            |&distance: &u64| get_base(distance).is_some_and(|base| get_base(distance + period) == Some(base));
+        let repeated_count = (1..=MAX_REPEAT_LENGTH).take_while(is_repeated).count() as u64;
+        (repeated_count >= MIN_REPEATED_BASE_COUNT).then_some(period + repeated_count)
+    };
+    let periods = (1..MIN_STRUCTURAL_LENGTH).filter(|period| get_base(1 + period) == Some(first_base));
+    periods.filter_map(measure_period).max().unwrap_or(0)
+}

@@ -1,0 +1,172 @@
+//! The people with a composite that is related to a target. The model has no MNV or complex allele.
+
+use std::collections::{BTreeSet, HashMap};
+
+use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::variant::Variant;
+use itertools::Itertools;
+
+use super::Oracle;
+use super::alignment::{Edit, Reference, is_related, list_candidate_edits};
+use super::coverage::is_structural;
+use crate::model::cohort::Dataset;
+
+const MAX_CLUSTER_GAP: u64 = 10;
+const MAX_COMPOSITE_SIZE: usize = 6;
+/// Variants that are further from the target are ignored.
+const MAX_DISTANCE: u64 = 30;
+/// No repeat of the model, with a small deletion, is longer.
+const MAX_VARIANT_LENGTH: u64 = 150;
+
+#[derive(Default)]
+pub struct RelatedComposites {
+    /// The people who have one, and do not carry the query.
+    pub people: BTreeSet<u32>,
+    /// The variants that they consist of.
+    pub variants: BTreeSet<Variant>,
+}
+
+pub struct NearbyVariant {
+    pub variant: Variant,
+    /// The leftmost and the rightmost.
+    placements: [Edit; 2],
+}
+
+impl NearbyVariant {
+    pub fn new(variant: Variant, contig: &impl Reference) -> Self {
+        let edit = Edit::from_variant(&variant);
+        Self { variant, placements: [edit.clone(), edit.shift_fully(contig, true)] }
+    }
+
+    /// Returns the number of bases between its fully justified interval, and the bases from `start` to before `end`.
+    fn measure_gap(&self, start: u64, end: u64) -> u64 {
+        self.placements[0].position.max(start).saturating_sub(self.placements[1].get_end().min(end))
+    }
+}
+
+/// An index into the nearby variants, and the index of its haplotype if that is known.
+type CarriedVariant = (usize, Option<usize>);
+
+impl Oracle<'_> {
+    pub fn find_related_composites(&self, contig_index: usize, query: &Variant) -> RelatedComposites {
+        let (contig, mut related) = (&self.model.contigs[contig_index], RelatedComposites::default());
+        if query.alternate.starts_with('<') || query.reference.len() as u64 > MAX_VARIANT_LENGTH {
+            return related;
+        }
+        let edit = Edit::from_variant(query);
+        let (start, end) = (edit.position, edit.shift_fully(contig, true).get_end());
+        let (variants, people) = self.list_nearby_variants(contig_index, start, end, |_| true);
+        for (carried, people) in
+            people.iter().filter(|(carried, _)| carried.iter().all(|&(index, _)| variants[index].variant != *query))
+        {
+            for subset in list_subsets(&variants, carried, start, end) {
+                if has_placement(&variants, &subset, |edits| is_related(contig, &edit, edits)) {
+                    related.people.extend(people);
+                    related.variants.extend(subset.iter().map(|&index| variants[index].variant.clone()));
+                }
+            }
+        }
+        related
+    }
+
+    /// Returns whether a composite at the site `site_index` crosses an edge of the ascending `intervals`, and is related
+    /// to a variant in them that `is_kept`.
+    pub fn has_composite_at_edge(
+        &self,
+        contig_index: usize,
+        site_index: usize,
+        intervals: &[Interval],
+        is_kept: impl Fn(&Variant) -> bool,
+    ) -> bool {
+        let contig = &self.model.contigs[contig_index];
+        let is_inside = |edit: &Edit| {
+            let end = edit.shift_fully(contig, true).get_end() - u64::from(edit.deleted_count > 0);
+            overlaps_any(intervals, Interval::new(edit.to_variant(contig).position, end))
+        };
+        intervals.iter().flat_map(|interval| [interval.start, interval.end]).any(|edge| {
+            let (variants, people) =
+                self.list_nearby_variants(contig_index, edge, edge + 1, |dataset| dataset.site_index == site_index);
+            let has_related_variant = |edits: &[&Edit]| {
+                let positions = edits[0].position.saturating_sub(MAX_CLUSTER_GAP).max(2)
+                    ..edits[edits.len() - 1].get_end() + MAX_CLUSTER_GAP;
+                let mut candidates = positions.flat_map(|position| list_candidate_edits(contig, position, edits));
+                candidates.any(|edit| {
+                    is_inside(&edit) && is_related(contig, &edit, edits) && is_kept(&edit.to_variant(contig))
+                })
+            };
+            let subsets = people.keys().flat_map(|carried| list_subsets(&variants, carried, edge, edge + 1)).unique();
+            let mut subsets =
+                subsets.filter(|subset| !subset.iter().all(|&index| is_inside(&variants[index].placements[0])));
+            subsets.any(|subset| has_placement(&variants, &subset, has_related_variant))
+        })
+    }
+
+    /// Returns the small variants near the bases from `start` to before `end`, and the people who carry several.
+    fn list_nearby_variants(
+        &self,
+        contig_index: usize,
+        start: u64,
+        end: u64,
+        is_selected: impl Fn(&Dataset) -> bool,
+    ) -> (Vec<NearbyVariant>, HashMap<Vec<CarriedVariant>, Vec<u32>>) {
+        let (contig, mut variants, mut calls) = (&self.model.contigs[contig_index], Vec::new(), Vec::new());
+        let interval = Interval::new(start.saturating_sub(MAX_DISTANCE + MAX_VARIANT_LENGTH), end + MAX_DISTANCE);
+        for locus in self.model.get_loci(contig_index).iter_within(interval) {
+            for (alternate_index, variant) in
+                locus.build_variants().into_iter().enumerate().filter(|(_, variant)| !is_structural(variant))
+            {
+                let nearby = NearbyVariant::new(variant, contig);
+                if nearby.measure_gap(start, end) > MAX_DISTANCE {
+                    continue;
+                }
+                self.visit_listings(&locus, alternate_index, |dataset, record| {
+                    for call in self.iter_included_calls(dataset, record).take_while(|_| is_selected(dataset)) {
+                        if call.genotype.count_copies(alternate_index as u8 + 1) > 0 {
+                            calls.push((dataset.people.start + call.sample_index, (variants.len(), None)));
+                        }
+                    }
+                });
+                variants.push(nearby);
+            }
+        }
+        calls.sort();
+        let calls_by_person = calls.chunk_by(|left, right| left.0 == right.0).filter(|calls| calls.len() > 1);
+        (
+            variants,
+            calls_by_person.map(|calls| (calls.iter().map(|call| call.1).collect_vec(), calls[0].0)).into_group_map(),
+        )
+    }
+}
+
+/// Returns the compatible subsets of the variants of each cluster that are nearest to the bases from `start` to `end`.
+pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], start: u64, end: u64) -> Vec<Vec<usize>> {
+    let (mut clusters, mut subsets) = (Vec::<Vec<CarriedVariant>>::new(), Vec::new());
+    for &member in carried {
+        let [first, last] = &variants[member.0].placements;
+        let is_near =
+            |other: &CarriedVariant| variants[other.0].measure_gap(first.position, last.get_end()) <= MAX_CLUSTER_GAP;
+        match clusters.last_mut().filter(|cluster| cluster.iter().any(is_near)) {
+            Some(cluster) => cluster.push(member),
+            None => clusters.push(vec![member]),
+        }
+    }
+    for cluster in clusters {
+        let nearest = cluster
+            .into_iter()
+            .sorted_by_key(|member| variants[member.0].measure_gap(start, end))
+            .take(MAX_COMPOSITE_SIZE);
+        let compatible = nearest
+            .powerset()
+            .filter(|subset| subset.len() > 1 && subset.iter().filter_map(|member| member.1).all_equal());
+        subsets.extend(compatible.map(|subset| subset.iter().map(|member| member.0).collect_vec()));
+    }
+    subsets
+}
+
+/// Returns whether `condition` holds for some disjoint placements of the variants at `indexes`.
+pub fn has_placement(variants: &[NearbyVariant], indexes: &[usize], condition: impl Fn(&[&Edit]) -> bool) -> bool {
+    indexes.iter().map(|&index| variants[index].placements.iter().dedup()).multi_cartesian_product().any(|mut edits| {
+        edits.sort();
+        edits.is_sorted_by(|left, right| left.get_end() <= right.position) && condition(&edits)
+    })
+}
