@@ -12,6 +12,7 @@ import fedvar
 import openapi_spec_validator
 import pytest
 import urllib3
+from support.native import TARGET_DIRECTORY
 from support.paths import REPOSITORY
 from support.ports import reserve_port
 
@@ -136,25 +137,41 @@ def test_unreachable_service_is_an_error():
         client.exists("chr17:101:A:G", assembly="GRCh38")
 
 
-@pytest.mark.parametrize("source", ["wheel", "git"])
-def test_installed_package_runs_a_query(service, tmp_path, source):
-    def run_python(*arguments, **options):
-        return subprocess.run([sys.executable, *arguments], cwd=tmp_path, check=True, text=True, **options)
+def test_package_from_a_wheel_and_from_git_answers_a_list(service, tmp_path):
+    # Both builds share their dependencies, without optimization.
+    environment = os.environ | {
+        "CARGO_TARGET_DIR": str(TARGET_DIRECTORY / "wheel"),
+        "MATURIN_PEP517_ARGS": """--profile dev --config 'profile.dev.package."*".opt-level=0'""",
+        "CARGO_PROFILE_DEV_OPT_LEVEL": "0",
+        "CARGO_INCREMENTAL": "0",
+        "FEDVAR_URL": service.url,
+        "FEDVAR_TOKEN": service.token,
+    }
+
+    def run_python(*arguments, directory=tmp_path):
+        return subprocess.check_output([sys.executable, *arguments], cwd=directory, env=environment, text=True)
 
     checkout = tmp_path / "checkout"
-    shutil.copytree(REPOSITORY / "clients", checkout / "clients")
-    if source == "wheel":
-        run_python("-m", "build", "--no-isolation", "--outdir", "dist", checkout / "clients/python")
-        requirement = next(tmp_path.glob("dist/*.whl"))
-    else:
-        for command in ("init -q", "add .", "-c user.name=test -c user.email=test@example.org commit -qm test"):
-            subprocess.run(["git", *command.split()], cwd=checkout, check=True)
-        requirement = f"git+{checkout.as_uri()}#subdirectory=clients/python"
-    run_python("-m", "pip", "install", "-q", "--no-deps", "--no-build-isolation", "--target", "packages", requirement)
-    assert (tmp_path / "packages/fedvar/py.typed").exists()
-    script = "import fedvar; print(fedvar.Client().count('chr17:101:A:G', assembly='GRCh38').carrier_count)"
-    environment = os.environ | {"PYTHONPATH": "packages", "FEDVAR_URL": service.url, "FEDVAR_TOKEN": service.token}
-    assert run_python("-c", script, env=environment, capture_output=True).stdout == "3\n"
+    for name in ("clients", "crates", "tools", "web/wasm"):
+        shutil.copytree(REPOSITORY / name, checkout / name, ignore=shutil.ignore_patterns("*.so", "__pycache__"))
+    for name in ("Cargo.toml", "Cargo.lock"):
+        shutil.copy(REPOSITORY / name, checkout)
+    for command in ("init -q", "add .", "-c user.name=test -c user.email=test@example.org commit -qm test"):
+        subprocess.run(["git", *command.split()], cwd=checkout, check=True)
+    run_python("-m", "build", "--no-isolation", "--outdir", "dist", checkout / "clients/python")
+    (tmp_path / "list.csv").write_text("Gene,cDNA\nABC1,c.7A>G\nABC1,c.7A>C\n")
+    script = """import fedvar
+client = fedvar.Client()
+result = client.count(client.read_variants("../list.csv"), assembly="GRCh38")
+print([entry.carrier_count for entry in result.variants])"""
+    sources = {
+        "wheel": next(tmp_path.glob("dist/*.whl")),
+        "git": f"git+{checkout.as_uri()}#subdirectory=clients/python",
+    }
+    for name, requirement in sources.items():
+        run_python("-m", "pip", "install", "-q", "--no-deps", "--no-build-isolation", "--target", name, requirement)
+        assert (tmp_path / name / "fedvar/py.typed").exists()
+        assert run_python("-c", script, directory=tmp_path / name) == "[3, 0]\n"
 
 
 def test_openapi_document_is_valid(service):

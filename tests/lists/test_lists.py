@@ -11,9 +11,9 @@ import pytest
 import tomllib
 import urllib3
 from playwright.sync_api import expect
-from support.browser import search_target, sign_in
+from support.browser import search_target, send_list, sign_in
 from support.paths import REPOSITORY
-from support.sample_data import write_dataset, write_reference
+from support.sample_data import write_reference
 
 CASES = tomllib.loads((REPOSITORY / "tests/lists/cases.toml").read_text())
 PRIVATE_TEXTS = ["Smith", "1980", "0/1", "1/1"]
@@ -23,8 +23,14 @@ ENCODERS = {
     "utf-16-le": lambda text: f"\ufeff{text}".encode("utf-16-le"),
     "utf-16-be-gzip": lambda text: gzip.compress(f"\ufeff{text}".encode("utf-16-be")),
 }
-FILES = [(name, delimiter, "utf-8") for name, case in CASES.items() for delimiter in case.get("delimiters", ",")] + [
-    (name, ",", encoding)
+# A case with `columns` is read without them and with them.
+FILES = [
+    (name, delimiter, "utf-8", columns)
+    for name, case in CASES.items()
+    for delimiter in case.get("delimiters", ",")
+    for columns in sorted({"", case.get("columns", "")})
+] + [
+    (name, ",", encoding, "")
     for name in ("patient_after_protein", "vcf_with_irregular_header", "bed_with_grouped_digits")
     for encoding in list(ENCODERS)[1:]
 ]
@@ -35,13 +41,10 @@ class RecordingHandler(BaseHTTPRequestHandler):
 
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.server.lacks_skipped_sites:
-            # The coordinator then refuses the field as unknown, as version 0.2 does.
-            body = body.replace(b'"skipped_sites"', b'"no_skipped_sites"')
-            del self.headers["Content-Length"]
         headers = {**self.headers, "Accept-Encoding": "identity"}
         url = self.server.upstream_url + self.path
         response = urllib3.request(self.command, url, body=body, headers=headers, retries=False, timeout=120)
+        self.server.paths.append(self.path)
         if self.command == "POST":
             self.server.exchanges.append((self.path, body.decode(errors="replace"), response.json()))
         self.send_response(response.status)
@@ -60,7 +63,7 @@ class RecordingHandler(BaseHTTPRequestHandler):
 def proxy(service):
     with ThreadingHTTPServer(("127.0.0.1", 0), RecordingHandler) as server:
         server.url, server.upstream_url, server.exchanges = f"http://127.0.0.1:{server.server_port}", service.url, []
-        server.lacks_skipped_sites = False
+        server.paths = []
         server.token = service.administer("POST", "/v1/tokens", {"user": "clinician"})["token"]
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield server
@@ -76,44 +79,52 @@ def proxied_page(browser, proxy):
         yield page
 
 
-def query_with_command_line(service, proxy, path):
+def parse_roles(columns):
+    return dict(pair.split("=") for pair in columns.split(",") if pair)
+
+
+def query_with_command_line(service, proxy, path, columns=""):
     option = "--regions-file" if path.suffix == ".bed" else "--variants-file"
-    return service.run_command("count", option, path, "--url", proxy.url, "--token", proxy.token).stderr
+    options = [option, path, *(["--columns", columns] if columns else [])]
+    return service.run_command("count", *options, "--url", proxy.url, "--token", proxy.token).stderr
 
 
-def query_with_python(proxy, path):
+def query_with_python(proxy, path, columns=""):
     with fedvar.Client(proxy.url, proxy.token) as client:
         try:
             if path.suffix == ".bed":
                 client.count(regions=client.read_regions(path, assembly="GRCh38"), assembly="GRCh38")
             else:
-                client.count(client.read_variants(path, assembly="GRCh38"), assembly="GRCh38")
+                variants = client.read_variants(path, assembly="GRCh38", columns=parse_roles(columns))
+                client.count(variants, assembly="GRCh38")
         except fedvar.ApiError as error:
             return error.message
     return ""
 
 
-def query_with_page(page, proxy, path):
+def query_with_page(page, proxy, path, columns=""):
     page.goto(proxy.url)
     expect(page.get_by_label("Assembly")).to_have_value("GRCh38")
     page.get_by_label("Or a VCF").set_input_files(path)
-    return page.locator("#verdict, .error-message").first.inner_text()
+    return send_list(page, parse_roles(columns))
 
 
-@pytest.mark.parametrize(("name", "delimiter", "encoding"), FILES)
-def test_clients_send_only_the_expected_entries(service, proxy, proxied_page, tmp_path, name, delimiter, encoding):
+@pytest.mark.parametrize(("name", "delimiter", "encoding", "columns"), FILES)
+def test_clients_send_only_the_expected_entries(
+    service, proxy, proxied_page, tmp_path, name, delimiter, encoding, columns
+):
     case = CASES[name]
     field, path = ("regions", tmp_path / "Smith.bed") if case.get("is_bed") else ("variants", tmp_path / "Smith.txt")
     path.write_bytes(ENCODERS[encoding](case["text"].replace(",", delimiter)))
     answers = []
     for client_name, run_query in {
-        "command line": lambda: query_with_command_line(service, proxy, path),
-        "Python": lambda: query_with_python(proxy, path),
-        "page": lambda: query_with_page(proxied_page, proxy, path),
+        "command line": lambda: query_with_command_line(service, proxy, path, columns),
+        "Python": lambda: query_with_python(proxy, path, columns),
+        "page": lambda: query_with_page(proxied_page, proxy, path, columns),
     }.items():
         proxy.exchanges.clear()
         message = run_query()
-        if "error" in case:
+        if "error" in case and not columns:
             assert case["error"] in message and proxy.exchanges == [], client_name
             continue
         assert proxy.exchanges, (client_name, message)
@@ -128,7 +139,8 @@ def test_clients_send_only_the_expected_entries(service, proxy, proxied_page, tm
         entries = result.get("variants", [result])
         answers.append([(entry.get("verdict", "error"), entry.get("carrier_count")) for entry in entries])
         assert answers[-1] == answers[0], client_name
-    if "verdicts" in case:
+    assert [text for text in ("Smith", "SMITH") if text in str(proxy.paths)] == []
+    if "verdicts" in case and answers:
         assert [verdict for verdict, _ in answers[0]] == case["verdicts"]
 
 
@@ -152,6 +164,26 @@ def test_only_an_intact_compressed_file_is_answered(service, proxy, proxied_page
     query_with_page(proxied_page, proxy, path)
     expected = [["17-101-A-C", "17-101-A-G"]] * 3 if damage == "none" else []
     assert [json.loads(body)["variants"] for _, body, _ in proxy.exchanges] == expected
+
+
+def test_page_shows_the_roles_before_it_sends_a_table(proxy, proxied_page, tmp_path):
+    page, path = proxied_page, tmp_path / "list.csv"
+    path.write_text("Patient,Variant,rsID\nSmith,17-101-A-G,rs12\n")
+    page.goto(proxy.url)
+    proxy.exchanges.clear()
+    page.get_by_label("Or a VCF").set_input_files(path)
+    expect(page.locator("#columns option:checked")).to_have_text(["Not sent", *["Variant, in any notation"] * 2])
+    expect(page.locator("#columns pre")).to_have_text("17-101-A-G ALSO=rs12")
+    assert proxy.exchanges == []
+    assert "1 error" in send_list(page).lower()
+    page.get_by_text("Columns of list.csv").click()
+    assert "1 present" in send_list(page, {"rsID": "ignore"}).lower()
+
+
+def test_coordinator_parses_a_list_with_columns(service):
+    url = f"{service.url}/v1/lists?kind=variants&columns=Specimen%3Dignore"
+    body, headers = "Specimen,Result\n22-1045-A-T,ABC1 c.7A>G", {"Authorization": f"Bearer {service.token}"}
+    assert urllib3.request("POST", url, body=body, headers=headers).json() == {"variants": ["ABC1 c.7A>G"]}
 
 
 def test_page_does_not_mark_an_allele_without_a_call_as_uncarried(proxy, proxied_page, tmp_path):
@@ -226,7 +258,7 @@ def test_page_parses_rows_that_are_pasted_as_a_target(proxy, proxied_page, row_c
     proxy.exchanges.clear()
     for key in ("Control+V", "Enter"):
         proxied_page.get_by_label("Variant, region or gene").press(key)
-    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    send_list(proxied_page)
     [(_, body, _)] = proxy.exchanges
     assert "Smith" not in body and json.loads(body)["variants"] == ["17-101-A-G"] * row_count
 
@@ -235,36 +267,6 @@ def test_python_names_each_row_of_a_repeated_invalid_entry(client, tmp_path):
     (tmp_path / "list.txt").write_text("17-101-C-G\n17-101-A-G\n17-101-C-G\n")
     entries = client.count(client.read_variants(tmp_path / "list.txt"), assembly="GRCh38")["variants"]
     assert [entry["error"]["message"].split(",")[0] for entry in entries[::2]] == ["row 1", "row 3"]
-
-
-def test_split_list_is_partial_at_a_coordinator_without_skipped_sites(service, proxy, tmp_path, monkeypatch):
-    (service.directory / "unskipped.tsv").write_text("sample\tstatus\nperson0\taffected\n")
-    resources = {"assemblies/unskipped": {"allow_missing_reference": True}}
-    for site in "ab":
-        write_dataset(service.directory / f"unskipped-{site}.vcf", [(100, "A", "G", ".", "0/1")])
-        dataset = {
-            "site": site,
-            "assembly": "unskipped",
-            "files": [{"path": f"unskipped-{site}.vcf.gz"}],
-            "whole_genome": True,
-        }
-        resources[f"datasets/unskipped-{site}"] = dataset | {
-            "samples_path": "unskipped.tsv",
-            "queryable_columns": ["status"],
-        }
-    variants = ["17-100-A-G"] * 10_001
-    (tmp_path / "list.txt").write_text("\n".join(variants))
-    monkeypatch.setattr(proxy, "lacks_skipped_sites", True)
-    with service.register_temporarily(resources), fedvar.Client(proxy.url, proxy.token) as client:
-        (service.directory / "unskipped-b.vcf.gz").unlink()
-        options = ["--assembly", "unskipped", "--group-by", "status", "--format", "json", "--url", proxy.url]
-        process = service.run_command("count", "--variants-file", tmp_path / "list.txt", *options)
-        assert process.returncode == 3 and "version 0.3" in process.stderr, process.stderr
-        with pytest.warns(UserWarning, match="version 0.3"):
-            result = client.count(variants, assembly="unskipped", group_by=["status"], allow_partial=True)
-    for document in (json.loads(process.stdout), result.document):
-        assert document["incomplete_sites"] == ["b"]
-        assert [entry["carrier_count"] for entry in document["result"]["variants"]] == [1] * len(variants)
 
 
 @pytest.mark.parametrize(
@@ -287,7 +289,7 @@ def test_page_sends_typed_words_only_if_they_can_be_a_target(proxy, proxied_page
     proxied_page.goto(proxy.url)
     proxy.exchanges.clear()
     search_target(proxied_page, text)
-    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    send_list(proxied_page)
     bodies = [body for _, body, _ in proxy.exchanges]
     assert [private_text for private_text in PRIVATE_TEXTS if private_text in str(bodies)] == []
     assert field in json.loads(bodies[0]) if field else bodies == []

@@ -61,7 +61,7 @@ def test_command_line_splits_a_record_list(service, tmp_path):
     (tmp_path / "list.txt").write_text("17-102-C-T\n" * 250_000 + "17-101-A-G\n")
     token = service.administer("POST", "/v1/tokens", {"user": "long-list"})["token"]
     process = service.run_command(
-        "records", "--variants-file", tmp_path / "list.txt", "--format", "vcf", "--token", token, "--timeout-s", 600
+        "records", "--variants-file", tmp_path / "list.txt", "--format", "vcf", "--token", token
     )
     assert [line.split()[1] for line in process.stdout.splitlines() if line[0] != "#"] == ["101", "102"], process.stderr
 

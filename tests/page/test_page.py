@@ -130,6 +130,7 @@ def pause_site(page, service):
 def test_list_has_no_verdict_while_a_site_is_slow(page, service, spreadsheet):
     with pause_site(page, service):
         page.get_by_label("Or a VCF").set_input_files(spreadsheet)
+        page.get_by_role("button", name="Send the list").click()
         expect(page.locator(".site.complete")).to_have_count(1)
         expect(page.locator("#verdict h2 .state")).to_have_text("Running")
     expect(page.locator("#verdict h2 .state")).to_have_text("250 present, 249 absent, 1 error")

@@ -76,6 +76,7 @@ def test_new_filter_shows_the_first_page(page):
 
 def test_search_repeats_an_upload_with_other_options(page, spreadsheet):
     page.locator("input[type=file]").set_input_files(spreadsheet)
+    page.get_by_role("button", name="Send the list").click()
     expect(page.locator("#verdict")).to_contain_text("250 present")
     page.get_by_label("PASS only").check()
     page.get_by_role("button", name="Search", exact=True).click()

@@ -89,7 +89,7 @@ def test_failed_export_resets_an_http_1_0_connection(service, client):
 def test_command_line_splits_a_list_that_exceeds_the_limit(service, tmp_path):
     (tmp_path / "list.txt").write_text("".join(f"17-{50 * number}-A-C\n" for number in range(1, 260_001)) + "#N/A")
     arguments = ["--assembly", "large", "--variants-file", tmp_path / "list.txt", "-o", tmp_path / "a.parquet"]
-    process = service.run_command("count", *arguments, "--timeout-s", 600)
+    process = service.run_command("count", *arguments)
     assert process.returncode == 0 and "Answered 250000 of 260001 variants" in process.stderr
     frame = pandas.read_parquet(tmp_path / "a.parquet")
     assert list(frame.verdict) == ["absent", "present"] * 130_000 + ["error"]

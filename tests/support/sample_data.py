@@ -24,7 +24,7 @@ DATASETS = {
 }
 
 ANNOTATION = """##gff-version 3
-chr17 . gene 90 1000 . + . ID=g1;Name=ABC1;gene_synonym=OLD1
+chr17 . gene 90 1000 . + . ID=g1;Name=ABC1;gene_synonym=OLD1,XYZ2,C9orf72
 chr17 . mRNA 90 1000 . + . ID=t1;Parent=g1;transcript_id=NM_000001.2
 chr17 . exon 90 110 . + . Parent=t1
 chr17 . exon 900 1000 . + . Parent=t1

@@ -1,6 +1,5 @@
-//! Lists that researchers submit, and exports of answers. The CLI, the page and Python share them.
+//! Exports of answers. The coordinator and the command line share them.
 
 #![forbid(unsafe_code)]
 
 pub mod export;
-pub mod list;

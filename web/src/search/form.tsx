@@ -4,7 +4,7 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { FEATURE_LABELS, listScope } from "../format";
 import type { Catalog, Kind, QueryRequest } from "../types";
 import { Select } from "../widgets";
-import { isTableRow } from "./upload";
+import { createPastedFile } from "./upload";
 
 const KINDS = [
   ["records", "Carriers and variants"],
@@ -154,8 +154,6 @@ interface PasteProps {
   onPaste: (text: string) => void;
 }
 
-const createPastedFile = (text: string) => new File([text], "Pasted list");
-
 function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps & { onSubmit: (file: File) => void }) {
   const details = useRef<HTMLDetailsElement>(null);
   useEffect(() => {
@@ -187,11 +185,6 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
     const inputs = element.current?.querySelectorAll<HTMLInputElement>("input[pattern]") ?? [];
     if ([...inputs].every((input) => input.reportValidity())) props.onSubmit(file);
   };
-  // A target is sent as it is, so rows are parsed as a list, which leaves out their other cells.
-  const submitRows = (text: string) => {
-    props.onPaste(text);
-    onSubmit(createPastedFile(text));
-  };
   // The input would join the lines.
   const pasteLines = (event: ClipboardEvent) => {
     const text = event.clipboardData?.getData("text") ?? "";
@@ -202,10 +195,8 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
   };
   const submitText = (event: Event) => {
     event.preventDefault();
-    if (!form.target) return props.pastedText ? submitRows(props.pastedText) : onSubmit(listFile);
-    if (isTableRow(form.target)) return submitRows(form.target);
-    props.onPaste("");
-    onSubmit();
+    if (form.target) return onSubmit();
+    onSubmit(listFile ?? createPastedFile(props.pastedText));
   };
   const submitFile = (input: HTMLInputElement) => {
     const file = input.files?.[0];

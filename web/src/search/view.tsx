@@ -7,10 +7,22 @@ import { useResource, useTask } from "../hooks";
 import { buildQueryLink, navigate } from "../route";
 import type { Catalog, QueryDocument, QueryRequest } from "../types";
 import { ErrorMessage } from "../widgets";
+import { ColumnPreview } from "./columns";
 import { SearchForm } from "./form";
 import { Introduction } from "./introduction";
 import { submitSearch } from "./submit";
-import { storeUploadNotes, uploadList } from "./upload";
+import {
+  buildTarget,
+  type ColumnRoles,
+  createPastedFile,
+  isTableRow,
+  type ParsedList,
+  parseUpload,
+  readUpload,
+  storeUploadNotes,
+  type Upload,
+  type UploadNotes,
+} from "./upload";
 
 // Bounds the rate of requests to a coordinator that answers without waiting.
 const POLL_DELAY_MS = 100;
@@ -45,6 +57,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   const [pastedText, setPastedText] = useState("");
   // The list that a search without a target answers again.
   const [listFile, setListFile] = useState<File>();
+  const [table, setTable] = useState<Upload & { parsed: ParsedList; isSent: boolean }>();
   const [isEarlier, setEarlier] = useState(false);
   const [documents, setDocuments] = useState<QueryDocument[]>([]);
   const [{ isRunning, error }, startTask] = useTask();
@@ -85,16 +98,44 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     });
   }, [route, assembly, startTask]);
 
+  async function sendSearch(request: QueryRequest, notes: UploadNotes | undefined, signal: AbortSignal) {
+    submittedDocuments.current = await submitSearch(request, signal);
+    const ids = submittedDocuments.current.map(({ id }) => id);
+    if (notes && ids[0]) storeUploadNotes(ids[0], notes);
+    navigate(buildQueryLink(ids), "pushState");
+  }
+
+  // A table of several columns is sent only after the user has seen their roles.
+  async function submitList(file: File, signal: AbortSignal) {
+    setListFile(file);
+    changeForm({ target: undefined });
+    const shownTable = table?.file === file ? table : undefined;
+    const upload = shownTable ?? (await readUpload(file, signal));
+    const parsed = await parseUpload(upload, form.assembly, signal);
+    signal.throwIfAborted();
+    const [isTable, isSent] = [parsed.columns.length > 1, Boolean(shownTable && parsed.list)];
+    setTable(isTable ? { ...upload, parsed, isSent } : undefined);
+    if (isTable && !isSent) return;
+    const [target, notes] = buildTarget(file, parsed);
+    await sendSearch({ ...form, target: undefined, ...target }, notes, signal);
+  }
+
   function submitForm(file?: File) {
     setDocuments([]);
-    setListFile(file);
-    if (file) setForm({ ...form, target: undefined });
     startTask(async (signal) => {
-      const [list, notes] = file ? await uploadList(file, form.assembly, signal) : [];
-      submittedDocuments.current = await submitSearch(list ? { ...form, target: undefined, ...list } : form, signal);
-      const ids = submittedDocuments.current.map(({ id }) => id);
-      if (notes && ids[0]) storeUploadNotes(ids[0], notes);
-      navigate(buildQueryLink(ids), "pushState");
+      if (file) return submitList(file, signal);
+      // A target is sent as it is, so a row is parsed as a list, which leaves out its other cells.
+      const rowText = form.target && (await isTableRow(form.target, signal)) ? form.target : "";
+      changePastedText(rowText);
+      return rowText ? submitList(createPastedFile(rowText), signal) : sendSearch(form, undefined, signal);
+    });
+  }
+
+  function changeRoles(upload: Upload, roles: ColumnRoles) {
+    setDocuments([]);
+    startTask(async (signal) => {
+      const parsed = await parseUpload({ ...upload, roles }, form.assembly, signal);
+      setTable({ ...upload, roles, parsed, isSent: false });
     });
   }
 
@@ -104,6 +145,8 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   }
 
   const changeForm = (fields: Partial<QueryRequest>) => setForm((current) => ({ ...current, ...fields }));
+  const hasPreview = table !== undefined && table.file === listFile && !form.target;
+  const submitPreview = () => document.forms.namedItem("search")?.requestSubmit();
   return (
     <>
       <SearchForm
@@ -116,8 +159,18 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         listFile={listFile}
       />
       <ErrorMessage error={error} />
-      {documents.length === 0 &&
-        (isRunning ? <p role="status">Working…</p> : <Introduction catalog={catalog} assembly={form.assembly} />)}
+      {hasPreview && (
+        <ColumnPreview
+          {...table}
+          fileName={table.file.name}
+          onChange={(roles) => changeRoles(table, roles)}
+          onSend={submitPreview}
+        />
+      )}
+      {documents.length === 0 && isRunning && <p role="status">Working…</p>}
+      {documents.length === 0 && !isRunning && !hasPreview && (
+        <Introduction catalog={catalog} assembly={form.assembly} />
+      )}
       {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} isEarlier={isEarlier} />}
     </>
   );

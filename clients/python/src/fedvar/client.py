@@ -6,16 +6,14 @@ import dataclasses
 import json
 import os
 import uuid
-import warnings
 import zlib
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
-from fedvar.errors import ApiError, PartialResultError, QueryFailedError
-from fedvar.lists import VariantList, parse_variants
-from fedvar.lists.regions import parse_regions
-from fedvar.lists.text import read_lines
+from fedvar._native import MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, MAX_PART_SIZE, PartSchedule, split_list
+from fedvar.errors import PartialResultError, QueryFailedError
+from fedvar.list_files import ColumnRoles, VariantList, read_list
 from fedvar.results import Answer, Progress, Result, build_query_path
 from fedvar.split_result import SplitResult
 from fedvar.transport import Transport
@@ -28,11 +26,6 @@ Target = str | Iterable[str] | None
 
 WAIT_S = 5
 PROGRESS_WAIT_S = 0.5
-# The most entries that one query takes.
-MAX_LIST_LENGTH = 250_000
-MAX_GROUPED_LIST_LENGTH = 10_000
-# The most characters in the entries of one part: half of the limit on their normalized text, which can be longer.
-MAX_PART_SIZE = 8 << 20
 
 
 class QueryOptions(TypedDict, total=False):
@@ -124,17 +117,19 @@ class Client:
         for part_id in query_id.split(","):
             self._transport.request_json("DELETE", build_query_path(part_id))
 
-    def read_variants(self, path: str | os.PathLike[str], *, assembly: str | None = None) -> VariantList:
-        """Returns the variants of a VCF, CSV or TSV file, without a request.
+    def read_variants(
+        self, path: str | os.PathLike[str], *, assembly: str | None = None, columns: ColumnRoles | None = None
+    ) -> VariantList:
+        """Returns the variants of a VCF, CSV or TSV file, without sending any of it.
 
         A list that states another assembly than `assembly` is refused. Without `assembly`, each entry ends with the
-        stated one, which the query checks.
+        stated one, which the query checks. `columns` gives roles by title or number, as in `{"Result": "variant"}`.
         """
-        return parse_variants(read_lines(path), assembly)
+        return VariantList(*read_list(self._transport, path, assembly, columns or "", is_bed=False))
 
     def read_regions(self, path: str | os.PathLike[str], *, assembly: str | None = None) -> list[str]:
         """Returns the regions of a BED file, 1-based and inclusive. `assembly` is as in `read_variants`."""
-        return parse_regions(read_lines(path), assembly)
+        return read_list(self._transport, path, assembly, "", is_bed=True)[0]
 
     def _run_query(self, kind: str, target: Target, assembly: str, fields: dict[str, Any]) -> Result:
         allow_partial = fields.pop("allow_partial", False)
@@ -185,39 +180,19 @@ def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
     if not variants or request.get("combine"):
         return [request]
     part_length = MAX_GROUPED_LIST_LENGTH if request.get("group_by") else MAX_LIST_LENGTH
-    parts: list[list[str]] = []
-    size = 0
-    for variant in variants:
-        # The coordinator refuses an entry that is no string, such as the NaN of an empty cell.
-        length = len(str(variant))
-        if not parts or len(parts[-1]) == part_length or size + length > MAX_PART_SIZE:
-            parts.append([])
-            size = 0
-        parts[-1].append(variant)
-        size += length
-    return [request | {"variants": part} for part in parts]
+    # The coordinator refuses an entry that is no string, such as the NaN of an empty cell.
+    ranges = split_list([len(str(variant)) for variant in variants], part_length, MAX_PART_SIZE)
+    return [request | {"variants": variants[start:end]} for start, end in ranges]
 
 
 def run_parts(part_count: int, run_part: Callable[[int, list[str]], Result]) -> list[Result]:
-    """A site that is incomplete in one part must add nothing to any part, so a part that counts it runs again."""
+    """`run_part` takes the index of a part and its `skipped_sites`. A part can run several times."""
     parts: dict[int, Result] = {}
-    incomplete_sites: set[str] = set()
-    pending_indexes = list(range(part_count))
-    while pending_indexes:
-        index = pending_indexes.pop(0)
-        try:
-            parts[index] = run_part(index, sorted(incomplete_sites))
-        except ApiError as error:
-            if error.status != 400 or "skipped_sites" not in error.message:
-                raise
-            message = "until every coordinator has version 0.3, an entry of a split list can count an incomplete site"
-            warnings.warn(message, stacklevel=4)
-            if index not in parts:
-                parts[index] = run_part(index, [])
-        if not incomplete_sites.issuperset(parts[index].incomplete_sites):
-            incomplete_sites.update(parts[index].incomplete_sites)
-            pending_indexes = [*range(index + 1, part_count), *range(index)]
-    return list(parts.values())
+    schedule = PartSchedule(part_count)
+    for index, skipped_sites in iter(schedule.get_next_part, None):
+        parts[index] = run_part(index, skipped_sites)
+        schedule.finish_part(parts[index].incomplete_sites)
+    return [parts[index] for index in range(part_count)]
 
 
 def join_parts(parts: Sequence[Result], allow_partial: bool, row_numbers: Sequence[int]) -> Result:

@@ -109,8 +109,7 @@ class Transport:
                 chunks = iter(partial(self._call_with_probes, url, partial(next, read_chunks(response), b"")), b"")
                 if response.status < 300:
                     if response.headers.get(END_MARKER_HEADER) != all_headers.get(END_MARKER_HEADER):
-                        requirement = "an export needs a coordinator of version 0.3 or later"
-                        raise ProtocolError(f"the header {END_MARKER_HEADER} is missing; {requirement}")
+                        raise ProtocolError(f"the header {END_MARKER_HEADER} is missing; a proxy must forward it")
                     return read_body(chunks)
                 error: Exception = parse_error(response.status, b"".join(chunks))
                 if response.status not in RETRIED_STATUSES:

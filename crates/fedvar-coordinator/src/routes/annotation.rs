@@ -55,11 +55,11 @@ struct ExampleList {
     examples: Vec<String>,
 }
 
-fn find_assembly<'a>(caller: &'a Caller, id: &str) -> ApiResult<&'a Assembly> {
+pub(super) fn find_assembly<'a>(caller: &'a Caller, id: &str) -> ApiResult<&'a Assembly> {
     Ok(caller.catalog.assemblies.get(&resolve_assembly_name(id)).ok_or_else(|| ApiError::not_found("assembly", id))?)
 }
 
-async fn open_annotation(state: &SharedState, assembly: &Assembly) -> ApiResult<Arc<Annotation>> {
+pub(super) async fn open_annotation(state: &SharedState, assembly: &Assembly) -> ApiResult<Arc<Annotation>> {
     let Some(pin) = &assembly.annotation else { return Ok(Arc::default()) };
     Ok(state.references.open_annotation(pin).await.map_err(QueryError::from)?)
 }

@@ -8,6 +8,7 @@ mod backup;
 mod beacon;
 mod datasets;
 mod health;
+mod lists;
 mod metrics;
 mod nodes;
 mod openapi;
@@ -47,6 +48,7 @@ pub type ApiRouter = OpenApiRouter<SharedState>;
 pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
+        .merge(lists::build_routes())
         .merge(tables::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(beacon::build_routes(&state.beacon))
         .merge(page::build_routes())

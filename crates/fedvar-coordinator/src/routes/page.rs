@@ -5,15 +5,16 @@ use axum::routing::get;
 
 use super::ApiRouter;
 
-/// The page loads nothing from another origin and runs no inline script.
-const CONTENT_SECURITY_POLICY: &str =
-    "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// The page loads nothing from another origin and runs no inline script. Its list parser is WebAssembly.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; \
+    img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-/// Path, content type and content. `npm run build` in `web/` writes the last two.
-const ASSETS: [(&str, &str, &str); 3] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../../../web/index.html")),
-    ("/assets/app.css", "text/css; charset=utf-8", include_str!("../../../../web/dist/app.css")),
-    ("/assets/app.js", "text/javascript; charset=utf-8", include_str!("../../../../web/dist/app.js")),
+/// Path, content type and content. `npm run build` in `web/` and `scripts/build-wasm` write the last three.
+const ASSETS: [(&str, &str, &[u8]); 4] = [
+    ("/", "text/html; charset=utf-8", include_bytes!("../../../../web/index.html")),
+    ("/assets/app.css", "text/css; charset=utf-8", include_bytes!("../../../../web/dist/app.css")),
+    ("/assets/app.js", "text/javascript; charset=utf-8", include_bytes!("../../../../web/dist/app.js")),
+    ("/assets/lists.wasm", "application/wasm", include_bytes!("../../../../web/wasm/lists.wasm")),
 ];
 
 pub fn build_routes() -> ApiRouter {

@@ -1,9 +1,8 @@
-//! `/v1/lists` and `/v1/queries/{id}/export`.
+//! `/v1/queries/{id}/export`.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -13,18 +12,17 @@ use fedvar_api::query::QueryState;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Principal;
 use fedvar_tables::export::{Exporter, build_file_name, create_exporter, needs_pages};
-use fedvar_tables::list::{ListError, ListLimits, ListParser};
 use futures::TryStreamExt;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::auth::Caller;
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
-use crate::http::{Parameters, PathId, RawBody, attach_reservation};
+use crate::http::{Parameters, PathId, attach_reservation};
 use crate::state::SharedState;
 
 const PAGE_ROW_COUNT: u32 = 16_384;
@@ -35,77 +33,11 @@ const EXPORT_BUDGET_SIZE: usize = 1 << 30;
 /// The memory of the running exports, of which one user can hold a quarter.
 static EXPORT_BUDGET: LazyLock<Arc<Budget<Name>>> =
     LazyLock::new(|| Budget::new("running exports", EXPORT_BUDGET_SIZE, EXPORT_BUDGET_SIZE / 4));
-/// A long list takes hundreds of megabytes while it is parsed, and so does its answer while it is encoded.
-/// No permit is held during a transfer.
-static LIST_PERMITS: Semaphore = Semaphore::const_new(2);
+/// The answer of a long list takes hundreds of megabytes while it is encoded. No permit is held during a transfer.
 static DOCUMENT_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(parse_list)).routes(routes!(export_query))
-}
-
-#[derive(Clone, Copy, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum ListKind {
-    /// A VCF, CSV or TSV file.
-    Variants,
-    /// A BED file.
-    Regions,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct ListParameters {
-    #[param(inline)]
-    kind: ListKind,
-    /// The assembly of the query. A list that states another one is refused.
-    assembly: Option<String>,
-    /// Adds `row_numbers` to a list of variants.
-    #[serde(default)]
-    include_rows: bool,
-}
-
-/// The target field of a query.
-#[derive(Default, Serialize, ToSchema)]
-struct TargetList {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    variants: Option<Vec<String>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    regions: Option<Vec<String>>,
-    /// With `include_rows`: the row of each variant, as a spreadsheet counts.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    row_numbers: Option<Vec<u64>>,
-}
-
-/// Convert a file to the `variants` or `regions` of a query
-#[utoipa::path(post, path = "/v1/lists", tag = "queries", params(ListParameters),
-    request_body(content = String, content_type = "application/octet-stream"),
-    responses((status = OK, description = "The entries, in order", body = TargetList)))]
-async fn parse_list(
-    _: Caller,
-    Parameters(parameters): Parameters<ListParameters>,
-    RawBody(content): RawBody<{ ListLimits::UPLOAD.size }>,
-) -> ApiResult<Json<TargetList>> {
-    let permit = LIST_PERMITS.acquire().await.map_err(ApiError::internal)?;
-    let list = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        let parser = ListParser { assembly: parameters.assembly.as_deref(), limits: ListLimits::UPLOAD };
-        Ok(match parameters.kind {
-            ListKind::Variants => {
-                let list = parser.parse_variants(&content[..])?;
-                let row_numbers = parameters.include_rows.then_some(list.row_numbers);
-                TargetList { variants: Some(list.entries), regions: None, row_numbers }
-            }
-            ListKind::Regions => {
-                TargetList { regions: Some(parser.parse_regions(&content[..])?.entries), ..TargetList::default() }
-            }
-        })
-    });
-    list.await?.map(Json).map_err(|error| match error {
-        ListError::TooLarge(_) => ApiError::too_large(error),
-        _ => ApiError::unprocessable("invalid_list", error),
-    })
+    ApiRouter::new().routes(routes!(export_query))
 }
 
 #[derive(Deserialize, IntoParams)]

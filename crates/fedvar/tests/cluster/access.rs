@@ -99,6 +99,7 @@ async fn every_route_admits_only_its_roles() {
         ("GET /v1/queries/{id}", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/records", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/export?format=tsv", query, NO_BODY, ALLOW_OWNER),
+        ("GET /v1/names", "", NO_BODY, allow_all(200)),
         ("POST /v1/lists?kind=variants", "", json!("chr1:100:A:G"), allow_all(200)),
         ("DELETE /v1/queries/{id}", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/identity", "", NO_BODY, allow_all(200)),

@@ -3,6 +3,7 @@
 mod contacts;
 mod execution;
 mod join;
+mod list_file;
 mod report;
 mod request;
 mod retained;
@@ -90,8 +91,8 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut document = match &arguments.id {
         Some(id) => fetch_answer(&client, id).await?,
         None => {
-            let (request, row_numbers) =
-                arguments.request.build_request(resolve_assembly(&client, arguments.assembly).await?)?;
+            let assembly = resolve_assembly(&client, arguments.assembly).await?;
+            let (request, row_numbers) = arguments.request.build_request(&client, assembly).await?;
             let mut document = run_request(&client, request).await?;
             name_rows(&mut document, &row_numbers);
             document

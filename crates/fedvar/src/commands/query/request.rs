@@ -1,16 +1,16 @@
 //! The options that make up a request.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest};
-use fedvar_tables::list::{ListError, ListLimits, ListParser, TargetList};
+use fedvar_client::Client;
+use fedvar_lists::{ColumnRoles, ListParser};
 use serde_json::{Map, Value};
 
+use super::list_file::read_list;
 use crate::output::{UsageError, parse_api_name, parse_assignment};
 
 #[derive(clap::Args)]
@@ -25,6 +25,11 @@ pub struct RequestArguments {
     /// A VCF, CSV or TSV file of variants, each of which gets an answer; - is standard input.
     #[arg(long, group = "input", value_name = "FILE")]
     variants_file: Option<PathBuf>,
+    /// The roles of columns of --variants-file, by title or number, such as Result=variant,Specimen=ignore. The roles are
+    /// variant, ignore, contig, position, ref, alt, locus, alleles, allele, gene, transcript, protein, rs_number, id, end,
+    /// length, svlen, info, assembly and lifted.
+    #[arg(long, conflicts_with_all = ["target", "regions_file"], value_name = "COLUMN=ROLE,...")]
+    columns: Option<ColumnRoles>,
     /// A BED file, whose union is queried; - is standard input.
     #[arg(long, group = "input", value_name = "FILE")]
     regions_file: Option<PathBuf>,
@@ -64,11 +69,14 @@ pub struct RequestArguments {
 
 impl RequestArguments {
     /// Returns the request, and the row of each of its `variants`.
-    pub fn build_request(self, assembly: String) -> Result<(QueryRequest, Vec<u64>)> {
-        let parser = ListParser { assembly: Some(&assembly), limits: ListLimits::LOCAL };
-        let variants =
-            self.variants_file.map(|path| read_list(&path, |file| parser.parse_variants(file))).transpose()?;
-        let regions = self.regions_file.map(|path| read_list(&path, |file| parser.parse_regions(file))).transpose()?;
+    pub async fn build_request(self, client: &Client, assembly: String) -> Result<(QueryRequest, Vec<u64>)> {
+        let parser =
+            ListParser { assembly: Some(assembly.clone()), columns: self.columns.unwrap_or_default(), names: None };
+        let (variants, regions) = match (self.variants_file, self.regions_file) {
+            (Some(path), _) => (Some(read_list(client, &path, parser, ListParser::parse_variants).await?), None),
+            (_, Some(path)) => (None, Some(read_list(client, &path, parser, ListParser::parse_regions).await?)),
+            (None, None) => (None, None),
+        };
         let (variants, row_numbers) = variants.map(|list| (list.entries, list.row_numbers)).unzip();
         let (target, variants) = match self.target.len() {
             0 | 1 => (self.target.into_iter().next(), variants),
@@ -158,14 +166,6 @@ fn parse_conditions(text: &str) -> Result<Map<String, Value>> {
         }
     };
     Ok(Map::from_iter([(field, value)]))
-}
-
-fn read_list(
-    path: &Path,
-    parse_list: impl FnOnce(Box<dyn Read>) -> Result<TargetList, ListError>,
-) -> Result<TargetList> {
-    let read_entries = || parse_list(if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) });
-    read_entries().with_context(|| format!("cannot read {}", path.display()))
 }
 
 #[cfg(test)]

@@ -1,0 +1,103 @@
+//! Alleles in their own columns, beside a notation that is not built from them.
+
+use fedvar_syntax::row_error::RowError;
+use itertools::Itertools;
+
+use crate::coordinates::Fields;
+use crate::layout::Layout;
+use crate::notation::{Notation, is_variant_like};
+use crate::pattern::declare_patterns;
+use crate::role::Role;
+use crate::row::{Row, is_missing};
+
+declare_patterns! {
+    BASES = "^[acgt]+$";
+    /// `T`, `C/T`, or the GWAS Catalog's `rs12-T`.
+    ALLELE_CELL = "^(?:([acgt]+) ?[/>] ?|rs[0-9]+-)?([acgt]+)$";
+    SPELLED_ALLELES = "[0-9](?: (?:[.]|rs[0-9]+) )?{separator}*([acgt]+){separator}+([acgt]+)(?:$| [(])";
+}
+
+/// All alleles are in upper case.
+#[derive(Default)]
+pub(crate) struct StatedAlleles {
+    reference: Option<String>,
+    alternate: Option<String>,
+    /// Those of [`Role::Allele`], each of which can be REF or ALT.
+    unordered: Vec<String>,
+    /// A cell is `-`, as MAF and VEP write the empty allele of an indel.
+    has_empty_allele: bool,
+    /// ALT is text that selects no allele of an rsID, such as `C,G`.
+    has_other_alternate: bool,
+}
+
+impl StatedAlleles {
+    pub fn read(layout: &Layout, row: &Row) -> Result<Self, RowError> {
+        let mut alleles = Self::default();
+        if !layout.has_fields {
+            let Fields { reference, alternate, .. } = Fields::read(layout, row);
+            // A column titled `Reference` can hold citations.
+            let parse_bases = |cell: &str| match BASES.is_match(cell) {
+                false if is_variant_like(cell) => Err(RowError::InvalidAlternate),
+                is_bases => Ok(is_bases.then(|| cell.to_ascii_uppercase())),
+            };
+            (alleles.reference, alleles.alternate) = (parse_bases(reference)?, parse_bases(&alternate)?);
+            alleles.has_empty_allele = reference == "-" || alternate == "-";
+            alleles.has_other_alternate = alleles.alternate.is_none() && !is_missing(&alternate);
+        }
+        for (_, cell) in layout.list_cells(row).filter(|(column, _)| column.role == Some(Role::Allele)) {
+            match ALLELE_CELL.capture_groups(cell) {
+                Some([_, allele]) => alleles.unordered.push(allele.to_ascii_uppercase()),
+                None if is_variant_like(cell) => return Err(RowError::InvalidNotation),
+                None => alleles.has_empty_allele |= cell == "-",
+            }
+        }
+        Ok(alleles)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.reference.is_none() && self.alternate.is_none() && self.unordered.is_empty()
+    }
+
+    /// Returns `identifier` with the alleles that select one of its variants.
+    pub fn add_to_identifier(&self, identifier: &str) -> Result<String, RowError> {
+        // An annotator gives an indel the rsID of any variant at its position.
+        if self.has_other_alternate || self.has_empty_allele && !self.is_empty() {
+            return Err(RowError::InvalidAlternate);
+        }
+        // MAF has both alleles of the genotype.
+        let unordered = self.unordered.iter().filter(|&allele| Some(allele) != self.reference.as_ref());
+        let alternate = self.alternate.iter().chain(unordered).unique().at_most_one();
+        let alternate = alternate.map_err(|_| RowError::InvalidAlternate)?;
+        let alleles = self.reference.iter().filter(|_| alternate.is_some()).chain(alternate);
+        Ok([identifier].into_iter().chain(alleles.map(String::as_str)).join(":"))
+    }
+
+    /// Returns whether these can be the alleles of `notation`. A transcript can be on either strand.
+    ///
+    /// Programs write an indel with or without its anchor base, so only its change of length is compared.
+    pub fn can_describe(&self, notation: &Notation) -> bool {
+        if self.is_empty() {
+            return true;
+        }
+        let text = notation.text.to_ascii_uppercase();
+        let stated_lengths =
+            self.reference.as_ref().zip(self.alternate.as_ref()).map(|(from, to)| (from.len(), to.len()));
+        let Some([reference, alternate]) = SPELLED_ALLELES.capture_groups(&text) else {
+            return stated_lengths != Some((1, 1));
+        };
+        if reference.len() != alternate.len() {
+            return stated_lengths.is_none_or(|(from, to)| from + alternate.len() == to + reference.len());
+        }
+        let is_match = |reference: &str, alternate: &str| {
+            self.reference.iter().all(|allele| allele == reference)
+                && self.alternate.iter().all(|allele| allele == alternate)
+                && self.unordered.iter().all(|allele| allele == reference || allele == alternate)
+        };
+        is_match(reference, alternate)
+            || notation.is_change() && is_match(&reverse_complement(reference), &reverse_complement(alternate))
+    }
+}
+
+fn reverse_complement(bases: &str) -> String {
+    bases.chars().rev().filter_map(|base| "TGCA".chars().nth("ACGT".find(base)?)).collect()
+}

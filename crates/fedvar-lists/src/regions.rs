@@ -1,0 +1,66 @@
+//! Region lists from BED.
+
+use std::ops::RangeInclusive;
+
+use fedvar_syntax::bed_line::{parse_bed_line, split_bed_fields};
+use itertools::Itertools;
+
+use crate::names::NameLookup;
+use crate::notation::parse_position;
+use crate::pattern::declare_patterns;
+use crate::row::{clean_cell, is_missing};
+use crate::statements::{ASSEMBLY_CELL, MAX_POSITION_OFFSET, RowAssemblies, Statements};
+use crate::titles::{ONE_BASED, ZERO_BASED};
+use crate::{ListError, ListParser, ListText, TargetList};
+
+declare_patterns! {
+    /// Such a name is an assembly, or one of a series of features.
+    NUMBERED_NAME = "^(?:b|hs|mm)[0-9]+$";
+}
+
+pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<TargetList, ListError> {
+    let (mut statements, names) = (Statements::new(parser, text), NameLookup::new(parser.names.as_ref()));
+    let has_feature_names = text.content.lines().any(has_feature_name);
+    for (line, line_number) in text.content.lines().zip(1..) {
+        let create_error = |cause: &str| ListError::InvalidBed { line_number, cause: cause.into() };
+        let mut cells = split_bed_fields(line).map(clean_cell);
+        let Some((contig, positions)) = parse_bed_line(line).map_err(create_error)? else {
+            let note = cells.join(" ");
+            if ONE_BASED.is_match(&note) && !ZERO_BASED.is_match(&note) {
+                return Err(ListError::OneBased(line_number));
+            }
+            statements.add_note(&note);
+            continue;
+        };
+        let contig = clean_cell(contig);
+        if !names.has_contig(&contig) {
+            names.check_lookups()?;
+            return Err(create_error("the assembly has no such contig"));
+        }
+        let mut assemblies = RowAssemblies::default();
+        for (index, cell) in cells.enumerate().skip(3) {
+            let is_feature_name = index == 3 && has_feature_names && NUMBERED_NAME.is_match(&cell);
+            if !is_feature_name && !is_other_locus(&cell, &positions) {
+                assemblies.scan_cell(&cell);
+            }
+        }
+        statements.push_entry(
+            format!("{contig}:{}-{}", positions.start(), positions.end()),
+            line_number,
+            Some(assemblies),
+        )?;
+    }
+    statements.build_list(|line_number, error| Err(ListError::from_bed_row(line_number, error)))
+}
+
+/// Returns whether the fourth field of `line` shows that its column does not hold assemblies.
+fn has_feature_name(line: &str) -> bool {
+    let name = split_bed_fields(line).nth(3).map(clean_cell).unwrap_or_default();
+    !is_missing(&name) && !ASSEMBLY_CELL.is_match(&name) && matches!(parse_bed_line(line), Ok(Some(_)))
+}
+
+/// A lifted region can have its earlier locus as its name.
+fn is_other_locus(cell: &str, positions: &RangeInclusive<u64>) -> bool {
+    let nearby = positions.start().saturating_sub(MAX_POSITION_OFFSET)..=positions.end() + MAX_POSITION_OFFSET;
+    cell.contains(':') && parse_position(cell).is_some_and(|position| !nearby.contains(&position))
+}
