@@ -8,7 +8,6 @@ from support.federation import format_snv
 DELETION = "chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"
 
 
-@pytest.mark.known_bug("absent-50", "small-variant files cover the declared structural types of another caller")
 @pytest.mark.parametrize("has_file_pair", [False, True])
 def test_declared_types_of_two_callers_with_separate_people(federation, has_file_pair):
     names = [federation.write_vcf("small", "A", [format_snv(100)]), federation.write_vcf("cnv", "B", [DELETION])]
@@ -21,15 +20,11 @@ def test_declared_types_of_two_callers_with_separate_people(federation, has_file
     federation.check_not_absent(target="chr1:5000:N:<DEL>", people={"role": ["case"]})
 
 
-@pytest.mark.known_bug("absent-50", "CNV files cover short deletions if their dataset declares DEL")
 def test_declared_deletions_of_a_copy_number_caller(federation):
     federation.add_dataset(federation.write_vcf("cnv", "A", [DELETION]), "--variant-types", "DEL,DUP")
     federation.check_not_absent(target="chr1:500:AC:A")
 
 
-@pytest.mark.known_bug(
-    "absent-51", "with an update state above 8 MiB, an empty file keeps the kind of a withdrawn file"
-)
 def test_empty_file_in_a_summary_with_a_large_update_state(federation):
     """Only the small file of W has the header of the empty file of B. The update state has each mate's contig name."""
     header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]

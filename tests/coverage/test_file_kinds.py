@@ -69,7 +69,7 @@ def test_declared_types_apply_to_every_small_file_of_one_caller(federation):
     check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
 
 
-def test_empty_file_takes_no_kind_from_a_withdrawn_person(federation):
+def test_empty_file_of_an_unknown_caller_covers_nothing(federation):
     header = ['##FORMAT=<ID=CN,Number=1,Type=Integer,Description="">']
     names = [*write_panels(federation)[:2], federation.write_vcf("sv", "P5", [DELETION])]
     names.append(federation.write_vcf("empty", "P5", [], header))

@@ -11,15 +11,17 @@ def federation(tmp_path_factory):
         yield federation
 
 
-def register_targets(federation, lines, check=True):
+def register_targets(federation, lines, check=True, targets_format="none"):
     federation.write_table("targets.bed", *lines)
-    return federation.add_dataset("panel.vcf.gz", "--targets", "targets.bed", whole_genome=False, check=check)
+    options = ["--targets", "targets.bed", "--targets-format", targets_format]
+    return federation.add_dataset("panel.vcf.gz", *options, whole_genome=False, check=check)
 
 
 @pytest.mark.parametrize(("first", "second"), [("0", "0"), ("31", "0"), ("A 31", "B 0")])
-def test_whole_numbers_are_names_or_scores_without_a_track_line(federation, first, second):
+def test_zero_needs_a_format_without_a_track_line(federation, first, second):
     lines = [f"chr1 0 200 {first}", f"chr1 2000 3000 {second}"]
-    register_targets(federation, lines)
+    assert "targets_format" in register_targets(federation, lines, check=False).stderr
+    register_targets(federation, lines, targets_format="intervals")
     assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "absent"
     register_targets(federation, ["track type=bedGraph", *lines, "chr1 5000 6000 9"])
     assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "inconclusive"
@@ -28,7 +30,7 @@ def test_whole_numbers_are_names_or_scores_without_a_track_line(federation, firs
 
 
 @pytest.mark.parametrize(
-    "lines", [["track type=bedGraph", "chr1 0 200 0"], ["chrom start end name avg_depth", "chr1 0 200 A 0.0"]]
+    "lines", [["track type=bedGraph", "chr1 0 200 0"], ["chrom start end name mean_depth", "chr1 0 200 A 0.0"]]
 )
 def test_declared_depths_that_are_all_zero_are_refused(federation, lines):
     process = register_targets(federation, lines, check=False)

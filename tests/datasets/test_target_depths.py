@@ -4,9 +4,6 @@ import pytest
 from support.federation import format_snv
 
 
-@pytest.mark.known_bug(
-    "absent-38", "without a track line or a known title, depths that are valid names or scores are targets"
-)
 @pytest.mark.parametrize(("first", "second"), [("0", "0"), ("31", "0"), ("A 31", "B 0"), ("A 1 31.2", "B 1 0.0")])
 def test_undeclared_depth_of_zero(federation, first, second):
     path = federation.write_vcf("panel", "P1", [format_snv(100)])

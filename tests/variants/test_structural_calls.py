@@ -313,14 +313,13 @@ def test_symbolic_query_without_an_end_is_related_to_a_short_record(federation, 
         assert [result["verdict"] for result in results] == ["inconclusive", "absent"]
 
 
-@pytest.mark.known_bug("count-30", "a spelled repeat allele with only off-target carriers has the frequency 0")
 def test_frequency_of_a_spelled_repeat_allele(federation):
     alternate = "A" + "CAG" * 30
     names = [federation.write_vcf("A", "A", [f"chr1 3000 . A {alternate} . PASS END=3000;TRID=X GT 0/1"])]
     federation.add_dataset(*names, federation.write_vcf("B", "B", ["chr1 9000 . A <DEL> . PASS END=9900 GT 0/1"]))
     result = federation.get_result(variant=f"chr1:3000:A:{alternate}")
     assert result["carrier_count"] == 1
-    check_promise(result["carrier_frequency"] != 0, result)
+    assert result["carrier_frequency"] is None
 
 
 @pytest.mark.known_bug(

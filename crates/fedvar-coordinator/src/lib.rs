@@ -21,3 +21,4 @@ mod validation;
 pub use auth::OidcConfig;
 pub use config::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
 pub use node::run_coordinator;
+pub use registration::describe_call_set;

@@ -79,11 +79,13 @@ impl VariantCounts {
             (call.get_genotype(pass_only), callability.get_block_ploidy(coverage.block_kinds));
         let genotype = listed_genotype.unwrap_or_default();
         let called_count = if genotype.called_count > 0 { genotype.called_count } else { block_ploidy.unwrap_or(0) };
+        let has_missing_call =
+            listed_genotype.is_some() && (coverage.has_missing_calls || coverage.covers_listed_people);
         if called_count > 0 {
             add(&mut self.called_sample_count, 1);
             add(&mut self.allele_number, called_count);
-        } else if listed_genotype.is_some() || (coverage.requires_call && block_ploidy.is_none()) {
-            add(&mut self.missing_sample_count, coverage.is_covered.into());
+        } else if has_missing_call || (coverage.requires_call && block_ploidy.is_none()) {
+            add(&mut self.missing_sample_count, 1);
         } else {
             add(&mut self.unlisted_sample_count, coverage.is_covered.into());
         }

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
+use fedvar_coverage::{CallSet, FileScope};
 use fedvar_genome::Digest;
 use fedvar_genome::gaps::LIST_TYPES;
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals, overlaps_any};
-use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::call::get_profile_bit;
@@ -33,37 +34,9 @@ pub struct Declarations<'a> {
     /// They apply to the files without their own. `None` if the dataset declares no targets.
     pub targets: Option<&'a [Interval]>,
     pub variant_types: Option<TypeSet>,
+    pub call_sets: &'a [CallSet],
     /// The sorted intervals that a file without targets does not cover.
     pub gaps: &'a [Interval],
-}
-
-impl Declarations<'_> {
-    /// Returns the types that the files with `profile` cover. Declared types apply to every file, except that the
-    /// small types of an SNV caller do not apply to the files of another caller.
-    pub fn select_types(&self, profile: &FileProfile) -> TypeSet {
-        use VariantClass::*;
-        let Some(types) = self.variant_types else { return get_own_types(profile) };
-        let is_other_caller = match profile.content.covers_structural {
-            // An SNV caller also writes indels of structural length, which can be a file's only records.
-            true => types.overlaps(TypeSet::from_iter([Duplication, Inversion, Breakend])),
-            // Only segments show another caller. An empty file can be from either.
-            false => profile.has_blocks(),
-        };
-        match types.contains(Snv.into()) && !profile.content.covers_small && is_other_caller {
-            true => types.intersect(TypeSet::STRUCTURAL),
-            false => types,
-        }
-    }
-}
-
-/// Returns the types that the files with `profile` cover if their dataset declares none.
-fn get_own_types(profile: &FileProfile) -> TypeSet {
-    match (profile.content.covers_small, profile.content.covers_structural) {
-        (true, true) => TypeSet::ALL,
-        (false, true) => TypeSet::STRUCTURAL,
-        (true, false) => TypeSet::SMALL,
-        (false, false) => TypeSet::NONE,
-    }
 }
 
 /// What the files with one profile cover.
@@ -75,12 +48,21 @@ struct FileCoverage {
     /// The types for which each level of a [`crate::Callability`] is a call.
     block_types: [TypeSet; 2],
     is_single_sample: bool,
+    /// See [`FileScope`].
+    listed_types: TypeSet,
+    is_merged: bool,
 }
 
 impl FileCoverage {
     /// It covers nothing, so a node of protocol version 2 computes the same baseline without knowing it.
-    const SEPARATOR: Self =
-        Self { types: TypeSet::NONE, list_index: u32::MAX, block_types: [TypeSet::NONE; 2], is_single_sample: true };
+    const SEPARATOR: Self = Self {
+        types: TypeSet::NONE,
+        list_index: u32::MAX,
+        block_types: [TypeSet::NONE; 2],
+        is_single_sample: true,
+        listed_types: TypeSet::NONE,
+        is_merged: false,
+    };
 
     #[inline]
     fn get_block_kinds(self, types: TypeSet) -> [bool; 2] {
@@ -97,6 +79,10 @@ impl FileCoverage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct VariantCoverage {
     pub is_covered: bool,
+    /// A file with a listed assay covers the people who are on a line of the variant.
+    pub covers_listed_people: bool,
+    /// A file that covers it has another assay than `merged`, so `./.` is a missing call.
+    pub has_missing_calls: bool,
     /// A file with blocks for the variant's type covers it, so a person without a call at its base is missing.
     pub requires_call: bool,
     /// Whether each level of a [`crate::Callability`] is a call for its type.
@@ -144,7 +130,9 @@ impl ContigCoverage {
                 }),
             };
             let list_indexes = gaps.select_lists(has_targets).map(find_list);
-            let (content, types) = (profile.content, declarations.select_types(profile));
+            let scope =
+                FileScope::new(declarations.call_sets, declarations.variant_types, profile.call_set, profile.content);
+            let (content, types) = (profile.content, scope.types);
             if types.overlaps(TypeSet::STRUCTURAL) {
                 let select_gaps = || {
                     let [own_gaps, ..] = gaps.select_lists(has_targets);
@@ -154,7 +142,7 @@ impl ContigCoverage {
             }
             let mut block_types = [TypeSet::NONE; 2];
             if content.has_reference_blocks {
-                block_types[0] = if declarations.variant_types.is_some() { types } else { TypeSet::SMALL };
+                block_types[0] = if content.covers_structural { types.intersect(TypeSet::SMALL) } else { types };
             }
             if content.has_reference_blocks
                 || (content.has_blocks() && (content.covers_structural || content.covers_small))
@@ -166,6 +154,8 @@ impl ContigCoverage {
                 list_index: list_indexes[index],
                 block_types,
                 is_single_sample: profile.is_single_sample,
+                listed_types: scope.listed_types,
+                is_merged: scope.is_merged,
             })
         };
         let mut resolve_profiles = |stratum, profiles: &[FileProfile]| {
@@ -241,13 +231,16 @@ impl ContigCoverage {
         for (index, &file) in sections.flat_map(|files| files.iter().enumerate()).filter(|entry| is_selected(entry.0)) {
             let (is_covered, kinds) = (self.covers(file, span, types), file.get_block_kinds(types));
             let has_blocks = kinds[0] || kinds[1];
+            let is_listed = file.listed_types.overlaps(types);
             coverage.is_covered |= is_covered;
+            coverage.covers_listed_people |= is_listed;
+            coverage.has_missing_calls |= is_covered && !file.is_merged;
             coverage.requires_call |= is_covered && has_blocks;
             coverage.block_kinds = [coverage.block_kinds[0] || kinds[0], coverage.block_kinds[1] || kinds[1]];
             // A file that was split by type covers only one small type, but its calls of the other are on target too.
             let covers_other_type =
                 || files[index].types.overlaps(small_types) && self.covers(file, span, TypeSet::SMALL);
-            if is_covered || has_blocks || !file.is_single_sample {
+            if is_covered || is_listed || has_blocks || !file.is_single_sample {
                 coverage.on_target_profiles |= get_profile_bit(index);
             } else if covers_other_type() {
                 coverage.other_type_profiles |= get_profile_bit(index);

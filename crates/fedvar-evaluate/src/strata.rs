@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
+use fedvar_coverage::CallSetId;
 use fedvar_genome::Digest;
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::gaps::FileGaps;
@@ -26,6 +27,9 @@ pub struct FileProfile {
     pub is_single_sample: bool,
     /// Identifies the file's own targets.
     pub targets: Option<Digest>,
+    /// `None` in the data of fedvar 0.3, where `content` decides the covered types.
+    #[serde(default)]
+    pub call_set: Option<CallSetId>,
 }
 
 impl FileProfile {
@@ -40,6 +44,7 @@ impl FileProfile {
         },
         is_single_sample: false,
         targets: None,
+        call_set: None,
     };
 
     pub fn has_blocks(&self) -> bool {
@@ -241,38 +246,6 @@ impl Strata {
     /// Returns whether the people of `stratum` are in a file with a record on the contig.
     pub fn has_records(&self, stratum: u32) -> bool {
         self.get_profiles(stratum).iter().any(|profile| profile.has_records)
-    }
-
-    /// Returns whether `all_strata` have small-variant files with records, and all their people are `withdrawn`.
-    pub fn are_small_files_withdrawn<'a>(all_strata: impl Iterator<Item = &'a Self>, withdrawn: &SampleSet) -> bool {
-        let has_small_file = |profiles: &[FileProfile]| {
-            profiles.iter().any(|profile| profile.has_records && profile.content.covers_small)
-        };
-        let mut has_people = false;
-        for strata in all_strata {
-            let mut people = strata.select_people(|stratum| has_small_file(strata.get_profiles(stratum)));
-            has_people |= !people.is_empty();
-            people.remove_all(withdrawn);
-            if !people.is_empty() || has_small_file(strata.sites_only_profiles()) {
-                return false;
-            }
-        }
-        has_people
-    }
-
-    /// Removes the coverage of the files without records that cover small variants for people with structural coverage.
-    pub fn remove_inferred_small_coverage(&mut self) {
-        let mut builder = StrataBuilder::default();
-        for (person, stratum) in (0..).zip(self.iter_strata_by_person()).filter(|entry| entry.1 != NO_STRATUM) {
-            let profiles = self.get_profiles(stratum);
-            let covers_structural = profiles.iter().any(|profile| profile.content.covers_structural);
-            for &profile in profiles {
-                let is_inferred = covers_structural && profile.content.covers_small && !profile.has_records;
-                let gaps = if is_inferred { &FileGaps::for_whole_contig() } else { FileGaps::NONE };
-                builder.add_people_with_gaps(profile, gaps, [PersonNumber(person)]);
-            }
-        }
-        self.add_gaps(&builder.finish(&SampleSet::default()));
     }
 
     /// Adds the gaps that each person has in `finer`, the strata of the same files without the withdrawn people.

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_coverage::density::{CoverageFindings, FileFaults};
+use fedvar_coverage::survey::{DatasetSurvey, SurveyedContig};
+use fedvar_coverage::{CallSet, CallSetId};
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
-use fedvar_protocol::coverage_check::{CoverageFindings, FileFaults};
+use fedvar_genome::genotype_sample::GenotypeSample;
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::{DatasetSurvey, SurveyedContig};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,8 @@ pub struct FileDescription {
     /// The result of [`fedvar_genome::record_statistics::classify_file`].
     #[serde(default)]
     pub classification: RecordKinds,
+    #[serde(default)]
+    pub genotypes: GenotypeSample,
     /// One for each contig name with a record, whether or not it fits the reference.
     pub contigs: Vec<SurveyedContig>,
     /// For each of `contigs`, the breakends whose mates have no record.
@@ -52,6 +56,9 @@ pub struct DatasetDescription {
     pub reference_digest: Option<Digest>,
     /// It omits the records that were moved from Y to X from the survey of Y.
     pub survey: DatasetSurvey,
+    /// Empty before version 5.
+    #[serde(default)]
+    pub call_sets: Vec<CallSet>,
     /// The breakends whose mates have no record in their file, each with its own contig.
     #[serde(default)]
     pub unpaired_links: Vec<(ContigKey, BreakendLink)>,
@@ -106,6 +113,8 @@ pub struct FaultyFile {
     pub identity: NameHash,
     pub column_count: u32,
     pub faults: FileFaults,
+    #[serde(default)]
+    pub call_set: Option<CallSetId>,
     /// Without these people, the file has the same people as a whole genome's file, and so no fault.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub differing_people: Option<Vec<u32>>,

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use encoding_rs::WINDOWS_1252;
+use fedvar_coverage::{Signature, SignatureBuilder};
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
-use fedvar_protocol::file_coverage::CallerSignature;
 use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};
@@ -63,7 +63,7 @@ pub struct Header {
     pub layout: RecordLayout,
     pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
-    pub caller: CallerSignature,
+    pub signature: Signature,
     /// The size of the blocks that hold the header.
     pub compressed_size: u64,
     /// The address of the first byte after the header.
@@ -186,12 +186,15 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
     let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
-    let (mut contigs, mut caller) = (Vec::new(), CallerSignature::default());
+    let (mut contigs, mut signature) = (Vec::new(), SignatureBuilder::default());
     for line in text.lines().take_while(|line| !line.starts_with("#CHROM")) {
+        if let Some(source) = line.strip_prefix("##source=") {
+            signature.add_source(source);
+        }
         let Some((kind, fields)) = line.split_once("=<") else { continue };
         let Some(id) = find_field(fields, "ID") else { continue };
         let declared_index = find_field(fields, "IDX").and_then(|index| index.parse().ok());
-        caller.add_key(kind, id);
+        signature.add_key(kind.trim_start_matches('#'), id);
         match kind {
             "##contig" => contigs.extend(contig_numbers.insert(id, declared_index).map(|number| HeaderContig {
                 name: id.into(),
@@ -206,12 +209,12 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
         if contigs.len() > MAX_CONTIG_COUNT {
             return Err(FormatError::LimitExceeded { subject: "the contig count", limit: MAX_CONTIG_COUNT as u64 });
         }
-        if keys.indexes.len() > MAX_KEY_COUNT {
+        if keys.indexes.len().max(signature.count_keys()) > MAX_KEY_COUNT {
             return Err(FormatError::LimitExceeded { subject: "the header's key count", limit: MAX_KEY_COUNT as u64 });
         }
     }
     let layout = if is_bcf { RecordLayout::from_bcf_dictionary(&keys.indexes) } else { RecordLayout::Vcf };
-    Ok(Header { layout, sample_names, contigs, caller, compressed_size, end })
+    Ok(Header { layout, sample_names, contigs, signature: signature.finish(), compressed_size, end })
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.

@@ -63,9 +63,9 @@ impl RecordKinds {
     pub const COPY_NUMBER_BLOCK: Self = Self(1 << 5);
     /// A called allele or a CN value.
     pub const CALL: Self = Self(1 << 6);
-    /// A structural caller's deletion, duplication, `<CNV>` or breakend.
+    /// A structural caller's variant that is no insertion of a mobile element.
     pub const COPY_NUMBER_VARIANT: Self = Self(1 << 16);
-    /// Any other variant of a structural caller, or a breakend.
+    /// A structural caller's variant that is no deletion, duplication or `<CNV>`.
     pub const OTHER_STRUCTURAL_VARIANT: Self = Self(1 << 17);
     /// A repeat genotyper's record.
     pub const REPEAT: Self = Self(1 << 18);

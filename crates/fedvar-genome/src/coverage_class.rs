@@ -85,6 +85,10 @@ impl ClassSet {
         CoverageClass::ALL.into_iter().filter(move |&class| self.contains(class))
     }
 
+    pub fn list_names(self) -> Vec<String> {
+        self.iter().map(|class| class.as_str().into()).collect()
+    }
+
     pub fn get_types(self) -> TypeSet {
         self.iter().map(CoverageClass::get_types).fold(TypeSet::NONE, TypeSet::union)
     }

@@ -25,6 +25,7 @@ pub mod strand;
 pub mod survey;
 pub mod tandem_copy;
 pub mod target;
+pub mod targets_format;
 pub mod text;
 pub mod transcript;
 pub mod variant;

@@ -180,7 +180,7 @@ impl VariantClass {
 }
 
 /// Returns whether a symbolic ID names a mobile element, as `ALU` and `INS:ME:SVA` do.
-pub(crate) fn is_mobile_element(id: &str) -> bool {
+pub fn is_mobile_element(id: &str) -> bool {
     id.split(':').any(|name| matches!(name, "ME" | "MEI" | "ALU" | "LINE1" | "L1" | "SVA" | "HERV" | "HERVK"))
 }
 

@@ -9,9 +9,12 @@ use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::request_order::RequestArrival;
 use crate::{Digest, Name};
+use fedvar_coverage::{Assay, CallSet};
 use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage_class::ClassSet;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::targets_format::TargetsFormat;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
 
 /// The first byte of [`DatasetFiles::registration_record`]. MessagePack with field names follows it.
@@ -64,8 +67,19 @@ pub struct Dataset {
     pub targets: Option<Targets>,
     /// The BED file from which `targets` were read.
     pub targets_path: Option<String>,
-    /// The covered types; `None` if the dataset covers all.
+    #[serde(default)]
+    pub targets_format: Option<TargetsFormat>,
+    /// No file covers another type; `None` for no restriction.
     pub variant_types: Option<Vec<VariantType>>,
+    /// Applies to the files whose entries have none.
+    #[serde(default)]
+    pub assay: Option<Assay>,
+    /// By the name of a call set, its declared classes.
+    #[serde(default)]
+    pub call_set_classes: BTreeMap<String, ClassSet>,
+    /// Sorted by name. Empty for the data of fedvar 0.3.
+    #[serde(default)]
+    pub call_sets: Vec<CallSet>,
     /// Only users in one of these groups can query the dataset; empty for all users.
     pub groups: Vec<Name>,
     pub max_detail: AnswerDetail,
@@ -148,8 +162,7 @@ pub struct DatasetChanges {
     pub removed_file_count: u32,
 }
 
-/// The covered loci of each contig, sorted and merged.
-pub type Targets = BTreeMap<ContigKey, Vec<Interval>>;
+pub use fedvar_coverage::Targets;
 
 /// A sample sheet at the site. Only a query with `people` or `group_by` reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

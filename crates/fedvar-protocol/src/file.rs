@@ -185,6 +185,9 @@ pub struct FileEntry {
     pub contigs: Vec<FileContig>,
     #[serde(default)]
     pub content: FileContent,
+    /// `None` in a registration of fedvar 0.3.
+    #[serde(default)]
+    pub call_set: Option<fedvar_coverage::CallSetId>,
     /// The registration states that all columns are one person.
     #[serde(default)]
     pub is_one_person: bool,

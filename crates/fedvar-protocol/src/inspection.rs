@@ -8,16 +8,18 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use fedvar_coverage::sample_names::{NameHash, hash_person_name};
+use fedvar_coverage::survey::FileSurvey;
+use fedvar_coverage::{Assay, Signature, check_call_set_name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::targets_format::TargetsFormat;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
 use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
-use crate::file_coverage::CallerSignature;
 use crate::method::Method;
-use crate::survey::FileSurvey;
 use crate::task::TaskError;
 use crate::{Digest, Name};
 
@@ -34,17 +36,38 @@ pub struct FileDefinition {
     /// Precedes each sample name.
     pub sample_prefix: Option<String>,
     pub targets_path: Option<String>,
+    /// That of `targets_path`.
+    pub targets_format: Option<TargetsFormat>,
+    /// Replaces the name that the signature gives.
+    pub call_set: Option<String>,
+    pub assay: Option<Assay>,
 }
 
-/// Identifies a person within a dataset. Coordinators store it only under a key.
-pub type NameHash = [u8; 16];
-
-/// Hashes a name as a sample sheet spells it.
-pub fn hash_person_name(name: &str) -> NameHash {
-    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a digest has 32 bytes")
-}
+/// A `targets_path` and its `targets_format`.
+pub type TargetsSource = (String, Option<TargetsFormat>);
 
 impl FileDefinition {
+    /// Returns what identifies the file's own targets before they are read.
+    pub fn get_targets_source(&self) -> Option<TargetsSource> {
+        Some((self.targets_path.clone()?, self.targets_format.clone()))
+    }
+
+    /// Parses and sets the fields with these names. The error names the invalid one.
+    pub fn declare_coverage(
+        &mut self,
+        targets_format: Option<&str>,
+        call_set: Option<String>,
+        assay: Option<&str>,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        if targets_format.is_some() && self.targets_path.is_none() {
+            return Err("targets_format requires targets_path".into());
+        }
+        call_set.as_deref().map(check_call_set_name).transpose()?;
+        self.targets_format = targets_format.map(str::parse).transpose()?;
+        (self.call_set, self.assay) = (call_set, assay.map(str::parse).transpose()?);
+        Ok(())
+    }
+
     /// Returns the [`hash_person_name`] of the person whose column is `sample_name`. The name is trimmed like the
     /// cells of a sample sheet, which could otherwise not withdraw it.
     pub fn identify_person(&self, sample_name: &str) -> NameHash {
@@ -145,7 +168,8 @@ pub struct FileMeasurements {
     pub survey: FileSurvey,
     /// `survey` lacks clusters of records that other files of the dataset made redundant.
     pub omits_clusters: bool,
-    pub caller: CallerSignature,
+    #[serde(default)]
+    pub signature: Signature,
 }
 
 /// The bytes that queries of one contig of one file fetch.

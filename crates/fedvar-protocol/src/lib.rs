@@ -4,15 +4,13 @@
 
 pub mod catalog;
 pub mod codec;
-pub mod coverage_check;
 pub mod dataset;
 pub mod dataset_layout;
 mod dataset_upgrade;
 pub mod evidence_version;
 pub mod fair_queue;
 pub mod file;
-pub mod file_coverage;
-pub mod file_extents;
+mod file_gaps;
 pub mod grants;
 pub mod hash;
 pub mod inspection;
@@ -23,7 +21,6 @@ pub mod placement;
 pub mod protocol;
 pub mod request_order;
 pub mod site_access;
-pub mod survey;
 pub mod task;
 mod task_error;
 mod task_list;

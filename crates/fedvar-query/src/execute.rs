@@ -306,7 +306,16 @@ async fn run_frequency_plan(
     Ok(FrequencyRun { common_variants, failures, has_read_site })
 }
 
+/// If missing calls can stand for reference calls, a variant is common only if it would be so with those.
 fn is_common(frequency_plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
+    let unlisted_sample_count = totals.unlisted_sample_count + totals.missing_sample_count.unwrap_or(0);
+    let mut call_sets = frequency_plan.datasets.iter().flat_map(|planned| &planned.dataset.call_sets);
+    exceeds_frequency(frequency_plan, alternate, totals)
+        && (exceeds_frequency(frequency_plan, alternate, &VariantTotals { unlisted_sample_count, ..*totals })
+            || !call_sets.any(|call_set| call_set.may_be_merged()))
+}
+
+fn exceeds_frequency(frequency_plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
     !totals.lacks_denominator(alternate) && totals.compute_carrier_frequency() > frequency_plan.max_rare_frequency
 }
 

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
+use fedvar_coverage::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
 use fedvar_evaluate::{FileProfile, SampleNumbering, SampleSet};
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SummaryMetadata};
-use fedvar_genome::record_statistics::classify_file;
-use fedvar_protocol::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
+use fedvar_genome::record_statistics::{classify_file, sample_genotypes};
 use fedvar_reference::Reference;
 
 use crate::assembly::Assembly;
@@ -65,17 +65,24 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
         writer.finish(vec![describe_file(&scanned)], &DatasetSurvey::default()).with_context(describe_write_error)?;
     let (runs, excluded_people) = ([run], SampleSet::default());
     // Registration derives the file's coverage, which depends on the other files of its dataset.
-    let merge =
-        Merge { pool, runs: &runs, kept: None, excluded_people: &excluded_people, coverage: Default::default() };
+    let merge = Merge {
+        pool,
+        runs: &runs,
+        kept: None,
+        excluded_people: &excluded_people,
+        assignment: None,
+        coverage: Default::default(),
+    };
     let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
     let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
     let classification = classify_file(scanned.contigs.iter().map(|contig| &contig.survey));
+    let genotypes = sample_genotypes(scanned.contigs.iter().map(|contig| (&contig.key, &contig.survey)));
     let mut contigs = scanned.contigs;
     keep_unpaired_links(&mut contigs, file.header.sample_names.len());
     let unpaired_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.breakend_links)).collect();
     let description =
-        FileDescription { identity, content, modification_time_s, classification, contigs, unpaired_links };
+        FileDescription { identity, content, modification_time_s, classification, genotypes, contigs, unpaired_links };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),
@@ -96,9 +103,17 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         identity: Default::default(),
         path_hash: Default::default(),
         header_hash: Default::default(),
-        caller: Default::default(),
-        classification: Default::default(),
-        profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
+        signature: Default::default(),
+        call_set: None,
+        assay: None,
+        kinds: scanned.kinds,
+        profile: FileProfile {
+            has_records: true,
+            content,
+            is_single_sample: column_count == 1,
+            targets: None,
+            call_set: None,
+        },
         column_count,
         numbering: SampleNumbering::Consecutive { first_number: 0 },
         ungenotyped_people: Vec::new(),
@@ -108,5 +123,5 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         ignored_contigs: Vec::new(),
         contradicted_keys: Vec::new(),
     };
-    RunFile { number: scanned.number, state, people: 0..0 }
+    RunFile { number: scanned.number, state, genotypes: Default::default(), people: 0..0 }
 }

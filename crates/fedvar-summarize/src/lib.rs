@@ -8,7 +8,6 @@
 mod assembly;
 mod content;
 mod dataset;
-mod empty_files;
 mod file;
 mod local_file;
 mod merge;
@@ -19,9 +18,8 @@ mod state;
 mod version;
 
 pub use self::dataset::{DatasetOptions, DatasetOutcome, SourceChanges, check_sources, summarize_dataset};
-pub use self::empty_files::{derive_empty_file_gaps, has_empty_file};
 pub use self::file::{SummarizeOptions, summarize_file};
-pub use self::local_file::{LocalContig, LocalFile};
+pub use self::local_file::{LocalContig, LocalFile, require_local_path};
 pub use self::version::{RegisteredVersion, prune_versions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

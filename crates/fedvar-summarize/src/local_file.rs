@@ -161,3 +161,14 @@ impl LocalFile {
         std::iter::from_fn(move || read_pieces().transpose()).flatten_ok()
     }
 }
+
+/// Refuses a URL, which the file system would read as a relative path: `s3://bucket` as the directory `s3:`.
+pub fn require_local_path(path: &str) -> Result<()> {
+    match path.split_once("://").filter(|(scheme, _)| !scheme.contains('/')) {
+        // The rest of a URL can hold a password or a signature.
+        Some((scheme, _)) => anyhow::bail!(
+            "a path starts with {scheme}://, but `fedvar summarize` reads and writes only local files; mount or copy the storage"
+        ),
+        None => Ok(()),
+    }
+}

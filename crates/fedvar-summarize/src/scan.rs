@@ -1,13 +1,13 @@
 //! Reads one source file whole, surveys it, and adds its calls to a run.
 
 use anyhow::{Context, Result};
+use fedvar_coverage::survey::SurveyedContig;
 use fedvar_evaluate::{FileColumns, FileProfile, SampleNumbering, Strata};
 use fedvar_formats::FileRecords;
 use fedvar_formats::bgzf::MAX_BLOCK_SIZE;
 use fedvar_formats::{RangeAssembler, RecordDecoder, Records, decode_consecutive_ranges};
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
-use fedvar_protocol::survey::SurveyedContig;
 use rayon::ThreadPool;
 
 use crate::assembly::Assembly;

@@ -4,6 +4,9 @@ use std::collections::HashSet;
 use std::io::{Read, Write};
 
 use anyhow::Result;
+use fedvar_coverage::file_gaps::FileOutline;
+use fedvar_coverage::survey::FileSurvey;
+use fedvar_coverage::{Assay, FileFacts, Signature};
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
 use fedvar_genome::breakend_link::BreakendLink;
@@ -11,9 +14,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::PositionSample;
-use fedvar_protocol::file_coverage::{CallerSignature, FileOutline};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::FileSurvey;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
@@ -21,7 +22,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 7;
+pub const STATE_VERSION: u8 = 8;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
@@ -42,8 +43,6 @@ pub struct ContigRecords {
     pub own_distribution: Option<RecordDistribution>,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_mixed_distribution`].
     pub mixed_distribution: Option<Box<RecordDistribution>>,
-    pub kinds: RecordKinds,
-    pub has_snvs: bool,
     pub declared_length: Option<u64>,
     pub sample: PositionSample,
     /// The breakends whose mates have no record in the file.
@@ -60,10 +59,13 @@ pub struct FileState {
     pub path_hash: NameHash,
     /// See [`fedvar_protocol::inspection::SampleList::header_hash`].
     pub header_hash: NameHash,
-    pub caller: CallerSignature,
-    /// See [`FileOutline::classification`].
-    pub classification: RecordKinds,
-    /// That of a contig with records.
+    pub signature: Signature,
+    /// The cells of its manifest row.
+    pub call_set: Option<String>,
+    pub assay: Option<Assay>,
+    /// See [`FileSurvey::kinds`].
+    pub kinds: RecordKinds,
+    /// That of a contig with records. Its call set depends on the other files, and is not set.
     pub profile: FileProfile,
     /// 0 for a file that is read as sites-only.
     pub column_count: u32,
@@ -110,20 +112,27 @@ impl FileState {
         self.column_count > 0 && self.iter_people().all(|person| excluded_people.contains(person.0))
     }
 
+    pub fn collect_facts(&self) -> FileFacts<'_> {
+        FileFacts {
+            call_set: self.call_set.as_deref(),
+            assay: self.assay,
+            signature: &self.signature,
+            kinds: self.kinds,
+            record_count: self.contigs.iter().map(|contig| contig.record_count).sum(),
+            has_several_people: self.column_count > 0 && !self.profile.is_single_sample,
+            identity: self.get_whole_path_identity(),
+        }
+    }
+
     pub fn create_outline(&self) -> FileOutline {
         let distributions =
             self.contigs.iter().filter_map(|contig| Some((contig.key.clone(), contig.own_distribution.clone()?)));
         let mixed_distributions =
             self.contigs.iter().filter_map(|contig| Some((contig.key.clone(), *contig.mixed_distribution.clone()?)));
         FileOutline {
-            people: self.iter_people().collect(),
-            content: self.profile.content,
-            is_empty: self.is_empty(),
+            people: self.iter_people().map(|person| person.0).collect(),
+            kinds: self.kinds,
             targets: self.profile.targets,
-            caller: self.caller,
-            shows_structural_caller: self.contigs.iter().any(|contig| contig.kinds.shows_structural_caller()),
-            has_snvs: self.contigs.iter().any(|contig| contig.has_snvs),
-            classification: self.classification,
             distributions: distributions.collect(),
             mixed_distributions: mixed_distributions.collect(),
         }
@@ -162,8 +171,6 @@ pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigR
         clusters: if has_all_rows { &*contig.survey.residual_clusters } else { &distribution.clusters }.into(),
         own_distribution: contig.survey.extract_own_distribution(covers_small),
         mixed_distribution: contig.survey.extract_mixed_distribution(covers_small).map(Box::new),
-        kinds: contig.survey.kinds,
-        has_snvs: contig.survey.snv_extent.is_some(),
         declared_length: contig.survey.get_declared_length(),
         sample: contig.survey.sample.clone(),
         unpaired_links: contig.survey.breakend_links.as_slice().into(),

@@ -1,5 +1,7 @@
 //! `/v1/datasets`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -30,6 +32,15 @@ pub struct DatasetFile {
     /// A BED file that replaces the dataset's targets for this file. It is never returned.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub targets_path: Option<String>,
+    /// That of this `targets_path`. It is never returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub targets_format: Option<String>,
+    /// Files with one value come from one pipeline, whatever their headers. The dataset's `call_sets` return it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call_set: Option<String>,
+    /// Replaces the dataset's `assay` for this file. The dataset's `call_sets` return it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assay: Option<String>,
 }
 
 /// A dataset. It has exactly one of `files`, `manifest_path`, `prefix` and `summary_path`.
@@ -57,11 +68,24 @@ pub struct DatasetRequest {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub targets_path: Nullable<String>,
-    /// The types that were called: SNV, MNV, INDEL, INS, DEL, DUP, INV, CNV, BND or SV. By default, each
-    /// file covers small variants, structural variants or both, according to its records.
+    /// `intervals`, or `depth:COLUMN` if a line of `targets_path` with 0 in that column is not covered. A change of
+    /// `targets_path` resets it.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub targets_format: Nullable<String>,
+    /// No call set covers a type that is not among these: SNV, MNV, INDEL, INS, DEL, DUP, INV, CNV, BND or SV.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
     pub variant_types: Nullable<Vec<String>>,
+    /// `sequenced`; `listed` if only the alleles in the files were examined; or `merged` if `./.` stands for a file
+    /// without a line. By default, the files of each call set decide between the first two.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub assay: Nullable<String>,
+    /// By the name of a call set, the classes that it covers although its files do not show them.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, Vec<String>>>)]
+    pub call_set_classes: Nullable<BTreeMap<String, Vec<String>>>,
     /// Limits queries to the users in one of these groups.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
@@ -149,6 +173,17 @@ pub struct DatasetCost {
     pub max_queries_per_second: f64,
 }
 
+/// What the files of one pipeline cover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CallSetProfile {
+    pub name: String,
+    pub file_count: u32,
+    /// Any of `substitution`, `short_indel`, `cnv`, `other_sv` and `repeat`.
+    pub classes: Vec<String>,
+    pub has_reference_blocks: bool,
+    pub assay: String,
+}
+
 /// The registration that queries use. Only admins and the site's steward see the fields from `targets_path` on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ActiveDataset {
@@ -164,6 +199,8 @@ pub struct ActiveDataset {
     /// The number of covered bases, if the dataset declares targets.
     pub target_base_count: Option<u64>,
     pub variant_types: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assay: Option<String>,
     pub groups: Vec<String>,
     pub max_detail: QueryKind,
     /// Every file was read whole. Otherwise answers name the dataset in `unverified_datasets`.
@@ -186,6 +223,12 @@ pub struct ActiveDataset {
     pub contact: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub targets_path: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub targets_format: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub call_set_classes: BTreeMap<String, Vec<String>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub call_sets: Vec<CallSetProfile>,
     /// The sample sheet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub samples_path: Option<String>,

@@ -2,17 +2,17 @@
 
 use std::collections::{HashMap, HashSet};
 
+use fedvar_coverage::density::{CoverageFindings, DensityCounter, DensityFault, PositionSamples, shows_density};
+use fedvar_coverage::file_gaps::ResolvedCoverage;
+use fedvar_coverage::survey::SurveyedContig;
 use fedvar_formats::description::{DatasetDescription, FaultyFile, mark_targeted_identity};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::merge_intervals;
-use fedvar_protocol::coverage_check::{CoverageFindings, DensityCounter, DensityFault, PositionSamples, shows_density};
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::FileEntry;
-use fedvar_protocol::file_coverage::ResolvedCoverage;
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::SurveyedContig;
 use fedvar_reference::{Annotation, Feature};
 use itertools::Itertools;
 
@@ -125,6 +125,7 @@ impl DatasetDraft {
         coverage: &ResolvedCoverage,
         is_checked: impl Fn(usize) -> bool,
     ) -> Result<(), String> {
+        let is_checked = |index: usize| is_checked(index) && !self.is_listed(self.files.files[index].call_set);
         let files = self.files.files.iter().zip(&self.record.measurements);
         let (mut samples, mut exome_index) = (HashMap::<_, PositionSamples>::new(), None);
         let mut untargeted_contigs = Vec::new();
@@ -210,7 +211,7 @@ impl DatasetDraft {
 
     /// Leaves out the `files` that have the people of a whole genome after the sheet's withdrawals.
     fn iter_remaining_faults<'a>(&self, files: &'a [FaultyFile]) -> impl Iterator<Item = &'a FaultyFile> {
-        files.iter().filter(|file| {
+        files.iter().filter(|file| !self.is_listed(file.call_set)).filter(|file| {
             let is_withdrawn = |person| self.files.withdrawn.binary_search(person).is_ok();
             !file.differing_people.as_ref().is_some_and(|people| people.iter().all(is_withdrawn))
         })
@@ -222,7 +223,8 @@ impl DatasetDraft {
         samples: &PositionSamples,
     ) -> Result<(), String> {
         let contigs = description.survey.contigs.values();
-        let exome_fault = self.coverage_checker.find_exome(contigs.clone());
+        let exome_fault =
+            self.coverage_checker.find_exome(contigs.clone()).filter(|_| !self.has_only_listed_call_sets());
         if let Some(mut findings) = description.coverage_findings.clone() {
             if let Some(files) = &description.faulty_files {
                 findings = self.iter_remaining_faults(files).map(|file| (file.manifest_index, file.faults)).collect();

@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use fedvar_api::admin::{DatasetFile, DatasetRequest};
 use fedvar_api::query::{Nullable, QueryKind};
+use fedvar_coverage::{MAX_CALL_SET_COUNT, check_call_set_name};
 use fedvar_genome::assembly::resolve_assembly_name;
+use fedvar_genome::coverage_class::ClassSet;
 use fedvar_genome::variant_type::VariantType;
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::{AnswerDetail, Dataset};
@@ -13,12 +15,14 @@ use fedvar_protocol::inspection::{FileDefinition, InspectionOptions};
 use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 
 use crate::error::{ApiError, ApiResult};
 use crate::http::parse_json;
 use crate::validation::{MAX_GROUP_COUNT, check_list_length, parse_groups, parse_label};
 
 pub const MAX_FILE_COUNT: usize = 500_000;
+const MAX_DECLARATIONS_SIZE: usize = 256 * MAX_CALL_SET_COUNT;
 const MAX_TYPE_COUNT: usize = 64;
 const MAX_QUERYABLE_COLUMN_COUNT: usize = 64;
 const MAX_DESCRIPTION_SIZE: usize = 4096;
@@ -75,14 +79,41 @@ pub fn check_files(field: &str, files: &[FileDefinition]) -> ApiResult<()> {
     Ok(())
 }
 
+fn parse_file(file: DatasetFile) -> ApiResult<FileDefinition> {
+    let DatasetFile {
+        path,
+        index_path,
+        summary_path,
+        person,
+        sample_prefix,
+        targets_path,
+        targets_format,
+        call_set,
+        assay,
+    } = file;
+    let mut file =
+        FileDefinition { path, index_path, summary_path, person, sample_prefix, targets_path, ..Default::default() };
+    match file.declare_coverage(targets_format.as_deref(), call_set, assay.as_deref()) {
+        Ok(()) => Ok(file),
+        Err(cause) => Err(ApiError::invalid_field("files: path", &file.path, format!("is invalid: {cause}"))),
+    }
+}
+
+fn parse_classes((name, class_names): (String, Vec<String>)) -> ApiResult<(String, ClassSet)> {
+    check_call_set_name(&name).map_err(|error| ApiError::malformed(format!("call_set_classes: {error}")))?;
+    let parse_class = |name: &String| {
+        let requirement = || format!("is not one of {}", ClassSet::ALL.list_names().join(", "));
+        let class = ClassSet::ALL.iter().find(|class| class.as_str().eq_ignore_ascii_case(name));
+        class.ok_or_else(|| ApiError::invalid_field("call_set_classes: class", name, requirement()))
+    };
+    Ok((name, class_names.iter().map(parse_class).collect::<ApiResult<_>>()?))
+}
+
 fn parse_source(request: &mut DatasetRequest) -> ApiResult<FileSource> {
     let files = Some(std::mem::take(&mut request.files)).filter(|files| !files.is_empty());
     match (files, request.manifest_path.take(), request.prefix.take(), request.summary_path.take()) {
         (Some(files), None, None, None) => {
-            let convert = |DatasetFile { path, index_path, summary_path, person, sample_prefix, targets_path }| {
-                FileDefinition { path, index_path, summary_path, person, sample_prefix, targets_path }
-            };
-            let files: Vec<_> = files.into_iter().map(convert).collect();
+            let files: Vec<_> = files.into_iter().map(parse_file).try_collect()?;
             check_files("files", &files).map(|()| FileSource::List(files))
         }
         (None, Some(path), None, None) => parse_path("manifest_path", path).map(FileSource::Manifest),
@@ -133,7 +164,10 @@ fn update_setting<T, U: Default>(
 pub fn extract_settings(previous: Option<&Dataset>) -> Dataset {
     previous.map_or_else(Dataset::default, |previous| Dataset {
         targets_path: previous.targets_path.clone(),
+        targets_format: previous.targets_format.clone(),
         variant_types: previous.variant_types.clone(),
+        assay: previous.assay,
+        call_set_classes: previous.call_set_classes.clone(),
         groups: previous.groups.clone(),
         max_detail: previous.max_detail,
         samples_path: previous.samples_path.clone(),
@@ -146,8 +180,23 @@ pub fn extract_settings(previous: Option<&Dataset>) -> Dataset {
 }
 
 fn update_settings(dataset: &mut Dataset, request: DatasetRequest) -> ApiResult<()> {
+    if request.targets_path.as_ref().is_some_and(|path| *path != dataset.targets_path) {
+        dataset.targets_format = None;
+    }
     update_setting(&mut dataset.targets_path, request.targets_path, |path| parse_path("targets_path", path).map(Some))?;
     update_setting(&mut dataset.samples_path, request.samples_path, |path| parse_path("samples_path", path).map(Some))?;
+    update_setting(&mut dataset.targets_format, request.targets_format, |text| {
+        text.parse().map(Some).map_err(ApiError::malformed)
+    })?;
+    if dataset.targets_format.is_some() && dataset.targets_path.is_none() {
+        return Err(ApiError::malformed(
+            "targets_format requires targets_path; for a file's own targets, set it in that file's entry",
+        ));
+    }
+    update_setting(&mut dataset.assay, request.assay, |text| text.parse().map(Some).map_err(ApiError::malformed))?;
+    update_setting(&mut dataset.call_set_classes, request.call_set_classes, |entries| {
+        entries.into_iter().map(parse_classes).collect()
+    })?;
     update_setting(&mut dataset.variant_types, request.variant_types, parse_variant_types)?;
     update_setting(&mut dataset.groups, request.groups, |groups| parse_groups(&groups))?;
     update_setting(&mut dataset.name, request.name, |name| Ok(Some(parse_label("name", &name)?.into())))?;
@@ -182,6 +231,7 @@ struct ListLengths {
     groups: Option<Vec<IgnoredAny>>,
     variant_types: Option<Vec<IgnoredAny>>,
     queryable_columns: Option<Vec<IgnoredAny>>,
+    call_set_classes: Option<Box<RawValue>>,
 }
 
 impl Definition {
@@ -191,6 +241,9 @@ impl Definition {
         check_list_length("files", lists.files.len(), MAX_FILE_COUNT)?;
         check_list_length("groups", lists.groups.unwrap_or_default().len(), MAX_GROUP_COUNT)?;
         check_list_length("variant_types", lists.variant_types.unwrap_or_default().len(), MAX_TYPE_COUNT)?;
+        if lists.call_set_classes.is_some_and(|value| value.get().len() > MAX_DECLARATIONS_SIZE) {
+            return Err(ApiError::malformed(format!("call_set_classes exceeds {MAX_DECLARATIONS_SIZE} bytes")));
+        }
         let column_count = lists.queryable_columns.unwrap_or_default().len();
         check_list_length("queryable_columns", column_count, MAX_QUERYABLE_COLUMN_COUNT)?;
         let mut request: DatasetRequest = parse_json(&body)?;

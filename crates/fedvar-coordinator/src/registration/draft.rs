@@ -3,12 +3,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::DatasetSurvey;
 
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_formats::description::hash_path;
 use fedvar_genome::breakend_link::{BreakendLink, MAX_UNPAIRED_LINK_COUNT, collapse_links};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash};
-use fedvar_protocol::survey::{DatasetSurvey, SampleNameChecker};
+use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash, TargetsSource};
 use fedvar_protocol::{Digest, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
+use super::call_sets::{check_sample_names, list_uncompared_files};
 use super::clusters::extend_clusters;
 use super::draft::DatasetDraft;
 use super::inspection::{InspectedFiles, inspect_files};
@@ -39,14 +40,18 @@ pub async fn add_files(
     };
     let (mut requests, mut draft) = spawn_blocking(prepare_requests).await??;
     let mut inspected = inspect_files(validator, &mut requests).await?;
-    let needs_scan;
-    (needs_scan, draft, inspected) =
-        spawn_blocking(move || (needs_omitted_clusters(&draft, &inspected), draft, inspected)).await?;
+    let plan_rescan = move || {
+        let indexes = list_uncompared_files(&draft, requests.iter().map(|request| &request.definition), &inspected);
+        (needs_omitted_clusters(&draft, &inspected), indexes, draft, requests, inspected)
+    };
+    let (needs_scan, uncompared_indexes);
+    (needs_scan, uncompared_indexes, draft, requests, inspected) = spawn_blocking(plan_rescan).await?;
     let needs_links = needs_replaced_links(&draft, &inspected.files);
-    if needs_scan || needs_links {
+    if !uncompared_indexes.is_empty() || needs_scan || needs_links {
         draft.dataset.scanned_size = inspected.scanned_size;
-        for (request, file) in requests.iter_mut().zip(inspected.files) {
-            request.previous = Some(file).filter(|file| !needs_links && !file.measurements.omits_clusters);
+        for (index, (request, file)) in requests.iter_mut().zip(inspected.files).enumerate() {
+            let is_incomplete = uncompared_indexes.contains(&index) || (needs_scan && file.measurements.omits_clusters);
+            request.previous = (!needs_links && !is_incomplete).then_some(file);
         }
         validator
             .attempt
@@ -57,13 +62,14 @@ pub async fn add_files(
         let definitions: Vec<_> = requests.into_iter().map(|request| request.definition).collect();
         for (file, definition) in inspected.files.iter_mut().zip(&definitions) {
             file.entry.is_one_person = definition.person.is_some();
-            file.entry.targets = definition.targets_path.as_ref().map(|path| target_digests[path]);
+            file.entry.targets = definition.get_targets_source().map(|source| target_digests[&source]);
             restrict_targets(&mut draft, file)?;
             if let Some(owner) = definition.identify_owner().filter(|_| file.entry.sample_count == 0) {
                 inspected.sample_lists.insert(file.entry.sample_list_digest, vec![owner]);
             }
         }
-        check_sample_names(&definitions, &inspected)?;
+        check_sample_names(&definitions, &mut inspected)?;
+        let assignment = draft.assign_call_sets(&definitions, &mut inspected.files)?;
         let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
         limit_links(&mut draft, &mut inspected.files);
@@ -77,7 +83,8 @@ pub async fn add_files(
             draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));
             draft.files.files.push(file.entry);
         }
-        let coverage = draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
+        let coverage =
+            draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &assignment, &draft.record.measurements);
         draft.coverage_fault = draft.find_file_coverage_fault(&coverage);
         draft.sources.set_files(&draft.files);
         Ok(draft)
@@ -96,10 +103,12 @@ async fn read_file_targets(
     validator: &Validator<'_>,
     draft: &mut DatasetDraft,
     definitions: &[FileDefinition],
-) -> ApiResult<HashMap<String, Digest>> {
-    let paths: BTreeSet<String> = definitions.iter().filter_map(|file| file.targets_path.clone()).collect();
-    let read_path = |path: String| async move {
-        read_targets(&validator.readers, &validator.assembly, &path).await.map(|targets| (path, targets))
+) -> ApiResult<HashMap<TargetsSource, Digest>> {
+    let paths: BTreeSet<_> = definitions.iter().filter_map(FileDefinition::get_targets_source).collect();
+    let read_path = |(path, format): TargetsSource| async move {
+        read_targets(&validator.readers, &validator.assembly, &path, format.clone())
+            .await
+            .map(|targets| ((path, format), targets))
     };
     let mut reads = stream::iter(paths).map(read_path).buffer_unordered(CONCURRENT_TARGETS_READ_COUNT);
     let (mut digests, mut total_count) = (HashMap::new(), 0);
@@ -155,18 +164,6 @@ fn restrict_targets(draft: &mut DatasetDraft, file: &mut InspectedFile) -> ApiRe
         entry.targets = Some(insert_targets(draft, targets));
     }
     Ok(())
-}
-
-fn check_sample_names(definitions: &[FileDefinition], inspected: &InspectedFiles) -> ApiResult<()> {
-    let mut checker = SampleNameChecker::default();
-    for (definition, file) in definitions.iter().zip(&inspected.files).filter(|(_, file)| file.entry.has_people()) {
-        checker.add_file(
-            definition,
-            &inspected.sample_lists[&file.entry.sample_list_digest],
-            &file.measurements.survey,
-        );
-    }
-    checker.check_names().map_err(reject_dataset)
 }
 
 /// Numbers the people of the files. Empties the files without genotypes whose people are withdrawn, and returns

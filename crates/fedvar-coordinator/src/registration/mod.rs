@@ -5,6 +5,7 @@
 //! removes, and another coordinator takes over if this one disappears.
 
 mod attempts;
+mod call_sets;
 mod clusters;
 mod coverage;
 mod definition;
@@ -38,6 +39,7 @@ use tokio::time::{sleep, timeout};
 
 use self::attempts::Attempt;
 pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
+pub use self::call_sets::{describe_call_set, suggest_declaration};
 pub use self::definition::Definition;
 use self::definition::extract_settings;
 use self::exclusivity::{SourceHashes, check_exclusive_sources};

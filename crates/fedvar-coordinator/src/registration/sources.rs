@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_formats::tables::{EMPTY_TARGETS_REMEDY, MAX_TEXT_SIZE, parse_manifest, parse_targets};
 use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::targets_format::TargetsFormat;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::file::is_data_path;
@@ -80,11 +81,12 @@ pub async fn read_targets(
     readers: &SiteReaders<'_>,
     assembly: &Arc<Assembly>,
     path: &str,
+    format: Option<TargetsFormat>,
 ) -> ApiResult<(Targets, Option<ApiError>)> {
     let assembly = assembly.clone();
     let parse = move |bytes: Bytes| {
         let resolve_key = |name: &str| assembly.resolve_alias(fedvar_genome::contig::ContigKey::new(name));
-        match parse_targets(&bytes, resolve_key, HumanAssembly::from_name(&assembly.id)) {
+        match parse_targets(&bytes, format.as_ref(), resolve_key, HumanAssembly::from_name(&assembly.id)) {
             Ok(targets) if targets.keys().any(|key| assembly.can_have_contig(key)) => Ok((targets, None)),
             Ok(_) => Err(format!("no interval is on a contig of the reference of assembly {}", assembly.id)),
             Err(error) if error.is_empty_targets() => Ok((Targets::new(), Some(error))),

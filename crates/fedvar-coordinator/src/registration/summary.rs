@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use fedvar_coverage::survey::check_declared_length;
 use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
@@ -10,7 +11,6 @@ use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, NameHash};
-use fedvar_protocol::survey::check_declared_length;
 use tokio::task::spawn_blocking;
 
 use super::draft::DatasetDraft;
@@ -130,6 +130,7 @@ fn apply_description(
             draft.dataset.contigs.insert(key, DatasetContig::for_summary(contig.name.clone(), extent, sizes));
         }
     }
+    draft.set_call_sets(&description.call_sets)?;
     draft.apply_survey(&description.survey, |_| true)?;
     let mut target_contigs = description.target_contigs.clone();
     if description.has_untargeted_single_sample_file {

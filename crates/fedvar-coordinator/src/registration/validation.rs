@@ -48,7 +48,8 @@ impl Validator<'_> {
         let Definition { mut dataset, source, is_whole_genome, limits_removals, .. } = definition;
         let mut empty_targets_error = None;
         if let Some(path) = &dataset.targets_path {
-            let (targets, error) = sources::read_targets(&self.readers, &self.assembly, path).await?;
+            let (targets, error) =
+                sources::read_targets(&self.readers, &self.assembly, path, dataset.targets_format.clone()).await?;
             (dataset.targets, empty_targets_error) = (Some(targets), error);
         }
         let sheet = match &dataset.samples_path {

@@ -34,11 +34,14 @@ use crate::validation::parse_id;
 /// Enough for 150,000 files with three paths of 120 bytes each.
 const MAX_BODY_SIZE: usize = 64 << 20;
 /// The fields of [`ActiveDataset`] that are known before the validation.
-const SETTING_FIELDS: [&str; 10] = [
+const SETTING_FIELDS: [&str; 13] = [
     "groups",
     "max_detail",
     "queryable_columns",
     "variant_types",
+    "assay",
+    "call_set_classes",
+    "targets_format",
     "name",
     "description",
     "contact",
@@ -92,7 +95,11 @@ fn describe_empty_targets(dataset: &Dataset, files: Option<&DatasetFiles>) -> Ve
     }
     let format_warning =
         |subject| format!("{subject} includes no locus, so its files cover nothing; {EMPTY_TARGETS_REMEDY}");
-    subjects.into_iter().map(format_warning).collect()
+    subjects
+        .into_iter()
+        .map(format_warning)
+        .chain(dataset.call_sets.iter().filter_map(registration::suggest_declaration))
+        .collect()
 }
 
 fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset {
@@ -104,6 +111,8 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
     let files = caller.catalog.dataset_files.get(&dataset.id).filter(|_| caller.require_manager().is_ok());
     // The caller's catalog lacks a dataset that its own request has registered.
     let files = files.filter(|_| dataset.version <= caller.catalog.version);
+    let call_sets = private_fields.map_or(&[][..], |dataset| &dataset.call_sets);
+    let declarations = private_fields.into_iter().flat_map(|dataset| &dataset.call_set_classes);
     ActiveDataset {
         version: dataset.version,
         sample_count: dataset.count_people(),
@@ -114,6 +123,10 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
             targets.values().flatten().fold(0, |sum, interval| interval.base_count().saturating_add(sum))
         }),
         variant_types: dataset.variant_types.as_ref().map(|types| types.iter().map(ToString::to_string).collect()),
+        assay: dataset.assay.map(|assay| assay.to_string()),
+        targets_format: private_fields.and_then(|dataset| Some(dataset.targets_format.as_ref()?.to_string())),
+        call_set_classes: declarations.map(|(name, classes)| (name.clone(), classes.list_names())).collect(),
+        call_sets: call_sets.iter().map(registration::describe_call_set).collect(),
         groups: dataset.groups.iter().map(ToString::to_string).collect(),
         max_detail: match dataset.max_detail {
             AnswerDetail::Exists => QueryKind::Exists,

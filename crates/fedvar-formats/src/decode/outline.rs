@@ -6,7 +6,7 @@ use fedvar_genome::genotype_sample::{MAX_SAMPLED_COLUMN_COUNT, SnvCalls};
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{VariantClass, is_tandem_repeat};
+use fedvar_genome::variant_type::{VariantClass, is_mobile_element, is_tandem_repeat};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
@@ -43,7 +43,8 @@ pub(super) fn classify_variant(
         outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
     }
     if shows_structural_caller || (has_type && !class.is_small()) {
-        add_structural_class(class, &mut outline.kinds);
+        let is_mobile_element = get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element);
+        add_structural_class(class, is_mobile_element, &mut outline.kinds);
     }
 }
 
@@ -51,13 +52,17 @@ pub(super) fn classify_variant(
 pub(super) fn classify_typed_line(site: &impl SiteFields, kinds: &mut RecordKinds) {
     let name = site.get_info_text(FieldKey::Type).and_then(|text| str::from_utf8(text).ok());
     kinds.insert(RecordKinds::STRUCTURAL_CALLER);
-    add_structural_class(name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic), kinds);
+    add_structural_class(
+        name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic),
+        name.is_some_and(is_mobile_element),
+        kinds,
+    );
 }
 
-fn add_structural_class(class: VariantClass, kinds: &mut RecordKinds) {
+fn add_structural_class(class: VariantClass, is_mobile_element: bool, kinds: &mut RecordKinds) {
     let is_copy_number = CoverageClass::from_types(class.into()) == CoverageClass::CopyNumber;
-    // A caller of breakends reports each deletion and duplication as a junction.
-    if is_copy_number || class == VariantClass::Breakend {
+    // Every structural caller reports deletions and duplications, except one of mobile elements.
+    if is_copy_number || !is_mobile_element {
         kinds.insert(RecordKinds::COPY_NUMBER_VARIANT);
     }
     if !is_copy_number {

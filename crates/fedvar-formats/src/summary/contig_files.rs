@@ -3,15 +3,15 @@
 use std::collections::{BTreeSet, HashMap};
 
 use bytes::Bytes;
+use fedvar_coverage::file_extents::{
+    FileExtent, can_open_gap, find_common_clusters, find_merged_gaps, find_shared_gaps, is_bounded,
+};
+use fedvar_coverage::file_gaps::ResolvedCoverage;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, complement};
 use fedvar_protocol::codec;
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use fedvar_protocol::file_coverage::ResolvedCoverage;
-use fedvar_protocol::file_extents::{
-    FileExtent, can_open_gap, find_common_clusters, find_merged_gaps, find_shared_gaps, is_bounded,
-};
 use serde::{Deserialize, Serialize};
 
 use super::head::describe_invalid_summary;

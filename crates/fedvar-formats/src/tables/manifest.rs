@@ -10,7 +10,17 @@ use super::{
 /// Bounds the memory of the parser. A dataset that is registered by its files has a lower limit.
 const MAX_FILE_COUNT: usize = 1_000_000;
 /// A manifest without a row of titles has the first three.
-const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
+const COLUMNS: [&str; 9] = [
+    "path",
+    "index_path",
+    "summary_path",
+    "person",
+    "sample_prefix",
+    "targets_path",
+    "targets_format",
+    "call_set",
+    "assay",
+];
 
 /// Recognizes `#REF!`, `#NAME?` and their translations.
 fn is_spreadsheet_error(cell: &str) -> bool {
@@ -65,12 +75,24 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
         for (cell, &index) in row.cells.iter().zip(&column_indexes) {
             cells[index] = (!is_missing_value(cell)).then(|| cell.clone());
         }
-        let [path, index_path, summary_path, person, sample_prefix, targets_path] = cells;
+        let [path, index_path, summary_path, person, sample_prefix, targets_path, targets_format, call_set, assay] =
+            cells;
         let path = path.ok_or_else(|| row.describe_error("has no path"))?;
         if person.iter().chain(&sample_prefix).any(|name| name.contains(" # ")) {
             return Err(row.describe_error("has a comment after a name; put it on a line of its own"));
         }
-        files.push(FileDefinition { path, index_path, summary_path, person, sample_prefix, targets_path });
+        let mut file = FileDefinition {
+            path,
+            index_path,
+            summary_path,
+            person,
+            sample_prefix,
+            targets_path,
+            ..Default::default()
+        };
+        let outcome = file.declare_coverage(targets_format.as_deref(), call_set, assay.as_deref());
+        outcome.map_err(|cause| row.describe_error(format!("is invalid: {cause}")))?;
+        files.push(file);
     }
     Ok(files)
 }

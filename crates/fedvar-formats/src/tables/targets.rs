@@ -5,6 +5,7 @@ use fedvar_genome::bed::parse_bed;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{complement, intersect_intervals, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::targets_format::TargetsFormat;
 use fedvar_protocol::dataset::Targets;
 
 use super::{TableError, decode_text};
@@ -14,11 +15,12 @@ pub(super) const MAX_TARGET_COUNT: usize = 1_000_000;
 /// `resolve_key` returns the contig of a name. Targets in the pseudoautosomal regions of Y also apply to X.
 pub fn parse_targets(
     bytes: &[u8],
+    format: Option<&TargetsFormat>,
     resolve_key: impl Fn(&str) -> ContigKey,
     assembly: Option<HumanAssembly>,
 ) -> Result<Targets, TableError> {
     let text = decode_text(bytes)?;
-    let lines = parse_bed(&text)?;
+    let lines = parse_bed(&text, format)?;
     if !(1..=MAX_TARGET_COUNT).contains(&lines.included.len()) {
         return Err(TableError::TargetCount(lines.included.len()));
     }

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fedvar_coverage::{CallSet, CallSetId};
 use fedvar_evaluate::{
     ContigCoverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation, PersonNumber,
     RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer, VariantCounts,
@@ -14,6 +15,7 @@ use fedvar_formats::{
     BgzfWriter, FileRecords, Header, RecordDecoder, Records, SortedLines, VirtualOffset, VirtualRange,
 };
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage_class::{ClassSet, CoverageClass};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
@@ -40,9 +42,25 @@ fn decode_text(text: &str, sample_count: u32, keeps_spans: bool) -> Records {
     decoder.decode_range(range, bytes.slice(header.end.block_offset() as usize..)).unwrap()
 }
 
+/// Returns the call set of the files with these [`File::covered_classes`].
+fn create_call_set(covered_classes: [bool; 2]) -> CallSet {
+    let mut call_set = CallSet::default();
+    call_set.id = CallSetId::new(&format!("{covered_classes:?}"));
+    let classes = [ClassSet::SMALL, CoverageClass::CopyNumber.into()].into_iter().zip(covered_classes);
+    call_set.inferred_classes =
+        classes.filter(|entry| entry.1).map(|entry| entry.0).fold(ClassSet::NONE, ClassSet::union);
+    call_set
+}
+
 fn create_profile(file: &File) -> FileProfile {
     let (has_records, targets) = (!file.records.is_empty(), file.targets.map(|index| [index as u8; 32]));
-    FileProfile { has_records, content: file.content, is_single_sample: file.is_single_sample(), targets }
+    FileProfile {
+        has_records,
+        call_set: Some(create_call_set(file.covered_classes).id),
+        content: file.content,
+        is_single_sample: file.is_single_sample(),
+        targets,
+    }
 }
 
 /// Returns the strata of `files`, each with its people, and the columns of those that have records.
@@ -297,6 +315,7 @@ fn check_rows(actual: Vec<(Variant, Option<VariantCounts>)>, expected: &[(Varian
 
 fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> Query {
     let declarations = Declarations {
+        call_sets: &[[true, false], [false, true], [true, true]].map(create_call_set),
         targets: model.dataset_targets.as_deref(),
         variant_types: model
             .declares_structural
@@ -369,8 +388,13 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
         let mut text =
             String::from("##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\tB\n");
         text.extend((1..=line_count).map(|position| format!("1\t{position}\t.\tA\t.\t.\t.\t.\tGT\t0/0\t./.\n")));
-        let profile =
-            FileProfile { has_records: true, content: Default::default(), is_single_sample: false, targets: None };
+        let profile = FileProfile {
+            has_records: true,
+            call_set: None,
+            content: Default::default(),
+            is_single_sample: false,
+            targets: None,
+        };
         let (strata, columns) = build_strata(&[(profile, vec![0, 1])], &SampleSet::default());
         let (records, interval) = ([decode_text(&text, 2, false)], Interval::new(1, line_count));
         let (lines, operation) = (sort_lines(&records, &columns), Operation::Rows(Selection::overlapping(interval)));

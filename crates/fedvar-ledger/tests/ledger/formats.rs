@@ -70,6 +70,7 @@ fn list_changes() -> Vec<CatalogChange> {
         version: ObjectVersion { size: 9, etag: Some("e".into()), last_modified: None },
     };
     let file = FileEntry {
+        call_set: None,
         data: object.clone(),
         index: object.clone(),
         index_digest: [3; 32],

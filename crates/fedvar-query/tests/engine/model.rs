@@ -130,6 +130,7 @@ impl ModelDataset {
             builder.end_row(RowKey::new(&record.variant, Default::default()));
         }
         let declarations = Declarations {
+            call_sets: &[],
             targets: self
                 .dataset
                 .targets

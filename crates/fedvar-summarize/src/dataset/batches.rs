@@ -5,11 +5,11 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_coverage::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
 use fedvar_evaluate::{FileProfile, SampleNumbering};
 use fedvar_formats::description::{hash_path, identify_file};
 use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
-use fedvar_protocol::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
 use itertools::Itertools;
 use rayon::ThreadPool;
 
@@ -147,9 +147,17 @@ impl BatchReader<'_> {
             identity: identify_file(&definition.path, source.size, &file.index_digest),
             path_hash: hash_path(&definition.path),
             header_hash: file.header.hash_sample_names(),
-            caller: file.header.caller,
-            classification: survey.kinds,
-            profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
+            signature: file.header.signature.clone(),
+            call_set: definition.call_set.clone(),
+            assay: definition.assay,
+            kinds: survey.kinds,
+            profile: FileProfile {
+                has_records: true,
+                content,
+                is_single_sample,
+                targets: source.targets,
+                call_set: None,
+            },
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },
             ungenotyped_people: people.split_off(column_count as usize),
@@ -159,6 +167,14 @@ impl BatchReader<'_> {
             ignored_contigs: survey.ignored_contigs.iter().map(Name::new).collect(),
             contradicted_keys: ignored_keys.filter(|key| scanner.assembly.has_contig(key)).collect(),
         };
-        Ok((RunFile { number: scanned.number, state, people: writer.write_people(&people)? }, survey))
+        Ok((
+            RunFile {
+                number: scanned.number,
+                state,
+                genotypes: survey.genotypes.clone(),
+                people: writer.write_people(&people)?,
+            },
+            survey,
+        ))
     }
 }

@@ -9,6 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_coverage::CallSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, mark_targeted_identity};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
@@ -54,6 +55,9 @@ pub struct DatasetOutcome {
     /// Without the withdrawn people.
     pub person_count: u64,
     pub record_count: u64,
+    pub call_sets: Vec<CallSet>,
+    /// The contigs with records that the reference lacks or contradicts.
+    pub ignored_contigs: Vec<String>,
     pub warnings: Vec<String>,
 }
 
@@ -140,7 +144,14 @@ pub fn summarize_dataset(
     let excluded_people = &excluded_numbers.iter().copied().collect();
     let withdrawn_numbers =
         Some(excluded_numbers.iter().copied().filter(|&number| withdrawn_people.contains(number)).collect_vec());
-    let mut merge = Merge { pool, runs: &runs, kept: kept.as_ref(), excluded_people, coverage: Default::default() };
+    let mut merge = Merge {
+        pool,
+        runs: &runs,
+        kept: kept.as_ref(),
+        excluded_people,
+        assignment: None,
+        coverage: Default::default(),
+    };
     // An update that reads no file needs no reference.
     let get_length = |key| match options.reference {
         Some(_) => Assembly(options.reference).get_length(key),
@@ -148,7 +159,7 @@ pub fn summarize_dataset(
     };
     let keys = merge.iter_files().flat_map(|file| &file.contigs).map(|contig| &contig.key).unique();
     let reference_lengths: BTreeMap<_, _> = keys.filter_map(|key| Some((key.clone(), get_length(key)?))).collect();
-    merge.resolve_coverage(|key| reference_lengths.get(key).copied());
+    merge.resolve_coverage(|key| reference_lengths.get(key).copied())?;
     let current_version = kept.as_ref().map(|kept| kept.version).filter(|version| {
         runs.is_empty()
             && kept_files().count() == version.files.len()
@@ -183,6 +194,8 @@ pub fn summarize_dataset(
         file_count: sources.files.len(),
         source_size: sources.files.iter().map(|source| source.size).sum(),
         read_file_count,
+        call_sets: merge.get_call_sets().into(),
+        ignored_contigs: list_ignored_contigs(&merge).collect(),
         person_count: included_people.count_samples(),
         record_count: merge.iter_files().flat_map(|file| &file.contigs).map(|contig| contig.record_count).sum(),
         warnings: sources.warnings,
@@ -239,6 +252,10 @@ fn read_inputs<'a>(
     }
 }
 
+fn list_ignored_contigs(merge: &Merge<'_>) -> impl Iterator<Item = String> {
+    merge.iter_files().flat_map(|file| &file.ignored_contigs).unique().map(ToString::to_string)
+}
+
 /// Completes `description`.
 fn build_metadata(
     merge: &Merge<'_>,
@@ -246,6 +263,7 @@ fn build_metadata(
     mut description: DatasetDescription,
     row_clusters: RowClusters<'_>,
 ) -> Result<SummaryMetadata> {
+    description.call_sets = merge.get_call_sets().into();
     description.survey = merge.build_survey(row_clusters)?;
     let contigs =
         merge.iter_files().filter(|file| !file.is_excluded(merge.excluded_people)).flat_map(|file| &file.contigs);
@@ -263,8 +281,7 @@ fn build_metadata(
         file.identity.iter().copied().chain(marker)
     });
     description.file_identities = Some(identities.collect());
-    let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
-    description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
+    description.survey.ignored_contigs = list_ignored_contigs(merge).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
     let faulty_files = merge.collect_faults(&description, &sources.targets);
     description.coverage_findings = Some(faulty_files.iter().map(|file| (file.manifest_index, file.faults)).collect());

@@ -3,20 +3,19 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
+use fedvar_coverage::sample_names::{UnlabeledFile, check_sample_names};
 use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_evaluate::{PersonNumber, SampleNumbering, SampleSet};
 use fedvar_formats::description::RENAMED_WITHDRAWAL;
 use fedvar_formats::tables::Sheet;
-use fedvar_genome::coverage::RecordKinds;
-use fedvar_genome::survey::ContigSurvey;
+use fedvar_genome::genotype_sample::MAX_SAMPLED_COLUMN_COUNT;
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
-use fedvar_protocol::survey::{FileSurvey, SampleNameChecker, SurveyedContig};
 use itertools::Itertools;
 
 use super::sources::Source;
 use crate::merge::KeptData;
-use crate::run::Run;
-use crate::state::{ContigRecords, FileState, Fingerprint};
+use crate::run::{Run, RunFile};
+use crate::state::{FileState, Fingerprint};
 use crate::version::Version;
 
 /// Everybody who is or was in the dataset. A person keeps one number in all versions.
@@ -228,23 +227,23 @@ impl People {
     pub fn check_names(&self, runs: &[Run], sources: &[Source]) -> Result<()> {
         let definitions: HashMap<_, _> =
             sources.iter().map(|source| (source.fingerprint, &source.definition)).collect();
-        let convert_contig = |records: &ContigRecords| SurveyedContig {
-            name: String::new(),
-            key: records.key.clone(),
-            survey: ContigSurvey { snv_extent: records.snv_extent, ..ContigSurvey::default() },
-        };
-        let mut checker = SampleNameChecker::default();
-        for file in iter_run_files(runs) {
-            let kinds = if file.profile.content.covers_small { RecordKinds::SMALL } else { RecordKinds::VARIANT };
-            let people = file.iter_people().map(|person| self.names[person.0 as usize]).collect_vec();
-            let survey = FileSurvey {
-                contigs: file.contigs.iter().map(convert_contig).collect(),
-                kinds,
-                ..FileSurvey::default()
-            };
-            checker.add_file(definitions[&file.fingerprint], &people, &survey);
-        }
-        Ok(checker.check_names()?)
+        let files = runs.iter().flat_map(|run| &run.footer.files).filter(|file| {
+            let definition = definitions[&file.state.fingerprint];
+            file.state.column_count > 0 && definition.person.is_none() && definition.sample_prefix.is_none()
+        });
+        let list_people =
+            |file: &FileState| file.iter_people().map(|person| self.names[person.0 as usize]).collect_vec();
+        let files = files.filter(|file| file.state.column_count as usize <= MAX_SAMPLED_COLUMN_COUNT);
+        let files = files.map(|file| (file, list_people(&file.state))).collect_vec();
+        let files = files.iter().map(|(RunFile { state, genotypes, .. }, people)| UnlabeledFile {
+            path: &definitions[&state.fingerprint].path,
+            people,
+            pipeline: state.collect_facts().identify_pipeline(),
+            has_small_variants: state.profile.content.covers_small,
+            snv_extents: state.contigs.iter().map(|contig| (&contig.key, contig.snv_extent)).collect(),
+            genotypes,
+        });
+        Ok(check_sample_names(&files.collect_vec())?)
     }
 }
 

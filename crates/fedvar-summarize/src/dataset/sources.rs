@@ -72,6 +72,12 @@ impl Sources {
         let (definitions, manifest) =
             (read_table(options.manifest_path, parse_manifest)?, options.manifest_path.display());
         ensure!(!definitions.is_empty(), "{manifest} names no file");
+        for FileDefinition { path, index_path, targets_path, .. } in &definitions {
+            let mut paths = [path].into_iter().chain(index_path).chain(targets_path);
+            paths
+                .try_for_each(|path| crate::require_local_path(path))
+                .with_context(|| format!("cannot use {manifest}"))?;
+        }
         if let Some(path) =
             definitions.iter().map(|definition| options.root_directory.join(&definition.path)).duplicates().next()
         {
@@ -83,9 +89,11 @@ impl Sources {
             sheet.is_some_and(|sheet| sheet.rows.iter().any(|row| row.is_withdrawn))
         });
         let mut warnings = Vec::new();
-        for path in definitions.iter().filter_map(|definition| definition.targets_path.as_ref()).unique() {
+        for source in definitions.iter().filter_map(FileDefinition::get_targets_source).unique() {
+            let (path, format) = &source;
             let parse = |bytes: &[u8]| match parse_targets(
                 bytes,
+                format.as_ref(),
                 |name| assembly.resolve_key(name),
                 assembly.find_human_assembly(),
             ) {
@@ -100,14 +108,14 @@ impl Sources {
                 ));
             }
             let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
-            digests.insert(path.clone(), digest);
+            digests.insert(source, digest);
             targets.insert(digest, intervals);
         }
         let reference_digest = options.reference.map(Reference::digest);
         let find_file = |definition: FileDefinition| {
             let path = options.root_directory.join(&definition.path);
             let metadata = path.metadata().map_err(|error| format!("cannot read {}: {error}", path.display()))?;
-            let targets = definition.targets_path.as_ref().map(|path| digests[path]);
+            let targets = definition.get_targets_source().map(|source| digests[&source]);
             let (size, modification_time) = (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()));
             let (status_change_time, fingerprint) = ((metadata.ctime(), metadata.ctime_nsec()), Fingerprint::default());
             let source = Source { definition, targets, size, modification_time, status_change_time, fingerprint };

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use fedvar_coverage::density::{PositionSamples, shows_density};
 use fedvar_formats::description::{DatasetDescription, FaultyFile};
 use fedvar_formats::summary::TargetSets;
 use fedvar_genome::contig::ContigKey;
-use fedvar_protocol::coverage_check::{PositionSamples, shows_density};
 use itertools::Itertools;
 
 use super::Merge;
@@ -40,6 +40,7 @@ impl Merge<'_> {
         let files = self.iter_files().enumerate().filter_map(|(index, file)| {
             Some(FaultyFile {
                 faults: *faults.get(&index)?,
+                call_set: self.get_profile(index, file, None).call_set,
                 manifest_index: manifest_indexes[&file.path_hash],
                 identity: file.get_whole_path_identity(),
                 column_count: file.column_count,

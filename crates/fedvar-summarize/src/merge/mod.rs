@@ -10,12 +10,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use fedvar_evaluate::{FileColumns, Group, SampleSet, Strata, StrataBuilder};
+use fedvar_coverage::file_gaps::{CoverageResolver, ResolvedCoverage};
+use fedvar_coverage::{CallSet, CallSetAssignment};
+use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{ContigFile, PagedContig, Section, SummaryMetadata, SummaryWriter, encode_files_page};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
-use fedvar_protocol::file_coverage::{CoverageResolver, ResolvedCoverage};
 use itertools::Itertools;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -52,7 +53,8 @@ pub struct Merge<'a> {
     pub runs: &'a [Run],
     pub kept: Option<&'a KeptData<'a>>,
     pub excluded_people: &'a SampleSet,
-    /// By index into [`Self::iter_files`].
+    /// By index into [`Self::iter_files`], as `coverage` is. `None` in the summary of one file.
+    pub assignment: Option<CallSetAssignment>,
     pub coverage: ResolvedCoverage,
 }
 
@@ -74,21 +76,40 @@ impl<'a> Merge<'a> {
     }
 
     /// `get_length` returns the length of a contig of the reference.
-    pub fn resolve_coverage(&mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) {
+    pub fn resolve_coverage(&mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> Result<()> {
+        let assignment = CallSetAssignment::infer(&self.iter_files().map(FileState::collect_facts).collect_vec())?;
         let mut resolver = CoverageResolver::for_summary();
         for (index, file) in self.iter_files().enumerate().filter(|(_, file)| !file.is_withdrawn) {
-            resolver.add_file(index, file.create_outline(), |person| self.excluded_people.contains(person));
+            resolver.add_file(index, file.create_outline(), assignment.get_call_set(index), |person| {
+                self.excluded_people.contains(person)
+            });
         }
         let human_assembly = get_length(&ContigKey::new("X")).and_then(HumanAssembly::from_x_length);
         self.coverage = resolver.resolve_coverage(human_assembly.as_slice(), get_length);
+        self.assignment = Some(assignment);
+        Ok(())
+    }
+
+    pub fn get_call_sets(&self) -> &[CallSet] {
+        self.assignment.as_ref().map_or(&[], |assignment| &assignment.call_sets)
+    }
+
+    /// Returns [`FileState::get_profile`] with the call set of `file`, which is at `file_index`.
+    fn get_profile(&self, file_index: usize, file: &FileState, key: Option<&ContigKey>) -> FileProfile {
+        let Some(assignment) = &self.assignment else { return file.get_profile(key) };
+        let call_set = assignment.get_call_set(file_index);
+        FileProfile {
+            content: call_set.derive_content(file.kinds),
+            call_set: Some(call_set.id),
+            ..file.get_profile(key)
+        }
     }
 
     /// `key` is `None` for a contig on which no file has a record.
     pub fn build_strata(&self, key: Option<&ContigKey>) -> Strata {
         let mut builder = StrataBuilder::default();
         for (index, file) in self.iter_files().enumerate() {
-            let (mut profile, gaps) = (file.get_profile(key), self.coverage.get_gaps(index, key));
-            profile.content = self.coverage.contents.get(&index).copied().unwrap_or(profile.content);
+            let (profile, gaps) = (self.get_profile(index, file, key), self.coverage.get_gaps(index, key));
             match file.column_count {
                 0 => builder.add_sites_only_file_with_gaps(profile, gaps),
                 _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),
@@ -100,7 +121,7 @@ impl<'a> Merge<'a> {
     /// Returns the files with a record on contig `key`, and their indexes.
     fn iter_contig_files(&self, key: &ContigKey) -> impl Iterator<Item = (usize, ContigFile)> {
         self.iter_files().enumerate().filter(|(_, file)| !file.get_records(key).is_empty()).map(|(index, file)| {
-            let profile = file.get_profile(Some(key));
+            let profile = self.get_profile(index, file, Some(key));
             (index, ContigFile { profile, column_count: file.column_count, numbering: file.numbering.clone() })
         })
     }
@@ -168,11 +189,13 @@ impl<'a> Merge<'a> {
     fn plan_parts(&self, key: &'a ContigKey) -> Result<Vec<Part<'a>>> {
         let strata = Arc::new(self.build_strata(Some(key)));
         let (mut chunks, mut files, mut run_count) = (Vec::new(), Vec::new(), 0);
+        let mut first_file_index = self.kept.map_or(0, |kept| kept.files.len());
         for (run_index, run) in self.runs.iter().enumerate() {
             let run_chunks = run.read_chunk_list(key)?;
             run_count += usize::from(!run_chunks.is_empty());
             chunks.extend(run_chunks.into_iter().map(|chunk| RunChunk { run_index, chunk }));
-            files.push(list_file_columns(run, key, &strata));
+            files.push(self.list_file_columns(run, first_file_index, key, &strata));
+            first_file_index += run.footer.files.len();
         }
         let previous = self.kept.and_then(|kept| Some((kept, kept.version.head.contigs.get(key)?)));
         let mut sizes = chunks.iter().map(|entry| (entry.chunk.extent.start, entry.chunk.size.into())).collect_vec();
@@ -197,16 +220,25 @@ impl<'a> Merge<'a> {
         }
         Ok(parts)
     }
-}
 
-fn list_file_columns(run: &Run, key: &ContigKey, strata: &Strata) -> Vec<Option<FileColumns>> {
-    let mut columns = Vec::new();
-    for file in run.footer.files.iter().filter(|file| !file.state.get_records(key).is_empty()) {
-        let FileState { numbering, column_count, profile, .. } = &file.state;
-        columns.resize_with(file.number as usize, || None);
-        columns.push(Some(FileColumns::new(numbering.clone(), *column_count, *profile, strata)));
+    fn list_file_columns(
+        &self,
+        run: &Run,
+        first_file_index: usize,
+        key: &ContigKey,
+        strata: &Strata,
+    ) -> Vec<Option<FileColumns>> {
+        let mut columns = Vec::new();
+        for (index, file) in
+            (first_file_index..).zip(&run.footer.files).filter(|(_, file)| !file.state.get_records(key).is_empty())
+        {
+            let FileState { numbering, column_count, .. } = &file.state;
+            let profile = self.get_profile(index, &file.state, Some(key));
+            columns.resize_with(file.number as usize, || None);
+            columns.push(Some(FileColumns::new(numbering.clone(), *column_count, profile, strata)));
+        }
+        columns
     }
-    columns
 }
 
 /// Tiles a contig with intervals that each hold about `part_size` of `sizes`, which are by position.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::survey::DatasetSurvey;
 
 use super::Merge;
 

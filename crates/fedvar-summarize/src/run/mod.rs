@@ -12,10 +12,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::genotype_sample::GenotypeSample;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::DatasetSurvey;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,7 @@ pub struct RunFile {
     pub number: u32,
     /// Without person numbers.
     pub state: FileState,
+    pub genotypes: GenotypeSample,
     /// The location of the name of each column. The shards of a cohort have too many to keep in memory.
     pub people: Range<u64>,
 }

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
 
+use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_evaluate::{Line, SitesOnlyEvidence};
 use fedvar_formats::CalledSpan;
 use fedvar_formats::FileRecords;
@@ -12,7 +13,6 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{write_byte_string, write_varint};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::DatasetSurvey;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 

@@ -169,10 +169,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
     let is_unconfirmed =
         |kind: ObjectKind, file_number| dataset.versions.get_age(kind.identify(file_number)) >= cache_ttl;
     match key {
-        CacheKey::Index { .. }
-        | CacheKey::SummaryHead { .. }
-        | CacheKey::EmptyFileGaps
-        | CacheKey::RemainingStrata { .. } => false,
+        CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet => worker
             .cache
             .get_value::<SheetColumns>(dataset, key)

@@ -57,7 +57,6 @@ pub(crate) enum CacheKey {
     RemainingStrata {
         contig_number: u32,
     },
-    EmptyFileGaps,
     Sheet,
     Window(CellKey, Detail),
     ShardTotals {

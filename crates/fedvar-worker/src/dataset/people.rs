@@ -35,7 +35,7 @@ impl ContigPeople {
             let (content, is_single_sample, targets) = (file.content, file.is_single_sample(), file.targets);
             let samples = file.has_people().then_some((file.sample_list_digest, file.sample_count));
             (
-                FileProfile { has_records, content, is_single_sample, targets },
+                FileProfile { has_records, content, is_single_sample, targets, call_set: file.call_set },
                 samples,
                 files.get_file_gaps(file, contig),
             )
@@ -83,20 +83,9 @@ impl ContigPeople {
         contig: &ContigKey,
         summary: &PagedSummary,
         remaining_strata: Option<Strata>,
-        empty_file_gaps: Option<&Strata>,
     ) -> Self {
         let stored_strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata);
-        let mut strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
-        if let Some(gaps) = empty_file_gaps {
-            Arc::make_mut(&mut strata).add_gaps(gaps);
-        }
-        // An empty file beside a structural one can have taken its kind from the files of the withdrawn people.
-        let all_strata = summary.contigs.values().map(|contig| &*contig.strata);
-        if !files.withdrawn.is_empty()
-            && Strata::are_small_files_withdrawn(all_strata, &files.withdrawn.iter().copied().collect())
-        {
-            Arc::make_mut(&mut strata).remove_inferred_small_coverage();
-        }
+        let strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
         Self::from_strata(dataset, files, contig, &summary.targets, strata)
     }
 
@@ -145,6 +134,7 @@ fn create_coverage(
     let declarations = Declarations {
         targets: dataset.targets.as_ref().map(|targets| targets.get(contig).map_or(&[][..], Vec::as_slice)),
         variant_types: dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
+        call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use fedvar_coverage::survey::{FileSurvey, SurveyedContig, keep_unpaired_links};
 use fedvar_formats::summary::PagedSummary;
 use fedvar_formats::{Header, Index, IndexContig, VirtualRange};
 use fedvar_genome::assembly::HumanAssembly;
@@ -14,7 +15,6 @@ use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
 use fedvar_protocol::file::{FileContig, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
-use fedvar_protocol::survey::{FileSurvey, SurveyedContig, keep_unpaired_links};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Inspection;
@@ -216,8 +216,9 @@ impl ContigInspector<'_> {
             |key| self.inspection.assembly.get_expected_length(key),
         );
         let mut survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
-        if let Evidence::Summary(FileSummary { classification, .. }) = self.evidence {
+        if let Evidence::Summary(FileSummary { classification, genotypes, .. }) = self.evidence {
             survey.kinds.insert(*classification);
+            survey.genotypes = genotypes.clone();
         }
         let ignored_names: BTreeSet<_> = survey.ignored_contigs.iter().collect();
         entries.retain(|(entry, _)| !ignored_names.contains(&entry.name));

@@ -102,8 +102,14 @@ pub(super) async fn inspect_file(
         (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
     }
     let header_size = header.compressed_size;
-    let measurements =
-        FileMeasurements { read_sizes, header_size, is_verified, survey, omits_clusters: false, caller: header.caller };
+    let measurements = FileMeasurements {
+        read_sizes,
+        header_size,
+        is_verified,
+        survey,
+        omits_clusters: false,
+        signature: header.signature.clone(),
+    };
     Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
 }
 
@@ -189,6 +195,7 @@ async fn open_file(access: &SiteAccess, paths: &FileDefinition) -> Result<OpenFi
         sample_list_digest: header.compute_sample_digest(),
         contigs: Vec::new(),
         content: Default::default(),
+        call_set: None,
         is_one_person: false,
         lacks_genotypes: false,
         targets: None,

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
+use fedvar_coverage::survey::SurveyedContig;
 use fedvar_formats::FormatError;
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{
@@ -13,10 +14,10 @@ use fedvar_formats::summary::{
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::genotype_sample::GenotypeSample;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{FileEntry, PinnedObject, PinnedSummary};
 use fedvar_protocol::inspection::InspectionOptions;
-use fedvar_protocol::survey::SurveyedContig;
 use fedvar_protocol::task::TaskError;
 use fedvar_reference::Reference;
 use futures::future::try_join_all;
@@ -34,6 +35,7 @@ pub(super) struct FileSummary {
     pub head: Box<PagedSummary>,
     pub contigs: Vec<SurveyedContig>,
     pub classification: RecordKinds,
+    pub genotypes: GenotypeSample,
 }
 
 /// Returns `None` if the file must be scanned, because the summary precedes [`MIN_FILE_SUMMARY_VERSION`], or has merged
@@ -66,9 +68,9 @@ pub(super) async fn inspect_file_summary(
     let is_resolved_equally =
         |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
     let is_usable = description.contigs.iter().all(is_resolved_equally);
-    let FileDescription { mut contigs, classification, unpaired_links, .. } = description;
+    let FileDescription { mut contigs, classification, genotypes, unpaired_links, .. } = description;
     contigs.iter_mut().zip(unpaired_links).for_each(|(contig, links)| contig.survey.breakend_links = links);
-    Ok(is_usable.then(|| (pin, FileSummary { head: head.into(), contigs, classification })))
+    Ok(is_usable.then(|| (pin, FileSummary { head: head.into(), contigs, classification, genotypes })))
 }
 
 /// Returns the pin, the head and the verified description of a paged summary. If `tail_offset` is the

@@ -5,16 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_evaluate::{SampleSet, Strata};
+use fedvar_evaluate::Strata;
 use fedvar_formats::Index;
 use fedvar_formats::summary::{PagedSummary, derive_remaining_strata};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Digest;
-use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
-use fedvar_summarize::{derive_empty_file_gaps, has_empty_file};
 use futures::TryFutureExt;
 
 use crate::cache::CacheKey;
@@ -27,8 +24,6 @@ use crate::source::versions::DatasetAccess;
 
 /// Above the compressed size of any index that [`Index::parse`] accepts in practice.
 const MAX_INDEX_SIZE: u64 = 128 << 20;
-/// A query waits for the read of a summary's update state, so the empty files of a larger one keep their stored kinds.
-const MAX_UPDATE_STATE_SIZE: u64 = 8 << 20;
 
 /// The loads of cache entries. The key holds the class, so that a load never waits at a lower priority than its caller's.
 pub(crate) type EntryLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<dyn Any + Send + Sync>, TaskError>>;
@@ -81,69 +76,23 @@ impl DatasetAccess {
             return Ok(people.clone());
         }
         let summary = if self.dataset.has_dataset_summary() { Some(self.get_summary_head(0).await?) } else { None };
-        let (remaining_strata, empty_file_gaps) = match &summary {
-            Some(summary) => (
-                Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
-                Box::pin(self.load_empty_file_gaps(summary)).await?,
-            ),
-            None => Default::default(),
+        let remaining_strata = match &summary {
+            Some(summary) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
+            None => None,
         };
         let dataset = self.dataset.clone();
         let derive_people = move || {
             let (definition, files, contig) =
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
-                Some(summary) => ContigPeople::from_summary(
-                    definition,
-                    files,
-                    &contig.key,
-                    summary,
-                    remaining_strata,
-                    Option::as_ref(&empty_file_gaps),
-                )
-                .into(),
+                Some(summary) => {
+                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata).into()
+                }
                 None => ContigPeople::from_files(definition, files, &contig.key).into(),
             });
             people.clone()
         };
         tokio::task::spawn_blocking(derive_people).await.map_err(|_| describe_panic())
-    }
-
-    /// See [`derive_empty_file_gaps`].
-    async fn load_empty_file_gaps(&self, summary: &Arc<PagedSummary>) -> Result<Arc<Option<Strata>>, TaskError> {
-        let (range, key) = (summary.update_state.range.clone(), CacheKey::EmptyFileGaps);
-        if self.dataset.files.withdrawn.is_empty()
-            || summary.evidence_version == EvidenceVersion::BEFORE_0_3
-            || range.end - range.start > MAX_UPDATE_STATE_SIZE
-        {
-            return Ok(Arc::default());
-        }
-        if let Some(gaps) = self.find_index(key) {
-            return Ok(gaps);
-        }
-        let summary = summary.clone();
-        let declared_types = self.dataset.definition.variant_types.as_deref().map(TypeSet::from_declared_types);
-        let load_gaps = move |access: Self| async move {
-            let object = &access.dataset.get_summary(0).object;
-            let arguments = (summary, SampleSet::from_iter(access.dataset.files.withdrawn.iter().copied()));
-            let attempt = || async {
-                let (summary, withdrawn) = arguments.clone();
-                if !access.site.run_job(move || Ok(has_empty_file(&summary, &withdrawn))).await? {
-                    return Ok(None);
-                }
-                let state = access.site.read_range(object, range.clone()).await?;
-                let (summary, withdrawn) = arguments.clone();
-                let derive_gaps = move || {
-                    summary.update_state.verify(&state)?;
-                    derive_empty_file_gaps(&summary, &state, &withdrawn, declared_types)
-                        .map_err(|error| FileError::Invalid(format!("its update state is malformed: {error}")))
-                };
-                access.site.run_job(derive_gaps).await
-            };
-            let gaps = retry_corruption(attempt).await.map_err(|error| error.into_task_error(&object.path))?;
-            Ok(access.store_index(key, gaps.as_ref().map_or(0, Strata::memory_size), gaps))
-        };
-        self.join_load(key, load_gaps).or_else(|error| self.check_file_after_failure(0, error)).await
     }
 
     /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig.

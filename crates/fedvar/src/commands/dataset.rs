@@ -1,7 +1,9 @@
 //! `fedvar dataset`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, anyhow};
-use fedvar_api::admin::{ActiveDataset, DatasetDocument, DatasetFile, DatasetList, DatasetRequest};
+use fedvar_api::admin::{ActiveDataset, CallSetProfile, DatasetDocument, DatasetFile, DatasetList, DatasetRequest};
 use fedvar_api::query::QueryKind;
 use fedvar_client::{Client, ClientConfig};
 use indicatif::DecimalBytes;
@@ -44,7 +46,8 @@ struct Definition {
     #[arg(group = "source")]
     paths: Vec<String>,
     /// A text file at the site. Each line has a path and, after tabs, an optional index path and summary path.
-    /// A first row can name other columns: path, index_path, summary_path, person, sample_prefix and targets_path.
+    /// A first row can name other columns: path, index_path, summary_path, person, sample_prefix, targets_path,
+    /// targets_format, call_set and assay.
     #[arg(long, group = "source", value_name = "PATH")]
     manifest: Option<String>,
     /// At an S3 site, every VCF and BCF file whose path starts with this text, with its index and summary.
@@ -65,7 +68,17 @@ struct Definition {
     /// A BED file at the site with the loci that an exome or a panel covers.
     #[arg(long, value_name = "PATH")]
     targets: Option<String>,
-    /// The types that were called, such as SNV,INDEL [default: small or structural variants, by each file's records].
+    /// For targets with a 0 after the third column: intervals, or depth:COLUMN with a number or a title.
+    #[arg(long, value_name = "FORMAT")]
+    targets_format: Option<String>,
+    /// sequenced; listed, for arrays and imputation; or merged, if ./. stands for a file without a line [default: by the files].
+    #[arg(long)]
+    assay: Option<String>,
+    /// What a call set covers although its files do not show it: substitution, short_indel, cnv, other_sv or repeat.
+    /// Repeat the option for each call set.
+    #[arg(long, value_name = "NAME=CLASS,...")]
+    call_set_classes: Option<Vec<String>>,
+    /// The only types that the files cover, such as SNV,INDEL [default: all that each call set shows].
     #[arg(long, value_delimiter = ',', value_name = "TYPE")]
     variant_types: Option<Vec<String>>,
     /// Limits queries to the users in one of these groups.
@@ -103,6 +116,38 @@ struct Definition {
     full_scan: bool,
 }
 
+fn parse_classes(declarations: Vec<String>) -> Result<BTreeMap<String, Vec<String>>> {
+    let mut classes_by_name = BTreeMap::<_, Vec<_>>::new();
+    for text in declarations {
+        let (name, classes) =
+            text.rsplit_once('=').ok_or_else(|| anyhow!("--call-set-classes {text:?} is not NAME=CLASS,..."))?;
+        classes_by_name
+            .entry(name.to_owned())
+            .or_default()
+            .extend(classes.split(',').map(|class| class.trim().to_owned()));
+    }
+    Ok(classes_by_name)
+}
+
+pub(super) fn format_call_set(call_set: &CallSetProfile) -> String {
+    let CallSetProfile { name, file_count, classes, has_reference_blocks, assay } = call_set;
+    format!(
+        "Call set {name}: {file_count} {}, {assay}{}; covers {}.",
+        if *file_count == 1 { "file" } else { "files" },
+        if *has_reference_blocks { ", with reference blocks" } else { "" },
+        if classes.is_empty() { "nothing".into() } else { classes.join(", ") },
+    )
+}
+
+/// Puts the shortest of `names` first, because a chromosome's name is shorter than a decoy's.
+pub(super) fn format_ignored_contigs(names: &[String]) -> Option<String> {
+    let mut names = names.to_vec();
+    names.sort_by_key(String::len);
+    let (count, names) = (names.len(), names.join(", "));
+    (count > 0)
+        .then(|| format!("Ignored {count} contigs that the reference lacks or contradicts: {}.", names.escape_debug()))
+}
+
 fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequest> {
     let describe_file = |path: String| DatasetFile {
         summary_path: definition.summaries.then(|| format!("{path}.fvs")),
@@ -121,6 +166,11 @@ fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequ
         prefix: definition.prefix,
         summary_path: definition.summary,
         targets_path: parse_text(definition.targets),
+        targets_format: parse_text(definition.targets_format),
+        assay: parse_text(definition.assay),
+        call_set_classes: parse_list(definition.call_set_classes)
+            .map(|list| list.map(parse_classes).transpose())
+            .transpose()?,
         variant_types: parse_list(definition.variant_types),
         groups: parse_list(definition.groups),
         max_detail: max_detail.map_err(|error| anyhow!("--max-detail: {error}"))?,
@@ -175,12 +225,8 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
     if let Some(withdrawn_count @ 1..) = dataset.withdrawn_count {
         lines.push(format!("Withdrawn people: {withdrawn_count}."));
     }
-    if !dataset.ignored_contigs.is_empty() {
-        let (count, names) = (dataset.ignored_contigs.len(), &dataset.ignored_contigs);
-        let names = names[..count.min(10)].join(", ") + if count > 10 { ", ..." } else { "." };
-        lines
-            .push(format!("Ignored {count} contigs that the reference lacks or contradicts: {}", names.escape_debug()));
-    }
+    lines.extend(dataset.call_sets.iter().map(format_call_set));
+    lines.extend(format_ignored_contigs(&dataset.ignored_contigs));
     if !dataset.is_verified && dataset.summary_path.is_some() {
         lines.push(
             "A file seems to be a panel or an exome, so answers name the dataset in unverified_datasets, and are never \

@@ -6,13 +6,15 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use fedvar_api::admin::DatasetList;
 use fedvar_client::{Client, ClientConfig};
+use fedvar_coordinator::describe_call_set;
 use fedvar_reference::Reference;
 use fedvar_summarize::{
     DatasetOptions, Progress, RegisteredVersion, SourceChanges, Stage, SummarizeOptions, check_sources, prune_versions,
-    summarize_dataset, summarize_file,
+    require_local_path, summarize_dataset, summarize_file,
 };
 use indicatif::{DecimalBytes, HumanCount, ProgressBar};
 
+use super::dataset::{format_call_set, format_ignored_contigs};
 use crate::progress::create_progress_bar;
 
 #[derive(clap::Args)]
@@ -20,8 +22,8 @@ pub struct Arguments {
     /// One indexed VCF (bgzip) or BCF file
     #[arg(required_unless_present = "manifest", conflicts_with_all = ["manifest", "root", "samples", "check", "prune", "rebuild"])]
     file: Option<PathBuf>,
-    /// A table of a dataset's files, with the column `path` and optionally `index_path`, `person`, `sample_prefix` and
-    /// `targets_path`. Only new and changed files are read
+    /// A table of a dataset's files, with the column `path` and optionally `index_path`, `person`, `sample_prefix`,
+    /// `targets_path`, `targets_format`, `call_set` and `assay`. Only new and changed files are read
     #[arg(long, value_name = "TSV", requires = "output")]
     manifest: Option<PathBuf>,
     /// With --manifest, the directory of the summary's versions. Otherwise the summary [default: FILE.fvs]
@@ -56,6 +58,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { file, manifest, output, reference, index, samples, root, .. } = &arguments;
+    let paths = [file, manifest, output, reference, index, samples].into_iter().flatten();
+    paths.chain([root]).try_for_each(|path| require_local_path(&path.to_string_lossy()))?;
     let reference = arguments.reference.as_deref().map(Reference::open_local).transpose()?;
     let (reference, thread_count) = (reference.as_ref(), arguments.threads.unwrap_or(0));
     if reference.is_none() {
@@ -125,6 +130,8 @@ fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
         HumanCount(outcome.read_file_count as u64),
     );
     outcome.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}."));
+    let call_sets = outcome.call_sets.iter().map(|call_set| format_call_set(&describe_call_set(call_set)));
+    call_sets.chain(format_ignored_contigs(&outcome.ignored_contigs)).for_each(|line| eprintln!("{line}"));
     if !outcome.is_new_version {
         println!("{} is up to date.", outcome.version_path.display());
         return Ok(());

@@ -227,9 +227,9 @@ async fn empty_file_covers_the_types_of_its_caller() {
     for (paths, small_count, structural_count) in [
         ("a.cnv b.cnv", 0, 2),
         ("a.cnv b.cnv a.snv", 1, 2),
-        ("a.cnv b.snv", 1, 1),
+        ("a.cnv b.snv", 0, 1),
         ("a.cnv b.cnv a.any", 1, 1),
-        ("a.cnv b.cnv a.any b.any", 2, 2),
+        ("a.cnv b.cnv a.any b.any", 2, 1),
     ] {
         let verdict = if small_count > 0 { "absent" } else { "inconclusive" };
         let expectations =
@@ -300,7 +300,7 @@ async fn short_call_of_a_structural_caller_covers_no_snv() {
     fixture.write_file("short", "", "A", &[&deletion]);
     fixture.write_file("both", "", "B", &[&deletion, "chr1 900 A <DEL> SVTYPE=DEL;END=2000"]);
     let expectations =
-        [("chr1:5000:A:T", "inconclusive", 0), ("chr1:5000:A:<DEL>", "absent", 1), ("chr1:100-200", "present", 2)];
+        [("chr1:5000:A:T", "inconclusive", 0), ("chr1:5000:A:<DEL>", "absent", 2), ("chr1:100-200", "present", 2)];
     fixture.check_answers("short both", json!({}), &expectations).await;
 }
 
@@ -362,11 +362,11 @@ async fn file_with_only_a_long_deletion_uncovers_no_empty_file() {
     fs::write(fixture.site.directory.join("panel.bed"), "chr1\t0\t100000\n").unwrap();
     let spelled = format!("chr1 5000 A{} A .", "C".repeat(60));
     let header = "##INFO=<ID=SVTYPE,Number=1,Type=String,Description=\"\">\n";
-    for (header, deletion) in [("", &*spelled), (header, "chr1 5000 A <DEL> END=9000")] {
+    for (header, deletion, count) in [("", &*spelled, 3), (header, "chr1 5000 A <DEL> END=9000", 1)] {
         fixture.write_file("snv", header, "A", &["chr1 50 A G ."]);
         fixture.write_file("empty", header, "B", &[""; 0]);
         fixture.write_file("deletion", header, "C", &[deletion]);
-        let expectations = [("chr1:50:A:G", "present", 2)];
+        let expectations = [("chr1:50:A:G", "present", count)];
         fixture.check_answers("snv empty deletion", json!({"targets_path": "panel.bed"}), &expectations).await;
     }
 }

@@ -1,5 +1,7 @@
 //! What a computed summary tells registration about its sources.
 
+use fedvar_coverage::survey::SurveyedContig;
+use fedvar_coverage::{CallSet, CallSetAssignment, FileFacts, Signature};
 use fedvar_formats::description::{DatasetDescription, hash_path};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordDistribution, RecordKinds};
@@ -7,7 +9,6 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::hash_person_name;
-use fedvar_protocol::survey::SurveyedContig;
 
 use super::template::{TemplateFile, TemplateRecord};
 use crate::model::Model;
@@ -21,8 +22,24 @@ pub(super) fn classify_records(records: &[TemplateRecord]) -> RecordKinds {
     kinds.insert(RecordKinds::CALL);
     if records.iter().any(|record| record.is_symbolic || record.span.base_count() > MIN_STRUCTURAL_CALLER_LENGTH) {
         kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+        kinds.insert(RecordKinds::COPY_NUMBER_VARIANT);
     }
     kinds
+}
+
+pub(super) const CALL_SET_NAME: &str = "cohort";
+
+fn infer_call_sets(records: &[TemplateRecord], file_count: usize) -> Vec<CallSet> {
+    let facts = FileFacts {
+        call_set: Some(CALL_SET_NAME),
+        assay: None,
+        signature: &Signature::default(),
+        kinds: classify_records(records),
+        record_count: records.len() as u64,
+        has_several_people: true,
+        identity: Default::default(),
+    };
+    CallSetAssignment::infer(&vec![facts; file_count]).expect("the files are one call set").call_sets
 }
 
 /// `records` are those of the first period, and `header` is the text of a file's header.
@@ -38,6 +55,7 @@ pub(super) fn describe_dataset(
     let mut description = DatasetDescription {
         reference_digest: Some(reference_digest),
         people: sample_names.map(hash_person_name).collect(),
+        call_sets: infer_call_sets(records, files.len()),
         file_hashes: files.iter().map(|file| hash_path(&file.path)).collect(),
         ..DatasetDescription::default()
     };

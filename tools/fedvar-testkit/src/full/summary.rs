@@ -45,7 +45,8 @@ struct DosagePosition {
 
 impl SummaryTemplate {
     pub fn new(model: &Model, dataset: &Dataset, content: FileContent, description: Bytes) -> Result<Self> {
-        let profile = FileProfile { has_records: true, content, is_single_sample: false, targets: None };
+        let call_set = Some(fedvar_coverage::CallSetId::new(super::description::CALL_SET_NAME));
+        let profile = FileProfile { content, call_set, ..FileProfile::COHORT };
         let mut builder = StrataBuilder::default();
         builder.add_people(profile, (0..dataset.sample_count()).map(PersonNumber));
         let strata = Arc::new(builder.finish(&SampleSet::default()));

@@ -84,11 +84,8 @@ impl Model {
     }
 
     fn compute_coverage(&self, contig: &Contig, dataset: &Dataset) -> ContigCoverage {
-        let file_contigs = match dataset.file_layout {
-            FileLayout::SingleFile => &self.contigs[..],
-            FileLayout::FilePerPerson => &[],
-            _ => std::slice::from_ref(contig),
-        };
+        // The files of a dataset are one call set. Those of single people have no structural record.
+        let file_contigs = if dataset.file_layout == FileLayout::FilePerPerson { &[] } else { &self.contigs[..] };
         ContigCoverage {
             samples: self.find_covered_samples(contig, dataset),
             covers_structural: file_contigs.iter().any(|contig| self.has_structural_caller(contig, dataset)),

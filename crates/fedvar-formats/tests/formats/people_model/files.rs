@@ -235,7 +235,9 @@ pub struct File {
     pub targets: Option<usize>,
     pub records: Vec<Record>,
     pub content: FileContent,
-    /// The header declares INFO/SVTYPE.
+    /// Whether its call set has the small classes, and whether it has CNVs.
+    pub covered_classes: [bool; 2],
+    /// The header declares the ALT `DEL`, and so has another signature.
     pub has_structural_key: bool,
 }
 
@@ -264,7 +266,14 @@ impl File {
             has_copy_number_blocks: has_kind(RecordKind::CopyNumberBlock),
         };
         let has_structural_key = random.random_bool(0.1 + 0.8 * structural_rate);
-        Self { people, targets, records, content, has_structural_key }
+        Self {
+            people,
+            targets,
+            records,
+            covered_classes: [content.covers_small, content.covers_structural],
+            content,
+            has_structural_key,
+        }
     }
 
     pub fn is_single_sample(&self) -> bool {
@@ -280,7 +289,7 @@ impl File {
     pub fn format_vcf(&self) -> String {
         let mut text = "##fileformat=VCFv4.3\n##INFO=<ID=END,Number=1,Type=Integer,Description=\"End\">\n".to_owned();
         if self.has_structural_key {
-            text += "##INFO=<ID=SVTYPE,Number=1,Type=String,Description=\"Type\">\n";
+            text += "##ALT=<ID=DEL,Description=\"Deletion\">\n";
         }
         text += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO";
         text += if self.people.is_empty() { "" } else { "\tFORMAT" };

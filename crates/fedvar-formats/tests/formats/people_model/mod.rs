@@ -62,7 +62,7 @@ impl Model {
     pub fn generate_at_loci(random: &mut ChaCha8Rng, loci: &[u64]) -> Self {
         let (file_count, is_one_person) =
             *[(1, false), (2, false), (5, false), (14, false), (3, true), (20, true)].choose(random).unwrap();
-        Self {
+        let mut model = Self {
             files: (0..file_count).map(|_| generate_file(random, loci, is_one_person)).collect(),
             target_sets: [(); TARGET_SET_COUNT].map(|()| generate_intervals(random)),
             dataset_targets: random.random_bool(0.3).then(|| generate_intervals(random)),
@@ -70,7 +70,12 @@ impl Model {
             gaps: if random.random_bool(0.3) { generate_intervals(random) } else { Vec::new() },
             pass_only: random.random_bool(0.3),
             withdrawn_people: Vec::new(),
+        };
+        // Every call set declares the class to which the dataset is restricted.
+        if let Some(is_structural) = model.declares_structural {
+            model.files.iter_mut().for_each(|file| file.covered_classes[usize::from(is_structural)] = true);
         }
+        model
     }
 
     pub fn list_variants(&self) -> BTreeSet<Variant> {
@@ -79,11 +84,7 @@ impl Model {
     }
 
     pub fn covers_type(&self, file: &File, is_structural: bool) -> bool {
-        match self.declares_structural {
-            Some(declares_structural) => declares_structural == is_structural,
-            None if is_structural => file.content.covers_structural,
-            None => file.content.covers_small,
-        }
+        file.covered_classes[usize::from(is_structural)] && self.declares_structural != Some(!is_structural)
     }
 
     pub fn covers_interval(&self, file: &File, interval: Interval) -> bool {

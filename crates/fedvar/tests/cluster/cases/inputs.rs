@@ -65,7 +65,7 @@ pub async fn prepare_dataset_body(runner: &Runner, case: &Case, id: &str, body: 
         manifest.split_whitespace().filter(|cell| cell.ends_with(".vcf.gz")).for_each(|path| encode_file(runner, path));
         return Ok(body);
     }
-    let columns = ["path", "person", "sample_prefix", "targets_path"];
+    let columns = ["path", "person", "sample_prefix", "targets_path", "targets_format", "call_set", "assay"];
     let mut manifest_lines = vec![columns.join("\t")];
     for file in body["files"].as_array_mut().unwrap() {
         let path = file["path"].as_str().unwrap().to_owned();

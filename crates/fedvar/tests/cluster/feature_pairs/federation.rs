@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail;
@@ -89,46 +90,20 @@ impl ManifestEntry {
     }
 }
 
-/// Returns whether a gVCF has the header of `file`, or else, if no file with records has it, that of each small file.
-fn has_gvcf_header(file: &File, files: &[File], people: &[u32]) -> bool {
-    let files =
-        files.iter().filter(|file| !file.records.is_empty() && (file.people.is_empty() || file.has_person(people)));
-    let select_files = |key: bool| files.clone().filter(move |other| other.has_structural_key == key);
-    let has_gvcf = |file: &File| select_files(file.has_structural_key).any(|other| other.content.has_reference_blocks);
-    let mut small_files = files.clone().filter(|other| other.content.covers_small).peekable();
-    match select_files(file.has_structural_key).next() {
-        Some(_) => has_gvcf(file),
-        None => small_files.peek().is_some() && small_files.all(has_gvcf),
+/// Returns the [`File::covered_classes`] of `file`, and whether it has reference blocks. `files` are all of the dataset.
+fn find_profile(file: &File, files: &[File]) -> ([bool; 2], bool) {
+    let is_empty = file.records.is_empty();
+    let call_set = Vec::from_iter(files.iter().filter(|other| {
+        !other.records.is_empty()
+            && other.has_structural_key == file.has_structural_key
+            && (is_empty || other.content.covers_small == file.content.covers_small)
+    }));
+    let has_file = |is_match: fn(FileContent) -> bool| call_set.iter().any(|other| is_match(other.content));
+    if has_file(|content| content.covers_small) && has_file(|content| !content.covers_small) {
+        return ([false; 2], false);
     }
-}
-
-/// Returns whether `file`, which has no record, covers small variants, and whether it covers structural ones.
-fn find_empty_file_kinds(file: &File, files: &[File], people: &[u32]) -> (bool, bool) {
-    let list_people = |file: &File| Vec::from_iter(people.iter().filter(|person| file.people.contains(person)));
-    let files = Vec::from_iter(files.iter().filter(|file| file.people.is_empty() || file.has_person(people)));
-    let list_companions =
-        |file: &File| Vec::from_iter(files.iter().copied().filter(|other| list_people(other) == list_people(file)));
-    let find_kinds = |files: &[&File]| {
-        let list_files = || files.iter().filter(|file| !file.records.is_empty());
-        (list_files().any(|file| file.content.covers_small), list_files().any(|file| !file.content.covers_small))
-    };
-    let is_paired = |file: &&File| {
-        !file.content.covers_small
-            && list_companions(file).iter().any(|other| other.records.is_empty() || other.content.covers_small)
-    };
-    let mut caller_files = files.clone();
-    caller_files.retain(|other| other.has_structural_key == file.has_structural_key);
-    let (companions, has_small_file) = (list_companions(file), find_kinds(&files).0);
-    match find_kinds(&caller_files) {
-        (has_small, has_structural) if has_small != has_structural => (has_small, has_structural),
-        (true, true) if !files.iter().any(is_paired) => (true, false),
-        (false, false) if !file.has_structural_key => (true, false),
-        (false, false) if find_kinds(&files) == (false, true) => (false, true),
-        _ => match find_kinds(&companions) {
-            (false, false) if companions.len() < 2 || !has_small_file => (false, false),
-            (has_small, has_structural) => (!has_small && has_small_file, !has_structural),
-        },
-    }
+    let has_blocks = file.content.has_reference_blocks || is_empty && has_file(|content| content.has_reference_blocks);
+    ([has_file(|content| content.covers_small), has_file(|content| content.covers_structural)], has_blocks)
 }
 
 impl Dataset {
@@ -146,16 +121,12 @@ impl Dataset {
         let entries = Vec::from_iter(model.files.iter().map(|file| ManifestEntry::generate(random, file, &people)));
         let (withdrawn_people, people): (Vec<_>, _) =
             people.into_iter().partition(|_| random.random_bool(withdrawal_rate));
+        let profiles = Vec::from_iter(model.files.iter().map(|file| find_profile(file, &model.files)));
+        for (file, profile) in model.files.iter_mut().zip(profiles) {
+            (file.covered_classes, file.content.has_reference_blocks) = profile;
+        }
         let mut owners = entries.iter().map(|entry| entry.person.filter(|person| withdrawn_people.contains(person)));
         model.files.retain(|file| owners.next().unwrap().is_none() || !file.people.is_empty());
-        let kinds = Vec::from_iter(model.files.iter().map(|file| find_empty_file_kinds(file, &model.files, &people)));
-        for (file, kinds) in model.files.iter_mut().zip(kinds).filter(|(file, _)| file.records.is_empty()) {
-            (file.content.covers_small, file.content.covers_structural) = kinds;
-        }
-        let gvcf_flags = Vec::from_iter(model.files.iter().map(|file| has_gvcf_header(file, &model.files, &people)));
-        for (file, is_gvcf) in model.files.iter_mut().zip(gvcf_flags).filter(|(file, _)| file.records.is_empty()) {
-            file.content.has_reference_blocks = file.content.covers_small && is_gvcf;
-        }
         let form = *[Form::Files, Form::FileSummaries, Form::DatasetSummary].choose(random).unwrap();
         let max_detail = match random.random_range(0..6) {
             0 => AnswerDetail::Exists,

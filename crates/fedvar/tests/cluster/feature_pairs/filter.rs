@@ -44,8 +44,9 @@ impl Filter {
     /// Returns the values of [`is_structural`] for which a file can cover a region.
     pub fn list_covered_types(self) -> &'static [bool] {
         match self {
-            Self::Type("SNV") | Self::MaxLength => &[false],
-            Self::Type("DEL" | "INS") => &[false, true],
+            // No call set of the model has a structural insertion.
+            Self::Type("SNV" | "INS") | Self::MaxLength => &[false],
+            Self::Type("DEL") => &[false, true],
             _ => &[true],
         }
     }

@@ -7,7 +7,7 @@ use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
-use crate::file_coverage::FileClass;
+use crate::file_gaps::FileClass;
 
 /// A withdrawal opens no gap of the dataset where more files than this have records.
 const MAX_CLOSING_FILE_COUNT: usize = 1000;
@@ -15,7 +15,7 @@ const MAX_CLOSING_FILE_COUNT: usize = 1000;
 /// The records of one file on one contig. A summary stores it with postcard, so never edit this type.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FileExtent {
-    /// See [`crate::file_coverage::FileOutline::distributions`].
+    /// See [`crate::file_gaps::FileOutline::distributions`].
     pub(crate) distribution: Option<RecordDistribution>,
     /// See [`fedvar_genome::gaps::FileGroup::mixed_clusters`].
     pub(crate) mixed_clusters: Vec<Interval>,

@@ -1,72 +1,31 @@
-//! What each file of a dataset covers, given the other files. Registration and `fedvar summarize` share it.
+//! The gaps of each file of a dataset, given the other files.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use fedvar_evaluate::PersonNumber;
+use fedvar_genome::Digest;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{FileContent, MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
+use fedvar_genome::coverage::{MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
 use fedvar_genome::gaps::{FileGaps, FileGroup, SmallType, find_group_gaps};
-use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, complement, merge_intervals, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
-use crate::catalog::Assembly;
-use crate::coverage_check::{
-    DensityCounter, DensityFault, FileFaults, PositionSamples, get_human_length, shows_density,
-};
-use crate::dataset::{Dataset, DatasetFiles, Targets};
-use crate::file::FileEntry;
+use crate::Targets;
+use crate::call_set::{Assay, CallSet, CallSetId};
+use crate::density::{DensityCounter, DensityFault, FileFaults, PositionSamples, get_human_length, shows_density};
 use crate::file_extents::FileExtent;
-use crate::inspection::FileMeasurements;
-
-/// A file with this many small records and no SNV was split by type.
-pub const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
-/// So were files with this many small records and no indel, of which any calls of sequencing have over 2%.
-const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
-/// Indel files with under one in this many small records are too small to hold all indels of their people.
-const MAX_INDEL_RECORD_PERIOD: u64 = 20;
-
-/// What a header shows about the program that wrote its file. The default is that of an unknown header.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CallerSignature {
-    /// A hash of the set of INFO, FORMAT and ALT keys.
-    key_hash: u64,
-    has_structural_key: bool,
-}
-
-impl CallerSignature {
-    /// `kind` is the start of a header line, such as `##INFO`.
-    pub fn add_key(&mut self, kind: &str, id: &str) {
-        self.has_structural_key |= match kind {
-            "##INFO" => matches!(id, "SVTYPE" | "SVLEN"),
-            "##FORMAT" => id == "CN",
-            "##ALT" => ["DEL", "DUP", "CN", "INS", "INV"].iter().any(|prefix| id.starts_with(prefix)),
-            _ => return,
-        };
-        let hash = blake3::Hasher::new().update(kind.as_bytes()).update(id.as_bytes()).finalize();
-        self.key_hash = self
-            .key_hash
-            .wrapping_add(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a digest has 32 bytes")));
-    }
-}
+use crate::inference::{MIN_INDEL_FILE_RECORD_COUNT, MIN_SNV_FILE_RECORD_COUNT};
 
 /// What one pass over all records of a file has shown.
 pub struct FileOutline {
     /// Empty for a file that is read as sites-only.
-    pub people: Vec<PersonNumber>,
-    pub content: FileContent,
-    /// It has no record.
-    pub is_empty: bool,
+    pub people: Vec<u32>,
+    /// The default for a file without records.
+    pub kinds: RecordKinds,
     /// Identifies the file's own targets.
     pub targets: Option<Digest>,
-    pub caller: CallerSignature,
-    /// See [`RecordKinds::shows_structural_caller`].
-    pub shows_structural_caller: bool,
-    pub has_snvs: bool,
-    /// See [`fedvar_genome::record_statistics::classify_file`]. Other kinds are ignored.
-    pub classification: RecordKinds,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`]. A key can repeat.
     pub distributions: Vec<(ContigKey, RecordDistribution)>,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_mixed_distribution`]. A key can repeat.
@@ -80,8 +39,6 @@ pub struct ResolvedCoverage {
     pub gaps: BTreeMap<usize, BTreeMap<ContigKey, FileGaps>>,
     /// The same for the other contigs, of the files that were split by type.
     pub other_gaps: BTreeMap<usize, FileGaps>,
-    /// Replaces the content of each file without records.
-    pub contents: BTreeMap<usize, FileContent>,
     /// By contig and file, after [`CoverageResolver::for_summary`].
     pub extents: BTreeMap<ContigKey, BTreeMap<usize, FileExtent>>,
     /// With the lengths of the reference, and with those of a human assembly where it has none.
@@ -126,14 +83,9 @@ impl ResolvedCoverage {
     }
 }
 
-/// Whether some files with records cover only structural variants, and whether some cover small ones.
-type FileKinds = [bool; 2];
-
 /// The files of one set of people.
 #[derive(Default)]
 struct PeopleFiles {
-    kinds: FileKinds,
-    empty_files: Vec<(usize, CallerSignature)>,
     person_count: u64,
     /// The files with records and without reference blocks, and their indexes.
     plain_files: Vec<(usize, FileOutline)>,
@@ -144,11 +96,8 @@ impl FileOutline {
         self.distributions.iter().map(|(_, part)| part.record_count).sum()
     }
 
-    fn has_only_indels(&self) -> bool {
-        match self.classification.contains(RecordKinds::CLASSIFIED) {
-            true => self.classification.contains(RecordKinds::ONLY_INDELS),
-            false => !self.has_snvs,
-        }
+    fn has_small_variants(&self) -> bool {
+        self.kinds.contains(RecordKinds::SMALL)
     }
 
     /// Returns the pseudoautosomal regions that hold all of the file's records on X, if they can have moved from Y.
@@ -174,25 +123,19 @@ impl FileOutline {
 impl PeopleFiles {
     /// Returns the classes of each of `plain_files`. Only files that were split by type have a [`FileClass::Split`].
     fn classify_files(&self) -> Vec<&'static [FileClass]> {
-        let small_files = || self.plain_files.iter().map(|(_, file)| file).filter(|file| file.content.covers_small);
-        let has_only_snvs = |file: &FileOutline| file.classification.contains(RecordKinds::ONLY_SNVS);
-        let record_count: u64 = small_files().map(FileOutline::count_records).sum();
-        let snv_count: u64 = small_files().filter(|file| has_only_snvs(file)).map(FileOutline::count_records).sum();
-        let is_split = (snv_count >= MIN_SNV_FILE_RECORD_COUNT && 2 * snv_count > record_count)
-            || small_files().any(|file| file.has_only_indels() && file.count_records() >= MIN_INDEL_FILE_RECORD_COUNT);
-        let indel_count: u64 =
-            small_files().filter(|file| file.has_only_indels()).map(FileOutline::count_records).sum();
-        // Version 0.2 did not count the indels of a file with SNVs.
-        let may_lack_indels = |file: &FileOutline| {
-            !file.classification.contains(RecordKinds::CLASSIFIED)
-                && MAX_INDEL_RECORD_PERIOD * indel_count >= record_count
-        };
+        let small_files = || self.plain_files.iter().map(|(_, file)| file).filter(|file| file.has_small_variants());
+        let iter_counts =
+            |kind| small_files().filter(move |file| file.kinds.contains(kind)).map(FileOutline::count_records);
+        let [record_count, snv_count] =
+            [RecordKinds::SMALL, RecordKinds::ONLY_SNVS].map(|kind| iter_counts(kind).sum::<u64>());
+        let has_snv_files = snv_count >= MIN_SNV_FILE_RECORD_COUNT && 2 * snv_count > record_count;
+        let has_indel_file = iter_counts(RecordKinds::ONLY_INDELS).any(|count| count >= MIN_INDEL_FILE_RECORD_COUNT);
         let classify_file = |(_, file): &(usize, FileOutline)| -> &[_] {
-            match file.content.covers_small {
+            match file.has_small_variants() {
                 false => &[FileClass::Structural],
-                true if !is_split => &[FileClass::Small],
-                true if file.has_only_indels() => &[FileClass::Split(SmallType::Indel)],
-                true if has_only_snvs(file) || may_lack_indels(file) => &[FileClass::Split(SmallType::Substitution)],
+                true if !has_snv_files && !has_indel_file => &[FileClass::Small],
+                true if file.kinds.contains(RecordKinds::ONLY_INDELS) => &[FileClass::Split(SmallType::Indel)],
+                true if file.kinds.contains(RecordKinds::ONLY_SNVS) => &[FileClass::Split(SmallType::Substitution)],
                 true => &[FileClass::Split(SmallType::Substitution), FileClass::Split(SmallType::Indel)],
             }
         };
@@ -223,13 +166,15 @@ type ContigGroups = BTreeMap<(ContigKey, FileClass, Option<Digest>), BTreeMap<us
 /// Collects every file of a dataset, in any order.
 #[derive(Default)]
 pub struct CoverageResolver {
-    indexes_by_people: HashMap<Vec<u32>, usize>,
+    /// By people, and by whether the assay is [`Assay::Listed`], so that an array closes no gap of a genome.
+    indexes_by_people: HashMap<(Vec<u32>, bool), usize>,
     people_files: Vec<PeopleFiles>,
-    kinds_by_caller: HashMap<CallerSignature, FileKinds>,
-    /// The signatures of the files with reference blocks, each with its contig if all of them are mitochondrial.
-    gvcf_callers: HashMap<CallerSignature, Option<ContigKey>>,
-    /// The index and the contig of each gVCF with only mitochondrial records.
-    mitochondrial_gvcfs: Vec<(usize, ContigKey)>,
+    /// By call set with a gVCF, whether each of those has only mitochondrial records.
+    mitochondrial_flags: HashMap<CallSetId, bool>,
+    mitochondrial_gvcf_indexes: Vec<usize>,
+    empty_files: Vec<(usize, CallSetId)>,
+    /// For each file without small variants in a call set with some: its index, a contig, and whether it has one person.
+    structural_contigs: Vec<(usize, ContigKey, bool)>,
     keeps_extents: bool,
     gvcf_extents: BTreeMap<ContigKey, BTreeMap<usize, FileExtent>>,
 }
@@ -241,36 +186,40 @@ impl CoverageResolver {
     }
 
     /// A file all of whose people `is_withdrawn` selects affects no other file.
-    pub fn add_file(&mut self, file_index: usize, mut file: FileOutline, is_withdrawn: impl Fn(u32) -> bool) {
+    pub fn add_file(
+        &mut self,
+        file_index: usize,
+        mut file: FileOutline,
+        call_set: &CallSet,
+        is_withdrawn: impl Fn(u32) -> bool,
+    ) {
         let columns = std::mem::take(&mut file.people);
-        let mut people: Vec<_> =
-            columns.iter().map(|person| person.0).filter(|&person| !is_withdrawn(person)).collect();
+        let mut people: Vec<_> = columns.iter().copied().filter(|&person| !is_withdrawn(person)).collect();
         if people.is_empty() && !columns.is_empty() {
             return;
         }
         people.sort_unstable();
         people.dedup();
-        let (person_count, covers_small) = (people.len() as u64, file.content.covers_small);
-        let people_index = *self.indexes_by_people.entry(people).or_insert_with(|| {
+        let (person_count, is_listed) = (people.len() as u64, call_set.get_assay() == Assay::Listed);
+        let people_index = *self.indexes_by_people.entry((people, is_listed)).or_insert_with(|| {
             self.people_files.push(PeopleFiles { person_count, ..PeopleFiles::default() });
             self.people_files.len() - 1
         });
-        if file.is_empty {
-            return self.people_files[people_index].empty_files.push((file_index, file.caller));
+        if file.kinds == RecordKinds::default() {
+            return self.empty_files.push((file_index, call_set.id));
         }
-        // A caller of small variants also writes indels of structural length, which can be a file's only records.
-        if covers_small || file.shows_structural_caller || file.caller.has_structural_key {
-            self.people_files[people_index].kinds[usize::from(covers_small)] = true;
-            self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
+        if !file.has_small_variants() && call_set.get_classes().get_types().overlaps(TypeSet::SMALL) {
+            let contigs = file.distributions.iter().map(|(key, _)| (file_index, key.clone(), person_count == 1));
+            self.structural_contigs.extend(contigs);
         }
-        if file.content.has_reference_blocks {
+        let is_gvcf = file.kinds.contains(RecordKinds::REFERENCE_BLOCK);
+        if is_gvcf {
             let is_mitochondrial = file.distributions.iter().all(|(key, _)| key.is_mitochondrial());
-            let key = file.distributions.first().filter(|_| is_mitochondrial).map(|(key, _)| key.clone());
-            self.gvcf_callers.entry(file.caller).or_insert_with(|| key.clone()).take_if(|_| key.is_none());
-            self.mitochondrial_gvcfs.extend(key.filter(|_| person_count > 0).map(|key| (file_index, key)));
+            *self.mitochondrial_flags.entry(call_set.id).or_insert(true) &= is_mitochondrial;
+            self.mitochondrial_gvcf_indexes.extend((is_mitochondrial && person_count > 0).then_some(file_index));
         }
         // Outside its reference blocks, the people of a gVCF are missing anyway.
-        if !file.content.has_reference_blocks || person_count == 0 {
+        if !is_gvcf || person_count == 0 {
             self.people_files[people_index].plain_files.push((file_index, file));
         } else if self.keeps_extents {
             for (key, mut distribution) in file.distributions {
@@ -320,7 +269,7 @@ impl CoverageResolver {
                         };
                         let groups = groups.entry((key.clone(), class, file.targets)).or_default();
                         let entry = groups.entry(people_index).or_insert_with(create_group);
-                        if file.classification.contains(RecordKinds::CLUSTERED) {
+                        if file.kinds.contains(RecordKinds::CLUSTERED) {
                             entry.clustered_record_count += total.record_count;
                         }
                         entry.group.distributions.push(total.clone());
@@ -348,25 +297,14 @@ impl CoverageResolver {
         get_length: impl Fn(&ContigKey) -> Option<u64>,
     ) -> ResolvedCoverage {
         let mut coverage = ResolvedCoverage { extents: std::mem::take(&mut self.gvcf_extents), ..Default::default() };
-        let has_file_pairs =
-            self.people_files.iter().any(|files| files.kinds[0] && (files.kinds[1] || !files.empty_files.is_empty()));
-        let all_kinds = [0, 1].map(|index| self.kinds_by_caller.values().any(|kinds| kinds[index]));
-        for files in &self.people_files {
-            for &(file_index, caller) in &files.empty_files {
-                let [covers_structural, covers_small] = self.infer_kinds(caller, files, all_kinds, has_file_pairs);
-                let has_reference_blocks = covers_small && self.is_gvcf_caller(caller);
-                let content =
-                    FileContent { covers_small, covers_structural, has_reference_blocks, ..FileContent::default() };
-                coverage.contents.insert(file_index, content);
-                if has_reference_blocks && let Some(Some(key)) = self.gvcf_callers.get(&caller) {
-                    self.mitochondrial_gvcfs.push((file_index, key.clone()));
-                }
-            }
-        }
+        let empty_files = self.empty_files.iter().filter(|(_, id)| self.mitochondrial_flags.get(id) == Some(&true));
         // With targets, such a gVCF would make its person missing on the contigs that their other files cover.
-        for (file_index, key) in std::mem::take(&mut self.mitochondrial_gvcfs) {
-            coverage.gaps.entry(file_index).or_default().insert(key, FileGaps::default());
+        for &file_index in self.mitochondrial_gvcf_indexes.iter().chain(empty_files.map(|(index, _)| index)) {
+            coverage.gaps.entry(file_index).or_default().insert(ContigKey::new("MT"), FileGaps::default());
             coverage.other_gaps.insert(file_index, FileGaps::for_whole_contig());
+        }
+        for (file_index, key, is_single_sample) in &self.structural_contigs {
+            coverage.add_gaps(*file_index, key, &FileGaps::for_missing_small_records(*is_single_sample));
         }
         let groups = self.group_files(assemblies, &mut coverage);
         coverage.partial_files = [
@@ -402,42 +340,6 @@ impl CoverageResolver {
         class_gaps.into_iter().for_each(|((index, key), gaps)| coverage.add_gaps(index, &key, &gaps));
         coverage
     }
-
-    /// Returns whether a gVCF has the signature `caller`. If no file with records has it, all small files decide.
-    fn is_gvcf_caller(&self, caller: CallerSignature) -> bool {
-        if self.gvcf_callers.is_empty() || self.kinds_by_caller.contains_key(&caller) {
-            return self.gvcf_callers.contains_key(&caller);
-        }
-        self.kinds_by_caller.iter().all(|(other, kinds)| !kinds[1] || self.gvcf_callers.contains_key(other))
-    }
-
-    /// Returns what an empty one of `files` covers, which is nothing if either kind of caller can have written it.
-    /// With `has_file_pairs`, somebody has a file of only structural variants beside a small or an empty one.
-    fn infer_kinds(
-        &self,
-        caller: CallerSignature,
-        files: &PeopleFiles,
-        all_kinds: FileKinds,
-        has_file_pairs: bool,
-    ) -> FileKinds {
-        let candidates = match (self.kinds_by_caller.get(&caller), all_kinds) {
-            // One caller writes both kinds into one file, so an empty file is like one with only small variants.
-            (Some([true, true]), _) if !has_file_pairs => [false, true],
-            (Some(&kinds), _) => kinds,
-            (None, _) if !caller.has_structural_key => [false, true],
-            (None, [true, false]) => all_kinds,
-            (None, _) => [true, true],
-        };
-        // People have a file of each kind, so their empty files are those of the kinds that they lack.
-        let lacking_kinds = files.kinds.map(|has_kind| !has_kind);
-        match candidates {
-            [true, true] if lacking_kinds == [true, true] && (files.empty_files.len() < 2 || !all_kinds[1]) => {
-                [false, false]
-            }
-            [true, true] => [lacking_kinds[0], lacking_kinds[1] && all_kinds[1]],
-            kinds => kinds,
-        }
-    }
 }
 
 /// `get_length` returns the length of a contig, if it is known.
@@ -464,113 +366,19 @@ fn find_partial_files(groups: &ContigGroups, get_length: impl Fn(&ContigKey) -> 
     files
 }
 
-impl DatasetFiles {
-    /// Sets the files' own gaps, and the types of the empty ones. `measurements` has an item for each file.
-    pub fn resolve_coverage(
-        &mut self,
-        dataset: &Dataset,
-        assembly: &Assembly,
-        measurements: &[Option<FileMeasurements>],
-    ) -> ResolvedCoverage {
-        let mut resolver = CoverageResolver::default();
-        for (index, (entry, measurements)) in self.files.iter().zip(measurements).enumerate() {
-            let Some(FileMeasurements { is_verified: true, survey, caller, .. }) = measurements else { continue };
-            let covers_small = entry.content.covers_small && survey.kinds.to_content().covers_small;
-            let distributions = survey
-                .contigs
-                .iter()
-                .filter_map(|contig| Some((contig.key.clone(), contig.survey.extract_own_distribution(covers_small)?)));
-            let mixed_distributions = survey.contigs.iter().filter_map(|contig| {
-                Some((contig.key.clone(), contig.survey.extract_mixed_distribution(covers_small)?))
-            });
-            let numbering = self.sample_numberings.get(&entry.sample_list_digest).filter(|_| entry.has_people());
-            let file = FileOutline {
-                people: (0..entry.sample_count).filter_map(|column| Some(numbering?.get_person(column))).collect(),
-                content: FileContent { covers_small, ..entry.content },
-                is_empty: survey.kinds == RecordKinds::default(),
-                targets: entry.targets,
-                caller: *caller,
-                shows_structural_caller: survey.kinds.shows_structural_caller(),
-                has_snvs: survey.contigs.iter().any(|contig| contig.survey.snv_extent.is_some()),
-                classification: survey.kinds,
-                distributions: distributions.collect(),
-                mixed_distributions: mixed_distributions.collect(),
-            };
-            resolver.add_file(index, file, |person| self.withdrawn.binary_search(&person).is_ok());
-        }
-        let human_assembly = HumanAssembly::from_name(&assembly.id);
-        let coverage = resolver.resolve_coverage(human_assembly.as_slice(), |key| assembly.get_reference_length(key));
-        coverage.contents.iter().for_each(|(&index, &content)| self.files[index].content = content);
-        for &index in BTreeSet::from_iter(coverage.gaps.keys().chain(coverage.other_gaps.keys())) {
-            let file = &self.files[index];
-            let has_targets = file.targets.is_some() || dataset.targets.is_some();
-            let keys: BTreeSet<_> = match has_targets && file.is_single_sample() {
-                true => dataset.contigs.keys().cloned().collect(),
-                false => file.contigs.iter().map(|contig| contig.key.clone()).collect(),
-            };
-            for key in keys {
-                let lists = coverage.get_gaps(index, Some(&key)).select_lists(has_targets);
-                let contig = dataset.contigs.get(&key).filter(|_| !has_targets);
-                if intersect_intervals(&lists[0], contig.map_or(&[], |contig| &contig.gaps)) != lists[0] {
-                    self.set_file_gaps(index, &key, lists);
-                }
-            }
-        }
-        coverage
-    }
-
-    /// Stores a result of [`FileGaps::select_lists`] for the file at `file_index` on contig `key`.
-    pub(crate) fn set_file_gaps(&mut self, file_index: usize, key: &ContigKey, lists: [Vec<Interval>; 4]) {
-        for (index, digest) in self.files[file_index].compute_type_gaps_keys().into_iter().enumerate() {
-            if index == 0 || lists[index] != lists[0] {
-                self.targets.entry(digest).or_default().insert(key.clone(), lists[index].clone());
-            } else if let Some(stored_lists) = self.targets.get_mut(&digest) {
-                stored_lists.remove(key);
-            }
-        }
-    }
-
-    /// Returns the own gaps of `file` on contig `key`, as [`FileGaps::select_lists`] does.
-    pub fn get_file_gaps(&self, file: &FileEntry, key: &ContigKey) -> [&[Interval]; 4] {
-        let find_list = |digest| Some(self.targets.get(&digest)?.get(key)?.as_slice());
-        let digests = (!self.targets.is_empty()).then(|| file.compute_type_gaps_keys());
-        let lists = digests.map_or([None; 4], |digests| digests.map(find_list));
-        lists.map(|list| list.or(lists[0]).unwrap_or_default())
-    }
-}
-
-impl Assembly {
-    pub fn get_reference_length(&self, key: &ContigKey) -> Option<u64> {
-        Some(self.reference.as_ref()?.contigs.get(key)?.base_count)
-    }
-
-    /// Without a reference, the ID of a human assembly gives the length.
-    pub fn get_expected_length(&self, key: &ContigKey) -> Option<u64> {
-        match self.reference {
-            Some(_) => self.get_reference_length(key),
-            None => HumanAssembly::from_name(&self.id)?.get_contig_length(key),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Returns an unclassified file of two people. Each of `contigs` has a name, an extent and a record count.
-    fn create_outline(has_snvs: bool, contigs: &[(&str, Interval, u64)]) -> FileOutline {
+    /// Returns a file of two people. Each of `contigs` has a name, an extent and a record count.
+    fn create_outline(contigs: &[(&str, Interval, u64)]) -> FileOutline {
         let create_distribution = |&(name, positions, record_count)| {
             (ContigKey::new(name), RecordDistribution { record_count, positions, clusters: vec![positions] })
         };
         FileOutline {
-            people: vec![PersonNumber(0), PersonNumber(1)],
-            content: FileContent::default(),
-            is_empty: false,
+            people: vec![0, 1],
+            kinds: RecordKinds::SMALL,
             targets: None,
-            caller: CallerSignature::default(),
-            shows_structural_caller: false,
-            has_snvs,
-            classification: RecordKinds::default(),
             distributions: contigs.iter().map(create_distribution).collect(),
             mixed_distributions: Vec::new(),
         }
@@ -579,7 +387,10 @@ mod tests {
     /// Returns whether the first of `files`, with targets, has a gap on contig `name`.
     fn has_gaps<const N: usize>(files: [FileOutline; N], name: &str) -> bool {
         let mut resolver = CoverageResolver::default();
-        files.into_iter().enumerate().for_each(|(index, file)| resolver.add_file(index, file, |_| false));
+        files
+            .into_iter()
+            .enumerate()
+            .for_each(|(index, file)| resolver.add_file(index, file, &CallSet::default(), |_| false));
         !resolver
             .resolve_coverage(&[HumanAssembly::Grch38], |_| None)
             .get_gaps(0, Some(&ContigKey::new(name)))
@@ -588,21 +399,11 @@ mod tests {
     }
 
     #[test]
-    fn unclassified_file_covers_indels_beside_a_small_indel_file() {
-        let extent = Interval::new(1, 1_000_000);
-        for (indel_count, expected) in [(50, false), (300, true)] {
-            let files =
-                [create_outline(true, &[("1", extent, 3000)]), create_outline(false, &[("2", extent, indel_count)])];
-            assert_eq!(has_gaps(files, "1"), expected, "{indel_count}");
-        }
-    }
-
-    #[test]
     fn records_of_x_have_moved_only_if_y_has_pseudoautosomal_records() {
         for (y_position, expected) in [(9_000_000, false), (600_000, true)] {
             let contigs = [("X", 600_000), ("Y", y_position)]
                 .map(|(name, position)| (name, Interval::new(position, position), 1));
-            assert_eq!(has_gaps([create_outline(true, &contigs)], "X"), expected, "{y_position}");
+            assert_eq!(has_gaps([create_outline(&contigs)], "X"), expected, "{y_position}");
         }
     }
 }

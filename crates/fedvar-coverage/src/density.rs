@@ -11,7 +11,7 @@ use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
 use fedvar_genome::survey::PositionSample;
 use serde::{Deserialize, Serialize};
 
-use crate::dataset::Targets;
+use crate::Targets;
 
 /// One person's genome has a variant in about 700 bases, and an exome one in 30,000 or more.
 const MAX_MEAN_DISTANCE: u64 = 3000;
@@ -115,7 +115,7 @@ pub struct CoverageFindings {
 pub enum CoverageError {
     #[error(
         "{subject} seems to be a panel or an exome, because {fault}; set targets_path (--targets), or whole_genome \
-         (--whole-genome) if it covers whole genomes"
+         (--whole-genome) if it covers whole genomes, or assay to listed (--assay listed) for an array"
     )]
     MissingTargets { subject: String, fault: DensityFault },
     #[error(

@@ -1,51 +1,17 @@
 //! The surveys of files and datasets, and the checks that registration and `fedvar summarize` both make on them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
 
 use fedvar_genome::assembly::find_other_assembly;
 use fedvar_genome::breakend_link::remove_paired_links;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
-use fedvar_genome::interval::Interval;
-use fedvar_genome::record_statistics::classify_file;
+use fedvar_genome::genotype_sample::GenotypeSample;
+use fedvar_genome::record_statistics::{classify_file, sample_genotypes};
 use fedvar_genome::survey::{
     ContigDetails, ContigSurvey, MAX_SAMPLED_POSITION_COUNT, MIN_COMPARED_COUNT, PositionSample, ReferenceComparison,
 };
 use serde::{Deserialize, Serialize};
-
-use crate::inspection::{FileDefinition, NameHash, hash_person_name};
-
-/// Files with more samples are a cohort's, whose names are not a caller's defaults.
-const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
-/// Two such files can be two callers' results for the same people.
-const MIN_AMBIGUOUS_FILE_COUNT: usize = 3;
-/// Names that callers and pedigrees give to different people, in lower case, upper case or with a capital.
-const DEFAULT_SAMPLE_NAMES: [&str; 18] = [
-    "sample",
-    "sample1",
-    "sample_1",
-    "sample-1",
-    "sample_01",
-    "sample_name",
-    "samplename",
-    "patient",
-    "default",
-    "unknown",
-    "unnamedsample",
-    "normal",
-    "tumor",
-    "tumour",
-    "proband",
-    "child",
-    "father",
-    "mother",
-];
-
-static DEFAULT_NAME_HASHES: LazyLock<BTreeSet<NameHash>> = LazyLock::new(|| {
-    let list_spellings = |name: &str| [name.to_owned(), name.to_uppercase(), name[..1].to_uppercase() + &name[1..]];
-    DEFAULT_SAMPLE_NAMES.into_iter().flat_map(list_spellings).map(|name| hash_person_name(&name)).collect()
-});
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SurveyError {
@@ -58,12 +24,6 @@ pub enum SurveyError {
         "the header declares contig {key} with length {length}, which belongs to {other_name} and not to the dataset's assembly"
     )]
     OtherLength { key: ContigKey, length: u64, other_name: &'static str },
-    #[error(
-        "files {:?}, {:?} and {:?} have the same sample names and overlapping records, so they would count as the same \
-         people; set `person` or `sample_prefix` for each file, to equal values where they are the same people",
-        paths[0], paths[1], paths[2]
-    )]
-    AmbiguousNames { paths: Vec<String> },
 }
 
 /// A contig with at least one record.
@@ -146,6 +106,9 @@ pub struct FileSurvey {
     pub ignored_contigs: Vec<String>,
     /// Over all records of the file.
     pub kinds: RecordKinds,
+    /// Empty in a stored survey.
+    #[serde(default)]
+    pub genotypes: GenotypeSample,
 }
 
 impl FileSurvey {
@@ -158,6 +121,7 @@ impl FileSurvey {
     ) -> Result<Self, SurveyError> {
         let (mut file, nuclear_count) = (Self::default(), check_nuclear_contigs(&contigs)?);
         file.kinds = classify_file(contigs.iter().map(|contig| &contig.survey));
+        file.genotypes = sample_genotypes(contigs.iter().map(|contig| (&contig.key, &contig.survey)));
         for mut contig in contigs {
             contig.survey.statistics = None;
             let (key, survey, mut fits_reference) = (&contig.key, &contig.survey, contig.fits_reference());
@@ -208,61 +172,5 @@ impl DatasetSurvey {
             let sample = if has_own_targets { PositionSample::default() } else { survey.sample.clone() };
             total.merge(&ContigSurvey { sample, details: None, ..survey.clone() });
         }
-    }
-}
-
-/// By contig, the extent of each file's SNVs and the index of its path.
-type SnvExtents = BTreeMap<ContigKey, Vec<(Interval, usize)>>;
-
-/// Finds files of different people whose samples have a caller's default names, such as `SAMPLE` or `TUMOR`.
-#[derive(Default)]
-pub struct SampleNameChecker {
-    paths: Vec<String>,
-    /// By the sorted people of the files, or by one default name.
-    extents: BTreeMap<Vec<NameHash>, SnvExtents>,
-}
-
-impl SampleNameChecker {
-    /// `people` has the person of each column, and is empty for a file that is read as sites-only.
-    pub fn add_file(&mut self, definition: &FileDefinition, people: &[NameHash], file: &FileSurvey) {
-        let is_labeled = definition.person.is_some() || definition.sample_prefix.is_some();
-        if is_labeled || !(1..=MAX_AMBIGUOUS_SAMPLE_COUNT).contains(&people.len()) {
-            return;
-        }
-        let mut people = people.to_vec();
-        people.sort_unstable();
-        let default_names = people.iter().filter(|name| DEFAULT_NAME_HASHES.contains(*name));
-        for (names, is_default) in default_names.map(|&name| (vec![name], true)).chain([(people.clone(), false)]) {
-            let extents = self.extents.entry(names).or_default();
-            for SurveyedContig { key, survey, .. } in &file.contigs {
-                // Structural calls are too sparse to overlap, and are not sharded within a contig.
-                let extent = if is_default && !file.kinds.to_content().covers_small {
-                    Some(Interval::WHOLE_CONTIG)
-                } else {
-                    survey.snv_extent
-                };
-                extents.entry(key.clone()).or_default().extend(extent.map(|extent| (extent, self.paths.len())));
-            }
-        }
-        self.paths.push(definition.path.clone());
-    }
-
-    pub fn check_names(self) -> Result<(), SurveyError> {
-        for mut extents in self.extents.into_values().flat_map(BTreeMap::into_values) {
-            extents.sort_unstable();
-            let (mut file_indexes, mut end) = (BTreeSet::new(), 0);
-            for (extent, file_index) in extents {
-                if extent.start > end {
-                    file_indexes.clear();
-                }
-                end = end.max(extent.end);
-                file_indexes.insert(file_index);
-                if file_indexes.len() == MIN_AMBIGUOUS_FILE_COUNT {
-                    let paths = file_indexes.into_iter().map(|index| self.paths[index].clone()).collect();
-                    return Err(SurveyError::AmbiguousNames { paths });
-                }
-            }
-        }
-        Ok(())
     }
 }

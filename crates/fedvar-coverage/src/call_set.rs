@@ -1,0 +1,177 @@
+//! A call set: the files of one pipeline, which cover the same classes of variant.
+
+use std::fmt;
+use std::str::FromStr;
+
+use fedvar_genome::coverage::{FileContent, RecordKinds};
+use fedvar_genome::coverage_class::{ClassSet, CoverageClass};
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use serde::{Deserialize, Serialize};
+
+/// A hash of [`CallSet::name`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CallSetId(u64);
+
+impl CallSetId {
+    pub fn new(name: &str) -> Self {
+        Self(u64::from_le_bytes(
+            *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a digest has 32 bytes"),
+        ))
+    }
+}
+
+/// What it means that a file does not call a variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Assay {
+    /// A variant without a line was examined, and `./.` is a missing call.
+    #[default]
+    Sequenced,
+    /// Only the alleles with a line were examined, as by an array.
+    Listed,
+    /// As `Sequenced`, but `./.` stands for a file without a line, as after `bcftools merge`.
+    Merged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("assay must be sequenced, listed or merged")]
+pub struct UnknownAssay;
+
+impl FromStr for Assay {
+    type Err = UnknownAssay;
+
+    fn from_str(text: &str) -> Result<Self, UnknownAssay> {
+        let mut assays = [Self::Sequenced, Self::Listed, Self::Merged].into_iter();
+        assays.find(|assay| assay.to_string().eq_ignore_ascii_case(text)).ok_or(UnknownAssay)
+    }
+}
+
+impl fmt::Display for Assay {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(["sequenced", "listed", "merged"][*self as usize])
+    }
+}
+
+/// The profile of a call set. Datasets and their summaries store it by field name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CallSet {
+    pub id: CallSetId,
+    pub name: String,
+    pub file_count: u32,
+    /// The classes that its files show, or have shown.
+    pub inferred_classes: ClassSet,
+    pub declared_classes: ClassSet,
+    pub has_reference_blocks: bool,
+    /// A file shows an array, imputation or a repeat genotyper.
+    pub shows_listed_assay: bool,
+    pub declared_assay: Option<Assay>,
+    /// A file has a line of a variant that one of its people does not carry.
+    pub has_reference_calls: bool,
+    /// A file of several people has missing calls, and no reference call.
+    pub shows_merged_assay: bool,
+    /// The lowest hashes of its files' identities, in ascending order.
+    pub(crate) file_hashes: Vec<u32>,
+}
+
+impl CallSet {
+    pub fn get_classes(&self) -> ClassSet {
+        self.inferred_classes.union(self.declared_classes)
+    }
+
+    pub fn get_assay(&self) -> Assay {
+        self.declared_assay.unwrap_or(if self.shows_listed_assay { Assay::Listed } else { Assay::Sequenced })
+    }
+
+    /// Returns whether its missing calls can stand for reference calls, and no declaration decides that.
+    pub fn may_be_merged(&self) -> bool {
+        self.shows_merged_assay && !self.shows_listed_assay && self.declared_assay.is_none()
+    }
+
+    /// Applies the settings of its dataset. The manifest's assay precedes `assay`, and merged arrays stay arrays.
+    pub fn apply_settings(&mut self, assay: Option<Assay>, declared_classes: ClassSet) {
+        let applies = |&assay: &Assay| assay != Assay::Merged || !self.shows_listed_assay;
+        (self.declared_assay, self.declared_classes) =
+            (self.declared_assay.or(assay.filter(applies)), declared_classes);
+    }
+
+    /// Keeps the classes that the call set had among `previous_call_sets`, although the files that showed them are gone.
+    ///
+    /// That needs an unchanged file, because files that were all written again can have been filtered by type.
+    pub fn inherit_classes(&mut self, previous_call_sets: &[Self]) {
+        for previous in previous_call_sets.iter().filter(|previous| previous.id == self.id) {
+            let has_unchanged_file = previous.file_hashes.iter().any(|hash| self.file_hashes.contains(hash));
+            if has_unchanged_file && (self.has_reference_blocks || !previous.has_reference_blocks) {
+                self.inferred_classes = self.inferred_classes.union(previous.inferred_classes);
+            }
+        }
+    }
+
+    /// Returns the content of one of its files, whose records have `kinds`. The person of an empty gVCF is missing.
+    pub fn derive_content(&self, kinds: RecordKinds) -> FileContent {
+        let mut content = kinds.to_content();
+        content.has_reference_blocks |= self.has_reference_blocks && kinds == RecordKinds::default();
+        content
+    }
+}
+
+/// The variants for which one file was examined, wherever it has coverage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileScope {
+    /// It covers every variant of these types.
+    pub types: TypeSet,
+    /// It covers the variants of these types that it has a line of.
+    pub listed_types: TypeSet,
+    /// See [`Assay::Merged`].
+    pub is_merged: bool,
+}
+
+impl FileScope {
+    /// `id` is that of one of `call_sets`, or `None` in data of fedvar 0.3. `variant_types` are the dataset's.
+    pub fn new(
+        call_sets: &[CallSet],
+        variant_types: Option<TypeSet>,
+        id: Option<CallSetId>,
+        content: FileContent,
+    ) -> Self {
+        let empty_scope = Self { types: TypeSet::NONE, listed_types: TypeSet::NONE, is_merged: false };
+        let Some(id) = id else {
+            return Self { types: select_version_0_3_types(variant_types, content), ..empty_scope };
+        };
+        let Some(call_set) = call_sets.iter().find(|call_set| call_set.id == id) else { return empty_scope };
+        let classes = call_set.get_classes();
+        let select_types = |classes: ClassSet| classes.get_types().intersect(variant_types.unwrap_or(TypeSet::ALL));
+        let types = select_types(classes);
+        // Files that list only their carriers' alleles would give each allele the frequency 1.
+        let lists_noncarriers = call_set.has_reference_calls && !classes.contains(CoverageClass::Repeat);
+        match call_set.get_assay() {
+            Assay::Listed if lists_noncarriers => Self { listed_types: types, ..empty_scope },
+            Assay::Listed => empty_scope,
+            assay => {
+                // Files that were split by type can all list a few variants of the other small class.
+                let other_classes: ClassSet =
+                    ClassSet::SMALL.iter().filter(|&class| !classes.contains(class)).collect();
+                let is_listed = lists_noncarriers && other_classes != ClassSet::SMALL;
+                let listed_types = if is_listed { select_types(other_classes) } else { TypeSet::NONE };
+                Self { types, listed_types, is_merged: assay == Assay::Merged }
+            }
+        }
+    }
+}
+
+/// Keeps the counts of the data that fedvar 0.3 registered or summarized, in which declared types can add coverage.
+fn select_version_0_3_types(variant_types: Option<TypeSet>, content: FileContent) -> TypeSet {
+    use VariantClass::*;
+    let select_if = |condition, types| if condition { types } else { TypeSet::NONE };
+    let Some(types) = variant_types else {
+        return select_if(content.covers_small, TypeSet::SMALL)
+            .union(select_if(content.covers_structural, TypeSet::STRUCTURAL));
+    };
+    let is_other_caller = match content.covers_structural {
+        true => types.overlaps(TypeSet::from_iter([Duplication, Inversion, Breakend])),
+        false => content.has_blocks(),
+    };
+    match types.contains(Snv.into()) && !content.covers_small && is_other_caller {
+        true => types.intersect(TypeSet::STRUCTURAL),
+        false => types,
+    }
+}
