@@ -15,7 +15,10 @@ def get_counts(federation, target):
 
 def test_array_covers_only_its_alleles(federation):
     genotypes = {"A": "0/1", "B": "0/0", "C": "./."}
-    names = [federation.write_vcf(name, name, [format_snv(100, genotypes[name])], ARRAY_HEADER) for name in genotypes]
+    names = [
+        federation.write_vcf(name, name, [format_snv(100, genotypes[name]), format_snv(900)], ARRAY_HEADER)
+        for name in genotypes
+    ]
     for source in write_sources(federation, names):
         process = register_source(federation, source, whole_genome=False)
         assert "3 files, listed; covers substitution, short_indel" in process.stderr

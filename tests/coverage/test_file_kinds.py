@@ -88,7 +88,11 @@ def test_person_of_a_gvcf_without_records_is_missing(federation, has_equal_heade
     records = ["chr1 400 . A <NON_REF> . . END=600 GT:DP 0/0:0", format_snv(601)]
     names = [federation.write_vcf("P0", "P0", records, header)]
     names.append(federation.write_vcf("P1", "P1", [], header[: 1 + has_equal_header]))
-    check_counts(federation, names, {"chr1:500:A:G": ("inconclusive", 0, 2, 0), "chr1:601:A:G": ("present", 1, 1, 0)})
+    # With another header, the file is a call set that nothing decides.
+    count = int(has_equal_header)
+    check_counts(
+        federation, names, {"chr1:500:A:G": ("inconclusive", 0, 1 + count, 0), "chr1:601:A:G": ("present", 1, count, 0)}
+    )
 
 
 def test_mitochondrial_gvcf_covers_no_other_contig(federation):
@@ -183,8 +187,8 @@ def test_person_of_an_uncalled_segment_is_missing(federation, fields):
 def test_person_of_a_short_uncalled_segment_beside_snvs_is_missing(federation):
     records = [format_snv(100), "chr1 5000 . A . . PASS SVTYPE=DEL;END=5300 GT ./."]
     expected = {"chr1:5000:A:<DEL>": ("inconclusive", 0, 1, 0), "chr1:600:A:G": ("absent", 0, 0, 1)}
-    names = [federation.write_vcf("P0", "P0", records)]
-    check_counts(federation, names, expected, "--variant-types", "SNV,INDEL,DEL,DUP")
+    names = [federation.write_vcf("P0", "P0", [*records, "chr1 70000 . N <DUP> . . END=80000 GT 0/1"])]
+    check_counts(federation, names, expected)
 
 
 @pytest.mark.parametrize("parameters", ["start=0&end=9000&variantMinLength=10", "start=4990,5010&end=5010,5030"])

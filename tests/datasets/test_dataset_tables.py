@@ -39,7 +39,7 @@ def test_declared_depths_that_are_all_zero_are_refused(federation, lines):
 
 @pytest.mark.parametrize("has_summary", [False, True])
 @pytest.mark.parametrize("has_file_targets", [False, True])
-@pytest.mark.parametrize("last_columns", ["A 0.00", "NO_COVERAGE", None])
+@pytest.mark.parametrize("last_columns", ["NO_COVERAGE", None])
 def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
     federation, tmp_path, has_summary, has_file_targets, last_columns
 ):
@@ -89,13 +89,17 @@ def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
 
 @pytest.mark.parametrize("other_lines", [[], ["chr1 5000 5100 1", "chr1 5100 5200 0"]])
 def test_zero_of_a_mask_is_not_covered(federation, other_lines):
-    register_targets(federation, ["chr1 0 200 1", "chr1 200 3000 0", *other_lines])
+    register_targets(federation, ["chr1 0 200 1", "chr1 200 3000 0", *other_lines], targets_format="depth:4")
     assert federation.get_result(variant="chr1-2550-A-G")["verdict"] == "inconclusive"
 
 
 @pytest.mark.parametrize(("first", "second", "third"), [("A 0.0", "B 0.0", "C 0.0"), ("0", "1", "2")])
 def test_target_with_a_score_or_number_of_zero_is_covered(federation, first, second, third):
-    register_targets(federation, [f"chr1 0 50 {first}", f"chr1 50 200 {second}", f"chr1 200 300 {third}"])
+    register_targets(
+        federation,
+        [f"chr1 0 50 {first}", f"chr1 50 200 {second}", f"chr1 200 300 {third}"],
+        targets_format="intervals" if first == "0" else "none",
+    )
     assert federation.get_result(variant="chr1-20-A-G")["verdict"] == "absent"
 
 

@@ -74,7 +74,7 @@ def test_repeat_genotyper_covers_no_deletion(federation, site):
 )
 def test_mate_without_a_record_is_inconclusive(federation, site):
     """The dataset has no record on the mate's contig, which another dataset covers."""
-    records = [format_snv(100, contig="chr9"), "chr9 15000 . A <DEL> . PASS END=16000 GT 0/1"]
+    records = [format_snv(100, contig="chr9"), "chr9 15000 . A <INV> . PASS END=16000 GT 0/1"]
     federation.add_dataset(federation.write_vcf("other", "P", records), dataset_id="other")
     names = [federation.write_vcf("cohort", "A B", [f"chr22 8000 . A {site} GT 0/1 0/0"])]
     expected = dict.fromkeys(["chr9:500-1500", "chr9:900:C:<BND>", "chr9:300:C:<INV> END=850"], "inconclusive")
@@ -292,10 +292,10 @@ def test_repeat_allele_with_off_target_carriers_has_no_frequency(federation, all
         assert federation.get_result(variant="chr1:9000:A:<DEL>")["carrier_frequency"] == 1
 
 
-def test_repeat_allele_of_a_declared_type_has_a_frequency(federation):
+def test_repeat_allele_of_a_sequenced_assay_has_a_frequency(federation):
     names = [federation.write_vcf("A", "A", ["chr1 1000 . A <STR20> . PASS END=1030;REPID=HTT GT 0/1"])]
     names.append(federation.write_vcf("B", "B", ["chr1 1000 . A . . PASS END=1030;REPID=HTT GT 0/0"]))
-    federation.add_dataset(*names, "--variant-types", "SV")
+    federation.add_dataset(*names, "--assay", "sequenced")
     assert federation.get_result(variant="chr1:1000:A:<STR20>")["carrier_frequency"] == 0.5
 
 

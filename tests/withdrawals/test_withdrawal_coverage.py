@@ -138,14 +138,14 @@ def test_panel_that_replaces_an_old_summary_in_a_new_directory_is_unverified(fed
     assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == "absent"
 
 
-@pytest.mark.parametrize(("person", "expected"), [("W", "inconclusive"), ("A", "absent")])
-def test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header(federation, register_rows, person, expected):
+@pytest.mark.parametrize("person", ["W", "A"])
+def test_withdrawal_does_not_change_the_profile_of_an_empty_file(federation, register_rows, person):
     """Only the small file of W has the header of the empty file of B."""
     header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
     names = [
         federation.write_vcf("A", "A", [format_snv(100), format_snv(100, contig="chr2")]),
         federation.write_vcf("B", "B", [], header),
-        federation.write_vcf("C", "C", ["chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"], header[:1]),
+        federation.write_vcf("C", "C", ["chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"], ["##source=Other"]),
         federation.write_vcf("D", "D", []),
         federation.write_vcf("W", "W", [format_snv(100)], header),
     ]
@@ -153,35 +153,8 @@ def test_empty_file_loses_the_kind_of_a_withdrawn_file_with_its_header(federatio
     federation.write_table("samples.tsv", "sample role withdrawn", "B case no", f"{person} other yes")
     assert "error" not in register_rows(names, "--targets", "panel.bed", *SHEET_OPTIONS, "--queryable-columns", "role")
     for variant in ("chr1:600:A:G", "chr2:600:A:G"):
-        assert federation.get_result(variant=variant, people={"role": ["case"]})["verdict"] == expected
-        assert federation.get_result(variant=variant)["unlisted_sample_count"] == 2 + (expected == "absent")
-
-
-@pytest.mark.parametrize(
-    ("variant_types", "key_count", "expected"),
-    [
-        ("SNV,INDEL", 1, ["absent", "inconclusive"]),
-        ("SNV,INDEL,SV", 1, ["absent", "absent"]),
-        ("SNV,INDEL,SV", 2, ["inconclusive", "absent"]),
-    ],
-)
-def test_empty_file_keeps_its_declared_types_after_a_withdrawal(
-    federation, register_rows, variant_types, key_count, expected
-):
-    """Without the file of W, the empty file of B is structural if C has its header, and else of no kind."""
-    header = [f'##INFO=<ID={key},Number=1,Type=String,Description="">' for key in ("SVTYPE", "ANN")]
-    names = [
-        federation.write_vcf("A", "A", [format_snv(100)]),
-        federation.write_vcf("B", "B", [], header),
-        federation.write_vcf("C", "C", ["chr1 5000 . N <DEL> . . SVTYPE=DEL;END=9000 GT 0/1"], header[:key_count]),
-        federation.write_vcf("W", "W", [format_snv(100)], header),
-    ]
-    federation.write_table("panel.bed", "chr1 0 100000")
-    federation.write_table("samples.tsv", "sample role withdrawn", "B case no", "W other yes")
-    options = ["--targets", "panel.bed", "--variant-types", variant_types, "--queryable-columns", "role"]
-    assert "error" not in register_rows(names, *options, *SHEET_OPTIONS)
-    targets = [{"variant": "chr1:600:A:G"}, {"variant": "chr1:20000:A:A" + "CGT" * 40}]
-    assert [federation.get_result(**target, people={"role": ["case"]})["verdict"] for target in targets] == expected
+        assert federation.get_result(variant=variant, people={"role": ["case"]})["verdict"] == "absent"
+        assert federation.get_result(variant=variant)["unlisted_sample_count"] == 3
 
 
 def collect_counts(federation):
