@@ -3,6 +3,7 @@
 use fedvar_evidence::{Evidence, HitCounts, Reason, Reasons, Witnesses};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::Relation;
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +157,8 @@ pub struct RegionAnswer {
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
+    /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
+    pub possible_intervals: Vec<(PossibleInterval, u32)>,
     /// The blocks held [`crate::Evaluator::select_left_margin`]. It stays on the worker.
     #[serde(skip)]
     pub has_left_margin: bool,
@@ -186,6 +189,7 @@ impl RegionAnswer {
         self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
         self.rows.append(&other.rows);
         self.cluster_tile_indexes.extend(other.cluster_tile_indexes);
+        self.possible_intervals.extend(other.possible_intervals);
         self.saturated_intervals.extend(other.saturated_intervals);
         self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);

@@ -1,6 +1,5 @@
 //! Answers a lookup from a list of variants without their counts, where that suffices.
 
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -134,7 +133,13 @@ impl Evaluator<'_> {
         let (mut last_end, mut has_uncalled_line) = (0, false);
         for ListedKey { variant, attributes, bits, .. } in keys {
             let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
-            if bits == 0 || is_junction(key.alternate) {
+            if key
+                .get_possible_interval(self.options.pass_only)
+                .is_some_and(|possible| matcher.relates_possible(&possible))
+            {
+                return None;
+            }
+            if bits == 0 || key.is_possible() {
                 continue;
             }
             let is_related = matcher.relate(self.contig, variant, *attributes).is_some();

@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::VariantClass;
 
-use super::{Evaluator, RowCounter, select_blocks, visit_rows};
+use super::{Evaluator, RowCounter, select_blocks, visit_all_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::count_baseline;
 use crate::block::{Block, Row};
@@ -44,7 +43,7 @@ impl Evaluator<'_> {
             return Ok(None);
         }
         let (start, mut next_position) = (first.interval.start, block.interval.end + 1);
-        visit_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
+        visit_all_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
             next_position = row.key.span.start;
             Ok(ControlFlow::Break(()))
         })?;
@@ -73,8 +72,14 @@ impl Evaluator<'_> {
         let mut has_withdrawn_evidence = false;
         let (mut invariant_rows, mut last_end) =
             (Vec::new(), if lookup.is_spelled_structural() { 0 } else { span.end });
-        visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
-            if row.key.is_invariant() || is_junction(row.key.alternate) {
+        visit_all_rows(blocks, Selection::overlapping(lookup.interval), |row| {
+            if row.key.is_possible() {
+                if !is_mate_search && self.is_possible_match(&matcher, &row, blocks)? {
+                    result.reasons |= Reason::RelatedVariants;
+                }
+                return Ok(ControlFlow::Continue(()));
+            }
+            if row.key.is_invariant() {
                 let has_first_base = row.key.span.contains(Interval::new(span.start, span.start));
                 invariant_rows.extend((row.key.is_invariant() && has_first_base).then_some(row));
                 return Ok(ControlFlow::Continue(()));

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::{Interval, complement, merge_intervals};
 use fedvar_genome::variant_type::TypeSet;
 
@@ -52,7 +51,7 @@ impl Evaluator<'_> {
             self.find_possible_variants(selection, selected_blocks, answer)?;
             self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
-        Ok(())
+        self.add_possible_rows(selection, selected_blocks, answer)
     }
 
     /// Adds stored totals, which apply without groups if [`crate::EvaluationOptions::keeps_every_variant`].
@@ -342,11 +341,8 @@ impl Evaluator<'_> {
         let (evidence, mut decoder) = (&mut answer.evidence, SetDecoder::default());
         visit_rows(blocks, selection, |row| {
             let is_kept = self.options.keeps_variant(&row.key);
-            let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
-            let may_exist = match is_junction(row.key.alternate) {
-                true => (is_kept || is_related) && self.has_junction_carrier(&row, &mut decoder)?,
-                false => is_related && self.count_row(&row, &mut decoder)?.counts.exists(),
-            };
+            let is_related = !is_kept && self.options.may_keep_variant(&row.key);
+            let may_exist = is_related && self.count_row(&row, &mut decoder)?.counts.exists();
             if may_exist || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)? {
                 evidence.reasons |= Reason::RelatedVariants;
                 return Ok(ControlFlow::Break(()));
@@ -409,8 +405,7 @@ impl Evaluator<'_> {
         let mut decoder = SetDecoder::default();
         visit_rows(blocks, selection, |row| {
             let (key, mut is_called) = (&row.key, false);
-            // The reference calls on a junction's line only mark who lacks its breakend.
-            if !self.options.keeps_variant(key) || is_junction(key.alternate) || key.is_spanning_deletion() {
+            if !self.options.keeps_variant(key) || key.is_spanning_deletion() {
                 return Ok(ControlFlow::Continue(()));
             }
             for group in self.list_groups() {

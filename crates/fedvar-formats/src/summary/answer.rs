@@ -10,7 +10,7 @@ use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
     Operation, PersonSpan, RegionAnswer, Row, RowKey, Selection, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals,
-    visit_rows,
+    visit_all_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
@@ -137,7 +137,7 @@ impl<'a> LoadedPlan<'a> {
                 let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
                 // A line without an ALT applies to every base of its REF, even if it starts before `min_position`.
                 let min_position = if selection == plan.selections[0] { 0 } else { selection.min_position };
-                visit_rows(blocks, Selection { min_position, ..selection }, |row| {
+                visit_all_rows(blocks, Selection { min_position, ..selection }, |row| {
                     if row.key.is_invariant() || selection.selects(row.key.get_certain_interval()) {
                         lines.push(StoredLine { row, file, decoder: &decoder });
                     }

@@ -97,12 +97,11 @@ impl TestDataset {
         {
             let spans = records.outlines.iter().map(|outline| outline.span);
             left_margin = left_margin.max(file.index.measure_left_margin(decoder.contig_number, range, spans).unwrap());
-            let junction_lengths =
-                records.outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
-            left_margin = junction_lengths.fold(left_margin, u64::max);
-            let extensions = records.outlines.iter().map(|outline| outline.row_end.saturating_sub(outline.span.end));
+            let extensions =
+                records.outlines.iter().map(|outline| outline.row_extent.end.saturating_sub(outline.span.end));
             extension = extensions.fold(extension, u64::max);
-            right_margin = right_margin.max(records.statistics.max_left_shift);
+            let shifts = records.outlines.iter().map(|outline| outline.span.start - outline.row_extent.start);
+            right_margin = shifts.fold(right_margin, u64::max);
         }
         (left_margin + extension, right_margin)
     }

@@ -1,13 +1,10 @@
 //! What every source needs to answer the parts of one task.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, Group};
-use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{Lookup, Operation, TaskAnswer, TaskError};
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -89,29 +86,6 @@ impl TaskContext {
             groups: self.groups.as_deref(),
             options: &self.options,
         }
-    }
-
-    /// Replaces all options but `pass_only` by a filter with the given conditions.
-    pub fn replace_filter(
-        self,
-        variant_types: TypeSet,
-        lengths: RangeInclusive<u64>,
-        positions: RangeInclusive<u64>,
-    ) -> Self {
-        let ends = 0..=u64::MAX;
-        let filter = VariantFilter {
-            variant_types,
-            lengths,
-            positions,
-            ends,
-            region_start: 0,
-            reference: None,
-            alternate: None,
-            overlap: None,
-        };
-        let pass_only = self.options.pass_only;
-        let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
-        Self { options: options.into(), right_margin: 0, ..self }
     }
 
     /// Returns whether the task asks about every person and every variant, so that it can use shared totals.

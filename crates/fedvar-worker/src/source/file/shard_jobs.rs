@@ -157,7 +157,7 @@ fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellB
         let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
         let answer = match context.is_unrestricted() {
             true => shared_answers
-                .entry((operation.clone(), context.options.pass_only))
+                .entry((operation.clone(), context.options.pass_only, context.options.lists_possible_intervals))
                 .or_insert_with(compute_answer)
                 .clone(),
             false => compute_answer(),
