@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
+use crate::person_directory::PersonDirectory;
 use crate::request_order::RequestArrival;
 use crate::{Digest, Name};
 use fedvar_genome::breakend_link::BreakendLink;
@@ -95,6 +96,9 @@ pub struct Dataset {
     /// The people whom the sample sheet withdraws.
     #[serde(default)]
     pub withdrawn_count: u32,
+    /// The summary holds a withdrawn person's file without genotypes, whose records it cannot tell from the others.
+    #[serde(default)]
+    pub has_withdrawn_owner: bool,
     /// The size of the files that this registration read whole.
     #[serde(default)]
     pub scanned_size: u64,
@@ -223,6 +227,9 @@ pub struct DatasetFiles {
     /// What the next registration needs to skip unchanged files and to count its changes. Workers do not get it.
     #[serde(default)]
     pub registration_record: Bytes,
+    /// `None` if version 0.3 registered the dataset. Workers do not get it.
+    #[serde(default)]
+    pub person_directory: Option<PersonDirectory>,
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default)]
     pub arrival: Option<RequestArrival>,

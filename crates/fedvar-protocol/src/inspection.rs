@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_people::withdrawal::AGGREGATE_OWNER;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
@@ -57,7 +58,8 @@ impl FileDefinition {
 
     /// Returns the [`hash_person_name`] of `person`, who owns the file even if it has no sample column.
     pub fn identify_owner(&self) -> Option<NameHash> {
-        self.person.as_ref().map(|person| self.identify_person(person))
+        let owner = self.person.as_ref().filter(|person| !person.trim().eq_ignore_ascii_case(AGGREGATE_OWNER));
+        owner.map(|person| self.identify_person(person))
     }
 }
 

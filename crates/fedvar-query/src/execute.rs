@@ -145,8 +145,9 @@ pub(crate) async fn execute_plan(
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
     mut state: RunState<'_>,
-    failures: SiteFailures,
+    mut failures: SiteFailures,
 ) -> Result<Answer, ExecutionError> {
+    failures.extend(iter_suspended_sites(&progress.plan));
     let mut earlier_run = FrequencyRun { failures, ..FrequencyRun::default() };
     let Some(frequency_plan) = &progress.plan.frequency_plan else {
         return run_own_tasks(progress, directory, context, permit, sink, &mut state, earlier_run).await;
@@ -172,6 +173,18 @@ pub(crate) async fn execute_plan(
         sink.restart();
         earlier_run = FrequencyRun { common_variants: Vec::new(), failures, has_read_site: answer.has_read_site };
     }
+}
+
+/// Returns a failure for each queried summary that holds records of a withdrawn person which no mask can remove.
+fn iter_suspended_sites(plan: &Plan) -> impl Iterator<Item = (usize, String)> {
+    let datasets =
+        plan.datasets.iter().filter(|planned| planned.dataset.has_withdrawn_owner && !planned.tasks.is_empty());
+    datasets.map(|planned| {
+        (
+            planned.site_index,
+            format!("the summary of dataset {} must be updated after a withdrawal", planned.dataset.id),
+        )
+    })
 }
 
 /// Returns a context in which the sites have at least half of their time, however long the ledger has stalled.

@@ -181,11 +181,7 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
         lines
             .push(format!("Ignored {count} contigs that the reference lacks or contradicts: {}", names.escape_debug()));
     }
-    if !dataset.is_verified && dataset.summary_path.is_some() {
-        lines.push(
-            "A file seems to be a panel or an exome, so answers name the dataset in unverified_datasets, and are never \
-             \"absent\". Register it again with --targets or --whole-genome.".into());
-    } else if !dataset.is_verified {
+    if !dataset.is_verified {
         lines.push("Not every file was read whole, so answers name the dataset in unverified_datasets.".into());
     }
     if let Some(cost) = dataset.cost.filter(|_| dataset.summary_path.is_none()) {

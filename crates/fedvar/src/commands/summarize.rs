@@ -124,7 +124,6 @@ fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
         HumanCount(outcome.file_count as u64),
         HumanCount(outcome.read_file_count as u64),
     );
-    outcome.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}."));
     if !outcome.is_new_version {
         println!("{} is up to date.", outcome.version_path.display());
         return Ok(());
