@@ -24,4 +24,5 @@ another caller (absent-50). An empty file's kind changed with a withdrawal, so w
 ## Mistakes
 
 A type bit for repeats made "every structural type" false for the filter `SV`, and failed `svlen-without-end`. A call set of only SNVs first lost the
-frequency of its one indel; it now covers the lines that it has of the other small class.
+frequency of its one indel; covering all its
+lines of the other class then let a withdrawn person's reference call decide a frequency. The rule for files that were split by type decides it again.

@@ -121,6 +121,8 @@ pub struct FileScope {
     pub types: TypeSet,
     /// It covers the variants of these types that it has a line of.
     pub listed_types: TypeSet,
+    /// The small class that its call set lacks, because it was split by type. It can still have a few such calls.
+    pub split_types: TypeSet,
     /// See [`Assay::Merged`].
     pub is_merged: bool,
 }
@@ -133,7 +135,8 @@ impl FileScope {
         id: Option<CallSetId>,
         content: FileContent,
     ) -> Self {
-        let empty_scope = Self { types: TypeSet::NONE, listed_types: TypeSet::NONE, is_merged: false };
+        let empty_scope =
+            Self { types: TypeSet::NONE, listed_types: TypeSet::NONE, split_types: TypeSet::NONE, is_merged: false };
         let Some(id) = id else {
             return Self { types: select_version_0_3_types(variant_types, content), ..empty_scope };
         };
@@ -147,12 +150,11 @@ impl FileScope {
             Assay::Listed if lists_noncarriers => Self { listed_types: types, ..empty_scope },
             Assay::Listed => empty_scope,
             assay => {
-                // Files that were split by type can all list a few variants of the other small class.
                 let other_classes: ClassSet =
                     ClassSet::SMALL.iter().filter(|&class| !classes.contains(class)).collect();
-                let is_listed = lists_noncarriers && other_classes != ClassSet::SMALL;
-                let listed_types = if is_listed { select_types(other_classes) } else { TypeSet::NONE };
-                Self { types, listed_types, is_merged: assay == Assay::Merged }
+                let is_split = other_classes != ClassSet::SMALL;
+                let split_types = if is_split { select_types(other_classes) } else { TypeSet::NONE };
+                Self { types, split_types, is_merged: assay == Assay::Merged, ..empty_scope }
             }
         }
     }

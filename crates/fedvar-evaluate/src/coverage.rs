@@ -50,6 +50,7 @@ struct FileCoverage {
     is_single_sample: bool,
     /// See [`FileScope`].
     listed_types: TypeSet,
+    split_types: TypeSet,
     is_merged: bool,
 }
 
@@ -61,6 +62,7 @@ impl FileCoverage {
         block_types: [TypeSet::NONE; 2],
         is_single_sample: true,
         listed_types: TypeSet::NONE,
+        split_types: TypeSet::NONE,
         is_merged: false,
     };
 
@@ -155,6 +157,7 @@ impl ContigCoverage {
                 block_types,
                 is_single_sample: profile.is_single_sample,
                 listed_types: scope.listed_types,
+                split_types: scope.split_types,
                 is_merged: scope.is_merged,
             })
         };
@@ -238,8 +241,10 @@ impl ContigCoverage {
             coverage.requires_call |= is_covered && has_blocks;
             coverage.block_kinds = [coverage.block_kinds[0] || kinds[0], coverage.block_kinds[1] || kinds[1]];
             // A file that was split by type covers only one small type, but its calls of the other are on target too.
-            let covers_other_type =
-                || files[index].types.overlaps(small_types) && self.covers(file, span, TypeSet::SMALL);
+            let covers_other_type = || {
+                files[index].types.union(file.split_types).overlaps(small_types)
+                    && self.covers(file, span, TypeSet::SMALL)
+            };
             if is_covered || is_listed || has_blocks || !file.is_single_sample {
                 coverage.on_target_profiles |= get_profile_bit(index);
             } else if covers_other_type() {
