@@ -1,5 +1,7 @@
 //! What one record shows about the caller that wrote it.
 
+use std::collections::BTreeSet;
+
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds};
 use fedvar_genome::coverage_class::CoverageClass;
 use fedvar_genome::genotype_sample::{MAX_SAMPLED_COLUMN_COUNT, SnvCalls};
@@ -115,11 +117,13 @@ impl CallOutliner {
     }
 }
 
-/// Returns false for a record on which somebody carries another ALT than the first.
 fn has_reference_call(genotypes: &Genotypes, column_count: usize) -> bool {
     let classes = [CallClass::Heterozygous, CallClass::Homozygous, CallClass::Hemizygous, CallClass::Uncalled];
-    let words = classes.into_iter().flat_map(|class| genotypes.get_bitmap(class));
-    genotypes.carriers.is_empty() && words.map(|word| word.count_ones() as usize).sum::<usize>() < column_count
+    let get_word = |index: usize| classes.iter().fold(0, |word, &class| word | genotypes.get_bitmap(class)[index]);
+    let classified_count: u32 = (0..column_count.div_ceil(64)).map(|index| get_word(index).count_ones()).sum();
+    let columns = genotypes.carriers.iter().map(|carrier| carrier.column as usize);
+    let other_columns = BTreeSet::from_iter(columns.filter(|column| get_word(column / 64) >> (column % 64) & 1 == 0));
+    classified_count as usize + other_columns.len() < column_count
 }
 
 /// See [`SnvCalls`].
