@@ -48,7 +48,6 @@ EXPERIMENTS = {
             "worker.shares_scans=false",
             "worker.reserves_network_threads=false",
             "worker.scan_niceness=10",
-            "worker.scan_network_niceness=0",
         ],
     ),
     "interactive": Experiment(
@@ -57,9 +56,7 @@ EXPERIMENTS = {
             *PLACEMENTS,
             "worker.caches_windows=false",
             "worker.merges_ranges=false",
-            "worker.result_delay_ms=0",
             "worker.interpolates_range_end=false",
-            "storage.congested_part_size_kib=1024",
         ],
     ),
     "scans": Experiment(

@@ -52,8 +52,6 @@ struct Arguments {
     /// The bytes of rows of every tenth query.
     #[arg(long, default_value_t = 0)]
     row_size: usize,
-    #[arg(long, default_value_t = ResultTuning::default().max_batch_interval_ms)]
-    max_batch_interval_ms: u64,
     #[command(flatten)]
     ledger: LedgerConfig,
 }
@@ -64,7 +62,7 @@ async fn start_member(arguments: &Arguments, directory: &Path, address: &str) ->
     let listener = runtimes.poll_in_control(tokio::net::TcpListener::bind(address)).await.unwrap();
     let start_ledger = Ledger::start(&arguments.ledger, directory, address, transport.clone(), &mut registry);
     let ledger = runtimes.poll_in_control(start_ledger).await.unwrap();
-    let tuning = ResultTuning { max_batch_interval_ms: arguments.max_batch_interval_ms, ..Default::default() };
+    let tuning = ResultTuning::default();
     let segments = Arc::new(RealDirectory(directory.join("results")));
     let results = ResultStore::start(ledger.clone(), segments, transport.clone(), tuning, &mut registry).unwrap();
     let router = ledger.build_router().merge(results.build_router());

@@ -27,7 +27,6 @@ fn main() {
     let benchmarks: [(&str, fn()); _] = [
         ("hedging_policies", compare_hedging_policies),
         ("scheduling_features", compare_scheduling_features),
-        ("fair_shares", compare_fair_shares),
         ("stalling_site_near_saturation", measure_stalling_site_near_saturation),
         ("first_second", measure_first_second),
         ("bulk_window_on_real_sockets", compare_bulk_window_on_real_sockets),
@@ -46,12 +45,10 @@ fn format_quantiles(times: &[Duration]) -> String {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn compare_hedging_policies() {
     const QUERY_COUNT: u64 = 6000;
-    let policies = [(HedgingPolicy::Off, 0.9), (HedgingPolicy::Fixed, 0.9)].into_iter();
-    let policies = policies.chain([0.95, 0.9, 0.8].map(|quantile| (HedgingPolicy::Adaptive, quantile)));
     println!("\n| Site medians (ms) | Policy | Slowest of 40 reads: p50 / p99 / p99.9 (ms) | Extra reads |");
-    for (hedging, hedge_quantile) in policies {
+    for hedging in [HedgingPolicy::Off, HedgingPolicy::Fixed, HedgingPolicy::Adaptive] {
         for medians_ms in [&[30.0][..], &[10.0, 30.0, 100.0], &[8.0]] {
-            let tuning = StorageTuning { hedging, hedge_quantile, ..StorageTuning::default() };
+            let tuning = StorageTuning { hedging, ..StorageTuning::default() };
             let sites: Vec<_> = (0..40)
                 .map(|index| {
                     ModelSite::with_random_latency(
@@ -72,10 +69,7 @@ async fn compare_hedging_policies() {
             times.sort();
             let request_count: u64 = sites.iter().map(ModelSite::get_request_count).sum();
             let extra_percent = request_count as f64 / (40 * QUERY_COUNT) as f64 * 100.0 - 100.0;
-            println!(
-                "| {medians_ms:?} | {hedging:?} {hedge_quantile} | {} | {extra_percent:.1}% |",
-                format_quantiles(&times)
-            );
+            println!("| {medians_ms:?} | {hedging:?} | {} | {extra_percent:.1}% |", format_quantiles(&times));
         }
     }
 }
@@ -87,14 +81,8 @@ async fn compare_scheduling_features() {
     for megabits in [240.0, 1000.0, 10_000.0] {
         for (name, tuning) in [
             (
-                "one FIFO queue",
-                StorageTuning {
-                    priority: false,
-                    fair_shares: false,
-                    bulk_window: false,
-                    hedging: HedgingPolicy::Off,
-                    ..default()
-                },
+                "none of the three",
+                StorageTuning { priority: false, bulk_window: false, hedging: HedgingPolicy::Off, ..default() },
             ),
             ("no priority", StorageTuning { priority: false, ..default() }),
             ("no bulk window", StorageTuning { bulk_window: false, ..default() }),
@@ -106,20 +94,6 @@ async fn compare_scheduling_features() {
             let (times, throughput) = measure_mixed_load(&site, &tuning, 60).await;
             println!("| {megabits} | {name} | {} | {:.0}% |", format_quantiles(&times), throughput * 8e-4 / megabits);
         }
-    }
-}
-
-#[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn compare_fair_shares() {
-    for fair_shares in [false, true] {
-        let site = ModelSite::with_random_latency(6, 30.0, 0.0);
-        let reader = site.open_reader(90, &StorageTuning { fair_shares, ..StorageTuning::default() });
-        let _flood = start_load(&reader, 5000, 1, ReadContext { user: UserKey(9), ..INTERACTIVE });
-        let times = time_reads(&reader, 2000, 40, 1, INTERACTIVE).await;
-        println!(
-            "\nfair_shares {fair_shares}: {} ms beside 5,000 pending reads of another user",
-            format_quantiles(&times)
-        );
     }
 }
 

@@ -9,6 +9,13 @@ use tokio::time::Instant;
 
 use crate::schedule::LatencyWindow;
 
+/// The delay of fixed hedging, and of adaptive hedging before its first samples.
+const FIXED_DELAY: Duration = Duration::from_millis(80);
+/// The latency quantile after which adaptive hedging sends a second request (journal/hedging.md).
+const ADAPTIVE_QUANTILE: f64 = 0.9;
+/// With larger parts, a region waits several times longer than a variant (journal/site-scheduling.md).
+const CONGESTED_PART_SIZE: u64 = 160 << 10;
+
 /// A shorter delay would repeat reads that only wait for a CPU.
 const MIN_DELAY: Duration = Duration::from_millis(25);
 
@@ -79,7 +86,7 @@ impl Hedging {
             HedgingPolicy::Fixed => None,
             HedgingPolicy::Adaptive => self.compute_adaptive_delay(class),
         };
-        Some(delay.unwrap_or(Duration::from_millis(self.tuning.fixed_hedge_delay_ms)).max(MIN_DELAY))
+        Some(delay.unwrap_or(FIXED_DELAY).max(MIN_DELAY))
     }
 
     /// Takes a token if `acquire_permit` then succeeds.
@@ -93,7 +100,7 @@ impl Hedging {
 
     /// Returns the size of the parts of an interactive read while the site is congested.
     pub fn get_congested_part_size(&self) -> Option<u64> {
-        self.tuning.congested_part_size_kib.filter(|_| self.is_congested()).map(|size| size.get() << 10)
+        self.is_congested().then_some(CONGESTED_PART_SIZE)
     }
 
     /// A raised median means a queue at the site or on its link, which early hedges would lengthen.
@@ -108,7 +115,7 @@ impl Hedging {
         let median = latencies.get_quantile(0.5)?;
         Some(
             latencies
-                .get_quantile(self.tuning.hedge_quantile)?
+                .get_quantile(ADAPTIVE_QUANTILE)?
                 .clamp(median + MIN_DELAY.max(median / 8).min(median / 2), median * 4),
         )
     }

@@ -22,6 +22,8 @@ use crate::source::indexes::EntryLoads;
 use crate::source::versions::SharedRequests;
 use crate::task::calls::{CallMetrics, CallScheduler};
 
+/// The turns for memory that a site's oldest work gets after each turn of the users' rotation (journal/scan-order.md).
+const OLDEST_QUERY_TURN_COUNT: u32 = 1;
 /// The compressed bytes in flight, for each work class.
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];
 /// The estimated source size of the jobs in progress, for each work class.
@@ -62,23 +64,20 @@ impl Worker {
     ) -> std::io::Result<Self> {
         let references = ReferenceStore::new(config.data_directory.join("references"));
         let (cache, metrics) = (Arc::new(Cache::new(config.get_cache_size())), WorkerMetrics::new(registry));
-        let create_budget = |size| MemoryBudget::new(size, tuning.oldest_query_turn_count);
+        let create_budget = |size| MemoryBudget::new(size, OLDEST_QUERY_TURN_COUNT);
         let call_metrics = CallMetrics {
             tasks: metrics.tasks.clone(),
             pending_tasks: metrics.pending_tasks.clone(),
             failed_tasks: metrics.failed_tasks.clone(),
         };
         Ok(Self {
-            calls: CallScheduler::new(&tuning, call_metrics),
+            calls: CallScheduler::new(call_metrics),
             storage,
             transport: transport.clone(),
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
-            scan_runtime: tuning
-                .reserves_network_threads
-                .then(|| start_scan_runtime(tuning.scan_network_niceness))
-                .transpose()?,
+            scan_runtime: tuning.reserves_network_threads.then(start_scan_runtime).transpose()?,
             read_memory: READ_MEMORY_SIZES.map(create_budget),
             job_memory: JOB_MEMORY_SIZES.map(create_budget),
             group_memory: create_budget(GROUP_MEMORY_SIZE),

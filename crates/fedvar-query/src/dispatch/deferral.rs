@@ -14,6 +14,8 @@ use super::health::{BUSY_TASKS_PER_THREAD, Worker};
 use super::placement::mix_hash;
 use super::{Attempt, Call, Dispatcher};
 
+/// A scan keeps tasks of at least this source size until a reader has room for them (journal/scale-out.md).
+const MIN_DEFERRED_TASK_SIZE: u64 = 16 << 20;
 /// A worker with this many tasks of other scans for each thread gets all tasks, so that the scans share their reads.
 const SHARED_TASKS_PER_THREAD: u32 = 8;
 /// After this time, a task at a worker without a decoding backlog is waiting for its site.
@@ -29,8 +31,7 @@ impl Dispatcher<'_> {
     pub(super) fn is_large_task(&self, attempt: Attempt) -> bool {
         let dataset = self.plan.get_task_dataset(attempt.task_index as usize);
         self.plan.class == WorkClass::Scan
-            && (dataset.cost.byte_count / dataset.tasks.len() as u64) >> 10
-                >= self.directory.tuning.min_deferred_task_kib
+            && dataset.cost.byte_count / dataset.tasks.len() as u64 >= MIN_DEFERRED_TASK_SIZE
     }
 
     pub(super) fn list_open_calls(&self, worker: WorkerId) -> impl Iterator<Item = &Call> + Clone {

@@ -56,7 +56,7 @@ impl<'a> Placer<'a> {
             if is_counted { self.directory.run_rates.count_task(run_key, self.query_hash) } else { (0, 0) };
         // Every reader caches a hot run, so a run is spread only if it would unbalance its one reader.
         let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
-        let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate;
+        let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= HOT_RUN_SHARE * worker_rate;
         let key = if is_hot { self.query_hash } else { run_key };
         // Only the reader of a run has its keys.
         let uses_keys = matches!(task.work, Work::Lookups(_)) && dataset.summary_path.is_some();
@@ -86,6 +86,8 @@ impl<'a> Placer<'a> {
     }
 }
 
+/// A hot run has at least this share of an average worker's interactive tasks (journal/placement.md).
+const HOT_RUN_SHARE: f64 = 0.5;
 const MIN_HOT_RUN_RATE: u32 = 200;
 const RUN_COUNTER_COUNT: usize = 1 << 14;
 /// One query in this many is counted, so that threads rarely write to a shared counter.

@@ -253,16 +253,12 @@ impl ReaderDirectory {
                 let start_monitor =
                     || (worker.clone(), AbortOnDropHandle::new(tokio::spawn(worker.clone().send_pings())));
                 monitors.entry(worker.id).or_insert_with(start_monitor);
-                if self.tuning.avoid_silent_workers {
-                    worker.update_health(silence_timeout);
-                }
+                worker.update_health(silence_timeout);
             }
             table.groups.iter().for_each(|(site, group)| group.health.update_from_readers(site, &group.workers));
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
-            if self.tuning.avoid_overloaded_workers {
-                mark_overloaded_workers(table.workers.values());
-            }
+            mark_overloaded_workers(table.workers.values());
             let thread_count: Option<u32> = table.workers.values().map(|worker| worker.get_decode_thread_count()).sum();
             self.decode_thread_count.store(thread_count.unwrap_or(0), Relaxed);
             if last_decay_time.elapsed() >= Duration::from_secs(1) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fedvar_api::query::QueryState;
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::tuning::QueryTuning;
+use fedvar_protocol::tuning::{Placement, QueryTuning};
 use futures::future::join_all;
 use itertools::Itertools;
 use serde_json::json;
@@ -48,6 +48,18 @@ async fn large_tasks_move_to_faster_workers_without_repetition() {
     assert_eq!(task_count, 3 * TASKS_PER_DATASET);
     let (duration, _) = time_scan(QueryTuning { steal_tasks: false, ..QueryTuning::default() }).await;
     assert!(duration > Duration::from_secs(80), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn placement_by_site_uses_one_reader() {
+    for (placement, expected_count) in [(Placement::Window, WORKERS.len()), (Placement::Site, 1)] {
+        let tuning = QueryTuning { placement, steal_tasks: false, ..QueryTuning::default() };
+        let cluster = Cluster::start_with_tuning(create_wide_datasets(1), tuning).await;
+        let document = cluster.run_query(json!({"kind": "count", "region": "chr1"})).await;
+        assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 2}}));
+        let reader_count = cluster.workers.lock().received_tasks.iter().map(|(worker, _)| worker).unique().count();
+        assert_eq!(reader_count, expected_count, "{placement:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,6 +27,8 @@ use super::frame::Span;
 use super::remote::{AppendFrames, ReadSpans};
 use crate::store::Store;
 
+/// A shorter pause between batches costs more CPU and syncs (journal/result-segments.md).
+const MAX_BATCH_INTERVAL_MS: u64 = 20;
 const MAX_BATCH_SIZE: usize = 2 << 20;
 const MAX_APPENDS_IN_FLIGHT: usize = 12;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -237,8 +239,7 @@ impl OpenSegment {
         // 10 queries, and 20 ms for 40, so that clients with a fixed number of connections are not throttled.
         let query_count = if builder.frames.len() < MAX_BATCH_SIZE { replies.len() as u64 } else { 0 };
         let interval_ms = query_count.min((10 * query_count).isqrt());
-        queue.next_batch_time =
-            Instant::now() + Duration::from_millis(interval_ms.min(self.store.tuning.max_batch_interval_ms));
+        queue.next_batch_time = Instant::now() + Duration::from_millis(interval_ms.min(MAX_BATCH_INTERVAL_MS));
         self.store.metrics.batch_count.inc();
         self.store.metrics.appended_byte_count.inc_by(builder.frames.len() as u64);
         let BatchBuilder { batch, frames, reused_chunks, uploads, .. } = builder;

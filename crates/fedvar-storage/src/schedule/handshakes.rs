@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use fedvar_protocol::task::WorkClass;
 
+/// The handshakes that can always be in progress. More delay the first queries on a small worker (journal/scale-out.md).
+const MIN_HANDSHAKE_LIMIT: usize = 2;
 /// Interactive reads can have one more handshake in progress for each of this many requests on open connections.
 const REQUESTS_PER_HANDSHAKE: usize = 4;
 /// A longer handshake waits for the network, not for a CPU, so the limit is multiplied by the ratio.
@@ -29,10 +31,10 @@ impl Handshakes {
     }
 
     /// `active_count` is the site's requests in progress, with those that are connecting.
-    pub fn can_start(&self, class: WorkClass, active_count: usize, min_limit: usize) -> bool {
+    pub fn can_start(&self, class: WorkClass, active_count: usize) -> bool {
         let connected_count =
             if class == WorkClass::Interactive { active_count - self.counts.iter().sum::<usize>() } else { 0 };
-        let min_limit = min_limit * self.get_distance_factor();
+        let min_limit = MIN_HANDSHAKE_LIMIT * self.get_distance_factor();
         self.counts[Self::get_index(class)] < min_limit.max(connected_count / REQUESTS_PER_HANDSHAKE)
     }
 
@@ -68,11 +70,11 @@ mod tests {
     fn limit_is_separate_for_interactive_reads_and_grows_with_their_load() {
         let mut handshakes = Handshakes::default();
         [WorkClass::Batch, WorkClass::Scan].into_iter().for_each(|class| handshakes.record_start(class));
-        assert!(!handshakes.can_start(WorkClass::Scan, 100, 2));
-        assert!(handshakes.can_start(WorkClass::Interactive, 2, 2));
+        assert!(!handshakes.can_start(WorkClass::Scan, 100));
+        assert!(handshakes.can_start(WorkClass::Interactive, 2));
         (0..2).for_each(|_| handshakes.record_start(WorkClass::Interactive));
-        assert_eq!([15, 16].map(|count| handshakes.can_start(WorkClass::Interactive, count, 2)), [false, true]);
+        assert_eq!([15, 16].map(|count| handshakes.can_start(WorkClass::Interactive, count)), [false, true]);
         handshakes.record_end(WorkClass::Batch);
-        assert!(handshakes.can_start(WorkClass::Scan, 3, 2));
+        assert!(handshakes.can_start(WorkClass::Scan, 3));
     }
 }

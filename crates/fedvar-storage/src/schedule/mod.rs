@@ -17,7 +17,7 @@ use std::time::Duration;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::fair_queue::FairQueue;
 use fedvar_protocol::monitoring::SiteCondition;
-use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -202,7 +202,7 @@ impl Schedule {
 
     pub fn push_waiter(&mut self, context: ReadContext, waiter: Waiter, now: Instant) {
         let queue = &mut self.queues[if self.tuning.priority { context.class as usize } else { 0 }];
-        let user = if self.tuning.fair_shares { context.user } else { UserKey(0) };
+        let user = context.user;
         if queue.waiters.len() >= MAX_CLASS_QUEUE_LENGTH
             || queue.waiters.count_user_items(user) >= MAX_USER_QUEUE_LENGTH
         {
@@ -343,8 +343,7 @@ impl Schedule {
             || !self.site.url.starts_with("https:")
             || self.handshakes.is_site_closing
             || self.handshakes.has_failed
-            || (self.handshakes.can_start(class, self.active_count, self.tuning.tls_handshakes.get())
-                && !(follows_window && self.window.is_congested()))
+            || (self.handshakes.can_start(class, self.active_count) && !(follows_window && self.window.is_congested()))
     }
 
     pub fn start_request(&mut self, size: u64, now: Instant) -> (RequestStart, Option<Connection>) {

@@ -40,6 +40,31 @@ async fn scans_leave_permits_for_interactive_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scans_use_every_permit_only_without_priority() {
+    for (priority, expected_count) in [(true, 60), (false, 90)] {
+        let site = ModelSite::with_latency(100);
+        let reader = site.open_reader(90, &StorageTuning { priority, ..Default::default() });
+        let _scans = start_load(&reader, 1000, 100, SCAN);
+        sleep(SECOND + SECOND / 20).await;
+        let first_count = site.get_request_count();
+        sleep(SECOND / 10).await;
+        assert_eq!(site.get_request_count() - first_count, expected_count, "priority is {priority}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_delay_interactive_reads_without_the_bulk_window() {
+    let measure_median = async |bulk_window| {
+        let site = ModelSite::with_random_latency(1, 30.0, 0.0);
+        site.0.lock().bytes_per_second = 30e6;
+        let (times, _) = measure_mixed_load(&site, &StorageTuning { bulk_window, ..Default::default() }, 10).await;
+        times[times.len() / 2]
+    };
+    let (limited_median, unlimited_median) = (measure_median(true).await, measure_median(false).await);
+    assert!(unlimited_median > 2 * limited_median, "medians are {limited_median:?} and {unlimited_median:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn scan_progresses_while_interactive_reads_use_every_permit() {
     for cap in [1, 90] {
         let reader = ModelSite::with_latency(30).open_reader(cap, &StorageTuning::default());

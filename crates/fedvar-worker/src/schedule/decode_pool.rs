@@ -19,6 +19,8 @@ use crate::error::FileError;
 use crate::schedule::thread_priority::lower_thread_priority;
 use crate::schedule::turn_queue::TurnQueue;
 
+/// The jobs of the sites with the longest queues that start after each turn of the users' rotation (journal/scan-order.md).
+const BACKLOG_TURN_COUNT: u32 = 1;
 const THREAD_NAMES: [&str; 3] = ["decode", "decode-batch", "decode-scan"];
 const BATCH_NICENESS: i32 = 10;
 /// The first thread of each class has at most this nice value, so that the class advances on a busy host.
@@ -66,7 +68,7 @@ impl DecodePool {
         let mut pool = Self { queues: Vec::new(), thread_count };
         let classes = THREAD_NAMES.into_iter().zip([0, BATCH_NICENESS, tuning.scan_niceness]).zip(busy_microseconds);
         for ((name, niceness), busy_microseconds) in classes.take(if tuning.reserves_decode_threads { 3 } else { 1 }) {
-            let state = Mutex::new(QueueState { jobs: TurnQueue::new(tuning.backlog_turn_count), is_closed: false });
+            let state = Mutex::new(QueueState { jobs: TurnQueue::new(BACKLOG_TURN_COUNT), is_closed: false });
             let queue = Arc::new(JobQueue { state, job_added: Condvar::new(), busy_microseconds });
             pool.queues.push(queue.clone());
             spawn_thread(queue.clone(), name, niceness.min(MAX_FIRST_THREAD_NICENESS))?;

@@ -9,7 +9,6 @@ use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
 use fedvar_protocol::task::{
     DataFailure, Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
 };
-use fedvar_protocol::tuning::WorkerTuning;
 use fedvar_rpc::{ResponseSender, RpcError};
 use futures::{FutureExt, StreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
@@ -19,6 +18,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::describe_panic;
 
+/// The results of an interactive call wait this long for its other results, which saves messages (journal/query-cost.md).
+const RESULT_DELAY: Duration = Duration::from_millis(100);
 /// A response takes no further result once it has this many bytes.
 const RESPONSE_SIZE: usize = 1 << 20;
 /// The tasks that a call of a lower class starts before it yields its thread.
@@ -39,7 +40,6 @@ pub struct CallScheduler {
     metrics: CallMetrics,
     /// The pending tasks by work class, of the users whose keys fall into each bucket.
     user_task_counts: Vec<[Gauge; 3]>,
-    result_delay: Duration,
 }
 
 /// Counts the tasks of one call as pending, for their class and for their user, until the call ends.
@@ -57,9 +57,9 @@ impl Drop for PendingTasks<'_> {
 }
 
 impl CallScheduler {
-    pub fn new(tuning: &WorkerTuning, metrics: CallMetrics) -> Self {
+    pub fn new(metrics: CallMetrics) -> Self {
         let user_task_counts = std::iter::repeat_with(Default::default).take(USER_BUCKET_COUNT).collect();
-        Self { metrics, user_task_counts, result_delay: Duration::from_millis(tuning.result_delay_ms) }
+        Self { metrics, user_task_counts }
     }
 
     /// Returns `None` if `user` already has as many tasks as the class has room for.
@@ -91,7 +91,7 @@ impl CallScheduler {
         // A coordinator sends further tasks, or cancels some, as the results of an existence test or a large plan arrive.
         let is_awaited_whole =
             class != WorkClass::Scan && !tasks.iter().any(|task| matches!(task.operation, Operation::Exists(_)));
-        let result_delay = if is_awaited_whole { self.result_delay } else { Duration::ZERO };
+        let result_delay = if is_awaited_whole { RESULT_DELAY } else { Duration::ZERO };
         let flush_time = Instant::now() + result_delay;
         let may_merge: Vec<_> = tasks.iter().map(|task| task.may_merge).collect();
         // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.

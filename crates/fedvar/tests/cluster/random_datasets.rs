@@ -31,6 +31,12 @@ use self::random_vcf::{CONTIG_NAMES, generate_sequence, generate_vcf};
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script};
 use crate::worker_cache::sum_worker_metric;
 
+const REUSE_METRICS: [&str; 4] = [
+    "row_hits",
+    "windows_total{source=\"cache\"",
+    "shards_total{source=\"cache\"",
+    "shards_total{source=\"shared_job\"",
+];
 /// A region of most of a contig is a scan.
 const BASE_COUNT: usize = 3 << 20;
 const SHARD_SHIFT: u32 = 17;
@@ -286,12 +292,7 @@ async fn check_seeds(seeds: std::ops::Range<u64>, cache_mib: f64, tuning: &[&str
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_and_shared_answers_equal_a_naive_scan() {
     let cluster = check_seeds(0..12, 64.0, &[]).await;
-    for series in [
-        "row_hits",
-        "windows_total{source=\"cache\"",
-        "shards_total{source=\"cache\"",
-        "shards_total{source=\"shared_job\"",
-    ] {
+    for series in REUSE_METRICS {
         assert!(sum_worker_metric(&cluster, series).await > 0, "{series} was not exercised");
     }
 }
@@ -300,4 +301,21 @@ async fn cached_and_shared_answers_equal_a_naive_scan() {
 async fn small_reads_with_a_tiny_cache_equal_a_naive_scan() {
     let tuning = ["worker.chunk_size_kib=1.7", "worker.merges_ranges=false", "query.run_size_kib=1"];
     check_seeds(12..16, 0.05, &tuning).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_without_caches_sharing_and_reserved_threads_equal_a_naive_scan() {
+    let tuning = [
+        "worker.caches_windows=false",
+        "worker.caches_shard_totals=false",
+        "worker.caches_shard_rows=false",
+        "worker.shares_scans=false",
+        "worker.interpolates_range_end=false",
+        "worker.reserves_decode_threads=false",
+        "worker.reserves_network_threads=false",
+    ];
+    let cluster = check_seeds(0..12, 64.0, &tuning).await;
+    for series in REUSE_METRICS {
+        assert_eq!(sum_worker_metric(&cluster, series).await, 0, "{series}");
+    }
 }

@@ -53,7 +53,7 @@ pub async fn run_worker(
     };
     storage.apply_grants((0..SITE_COUNT).map(create_grant), Instant::now() + MAX_DURATION);
     let worker = Arc::new(Worker {
-        calls: CallScheduler::new(&Default::default(), Default::default()),
+        calls: CallScheduler::new(Default::default()),
         storage,
         transport: create_transport(),
         coordinator_addresses,

@@ -88,10 +88,7 @@ impl RangeDecoder<'_> {
             if byte_range.end - byte_range.start > self.get_chunk_size() / 2 * 3 {
                 return Box::pin(self.decode_in_pieces(range, byte_range.clone())).await;
             }
-            let mut end = byte_range.end;
-            if self.access.worker.tuning.estimates_last_block {
-                end = end.min(estimate_end_byte(self.trim_range(range), &self.spec.layout));
-            }
+            let end = byte_range.end.min(estimate_end_byte(self.trim_range(range), &self.spec.layout));
             let bytes = match self.registration {
                 Some((dataset, id)) => dataset.read_shared_range(id, byte_range.start..end).await?,
                 None => self.access.read_range(self.object, byte_range.start..end).await?,
@@ -151,10 +148,7 @@ impl RangeDecoder<'_> {
         let (mut reads, mut decodes, mut records) = (FuturesOrdered::new(), FuturesOrdered::new(), Records::default());
         let (mut next_start, mut assembled_size) = (byte_range.start, 0);
         while !assembler.is_complete() {
-            let needed_size = match access.worker.tuning.predicts_range_end {
-                true => predict_size(records.statistics, assembled_size, spec.last_position, chunk_size),
-                false => u64::MAX,
-            };
+            let needed_size = predict_size(records.statistics, assembled_size, spec.last_position, chunk_size);
             while next_start < byte_range.end
                 && reads.len() + decodes.len() / 2 < MAX_PENDING_CHUNK_COUNT
                 && (next_start - byte_range.start < needed_size || reads.len() + decodes.len() == 0)

@@ -16,6 +16,8 @@ use crate::error::FileError;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
 
+/// Ranges that are at most this many bytes apart are merged (journal/range-sizes.md).
+const MAX_GAP_SIZE: u64 = 16 << 10;
 const MAX_CONCURRENT_RANGE_COUNT: usize = 32;
 /// A smaller margin costs less than a second round trip.
 const MIN_DEFERRED_MARGIN_SIZE: u64 = 8 << 20;
@@ -144,7 +146,7 @@ pub(super) async fn read_part(
     let query = contig.to_file_interval(read_interval).extend_left(contig.left_margin);
     let ranges = index.query_ranges(contig.index_number, &[query]);
     let ranges = match site.worker.tuning.merges_ranges {
-        true => coalesce_ranges(ranges, site.worker.tuning.max_gap_kib << 10),
+        true => coalesce_ranges(ranges, MAX_GAP_SIZE),
         false => ranges.into_iter().flat_map(|range| index.split_range(range, 1)).collect(),
     };
     if ranges.is_empty() {
