@@ -30,12 +30,13 @@ fn decode_in_pieces(decoder: &RecordDecoder<'_>, range: VirtualRange, bytes: &By
 /// Returns the part of `answer` that every path must agree on.
 fn describe_answer(operation: &Operation, answer: TaskAnswer) -> Option<TaskAnswer> {
     let TaskAnswer::Region(region) = answer else { return Some(answer) };
-    let RegionAnswer { has_carrier, has_uncounted_evidence, groups, mut rows, .. } = *region;
+    let RegionAnswer { evidence, groups, mut rows, .. } = *region;
     // The counts of a row that starts before its block depend on the block.
     if operation.get_selection() != Some(WHOLE_CONTIG) {
         rows = Default::default();
     }
-    let answer = RegionAnswer { has_carrier, has_uncounted_evidence, groups, rows, ..RegionAnswer::default() };
+    let mut answer = RegionAnswer { groups, rows, ..RegionAnswer::default() };
+    answer.evidence.counts = evidence.counts;
     Some(TaskAnswer::Region(answer.into())).filter(|answer| !answer.decides(operation))
 }
 
