@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use fedvar_grants::GrantService;
-use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_ledger::Ledger;
 use fedvar_protocol::tuning::Tuning;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
@@ -72,8 +72,7 @@ pub async fn run_coordinator(
 
     let directory = &config.data_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let ledger_config = LedgerConfig { tuning: tuning.ledger, ..config.ledger.clone() };
-    let start_ledger = Ledger::start(&ledger_config, directory, &rpc_address, transport.clone(), &mut registry);
+    let start_ledger = Ledger::start(&config.ledger, directory, &rpc_address, transport.clone(), &mut registry);
     let ledger = runtimes.poll_in_control(start_ledger).await?;
     let segments = Arc::new(RealDirectory(directory.join("results")));
     let results = ResultStore::start(ledger.clone(), segments, transport.clone(), tuning.results, &mut registry)?;

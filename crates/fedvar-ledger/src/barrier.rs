@@ -66,9 +66,7 @@ impl LeaderMethod for ConfirmReadIndex {
 }
 
 async fn confirm_read_index(node: &Arc<Node>) -> LedgerResult<u64> {
-    let is_confirming = node.config.tuning.follower_confirms_reads;
-    let log_id =
-        node.call_leader(ConfirmReadIndex { confirming_follower: is_confirming.then(|| node.address.clone()) }).await?;
+    let log_id = node.call_leader(ConfirmReadIndex { confirming_follower: Some(node.address.clone()) }).await?;
     let vote = node.get_session()?.stores.log.get_vote();
     match vote.is_some_and(|vote| vote.leader_id <= log_id.leader_id) {
         true => Ok(log_id.index),

@@ -1,7 +1,5 @@
 //! The ledger's command-line options.
 
-use fedvar_protocol::tuning::LedgerTuning;
-
 use crate::WallClock;
 
 /// The options of one coordinator's ledger.
@@ -31,8 +29,6 @@ pub struct LedgerConfig {
     #[arg(long, default_value_t = Self::default().retained_log_kib)]
     pub retained_log_kib: u64,
     #[arg(skip)]
-    pub tuning: LedgerTuning,
-    #[arg(skip)]
     pub wall_clock: WallClock,
 }
 
@@ -46,7 +42,6 @@ impl Default for LedgerConfig {
             min_free_disk_mib: 256,
             retained_log_kib: 16 << 10,
             wall_clock: WallClock::default(),
-            tuning: LedgerTuning::default(),
         }
     }
 }

@@ -18,6 +18,8 @@ use crate::{LedgerError, LedgerResult};
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_COMMAND_SIZE: usize = 32 << 20;
 const MAX_QUEUE_SIZE: usize = 128 << 20;
+/// Commands that arrive while this many log entries are in flight form the next entry (journal/commit-cost.md).
+const MAX_ENTRIES_IN_FLIGHT: usize = 64;
 const MAX_BATCH_SIZE: usize = 512 << 10;
 /// A larger command is staged in parts of this size, because every later commit waits for the transfer of an entry.
 const COMMAND_PART_SIZE: usize = 1 << 20;
@@ -122,7 +124,7 @@ impl Node {
 }
 
 pub async fn run_proposer(node: Arc<Node>, mut queue: ProposalReceiver) {
-    let in_flight = Arc::new(Semaphore::new(node.config.tuning.max_entries_in_flight.get()));
+    let in_flight = Arc::new(Semaphore::new(MAX_ENTRIES_IN_FLIGHT));
     while let Ok(permit) = in_flight.clone().acquire_owned().await {
         let (mut batch, mut batch_size) = (Vec::new(), 0);
         while batch_size < MAX_BATCH_SIZE && (batch.is_empty() || !queue.is_empty()) {

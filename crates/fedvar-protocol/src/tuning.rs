@@ -14,26 +14,7 @@ pub struct Tuning {
     pub storage: StorageTuning,
     pub worker: WorkerTuning,
     pub query: QueryTuning,
-    pub ledger: LedgerTuning,
     pub results: ResultTuning,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LedgerTuning {
-    /// A follower that is a quorum together with the leader confirms the read index itself, which
-    /// saves a round of heartbeats. Turn it off only to measure it (journal/commit-cost.md).
-    pub follower_confirms_reads: bool,
-    /// Commands that arrive while this many log entries of one coordinator are in flight form the
-    /// next entry. At 10,000 queries/s, 1 saves about 12% of the CPU and adds 1.3 ms to a commit.
-    /// Select it when the coordinators are short of CPU (journal/commit-cost.md).
-    pub max_entries_in_flight: NonZeroUsize,
-}
-
-impl Default for LedgerTuning {
-    fn default() -> Self {
-        Self { follower_confirms_reads: true, max_entries_in_flight: NonZeroUsize::new(64).expect("64 is not 0") }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
