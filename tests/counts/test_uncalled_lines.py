@@ -1,24 +1,16 @@
-"""Wrong verdicts and counts at the bases of lines with an uncalled person."""
+"""Verdicts and counts at the bases of lines with an uncalled person."""
 
-import pytest
 from support.federation import format_snv
-from support.known_bugs import check_promise
 
 
-@pytest.mark.known_bug(
-    "count-38", "a withdrawn person's missing call on a line without an ALT changes the others' counts"
-)
 def test_missing_call_of_a_withdrawn_person(federation):
     records = [format_snv(100, "0/1 0/0"), "chr1 200 . A . . PASS . GT 0/0 0/0", "chr1 300 . A . . PASS . GT 0/0 ./."]
     federation.write_table("samples.tsv", "sample withdrawn", "W yes")
     federation.add_dataset(federation.write_vcf("cohort", "A W", records), "--samples", "samples.tsv")
     counts = [federation.get_result(variant=f"chr1:{position}:A:T")["called_sample_count"] for position in (200, 300)]
-    check_promise(counts[0] == counts[1], counts)
+    assert counts[0] == counts[1], counts
 
 
-@pytest.mark.known_bug(
-    "count-39", "an uncalled line without an ALT overrides the person's reference call in another file"
-)
 def test_reference_call_in_another_file_than_an_uncalled_line(federation):
     names = [federation.write_vcf("A", "A", [format_snv(120)])]
     for name, call in [("B1", "./."), ("B2", "0/0")]:
@@ -26,17 +18,15 @@ def test_reference_call_in_another_file_than_an_uncalled_line(federation):
     federation.add_dataset(*names)
     result = federation.get_result(variant="chr1:120:A:G")
     assert result["carrier_count"] == 1
-    check_promise(result["carrier_frequency"] == 0.5, result)
+    assert result["carrier_frequency"] == 0.5, result
 
 
-@pytest.mark.known_bug("absent-58", "a person's line without GT hides their own uncalled line of the same ALT")
 def test_uncalled_line_beside_the_same_persons_line_without_genotype(federation):
     records = [format_snv(100), format_snv(600, "./."), "chr1 600 . A G . PASS . DP 30"]
     federation.add_dataset(federation.write_vcf("A", "A", records))
     federation.check_not_absent(variant="chr1:600:A:T")
 
 
-@pytest.mark.known_bug("absent-54", "an uncalled indel overrules the person's reference call in another file")
 def test_reference_call_in_another_file_than_an_uncalled_indel(federation):
     records = [format_snv(10), "chr1 200 . A . . PASS . GT 0/0", "chr1 200 . AC A . PASS . GT ./."]
     records.append("chr1 300 . AC A . PASS . GT 0/1")
@@ -45,4 +35,4 @@ def test_reference_call_in_another_file_than_an_uncalled_indel(federation):
     names = [federation.write_vcf("sites", "A", records[:2]), federation.write_vcf("indels", "A", records[2:])]
     federation.add_dataset(*names, "--replace")
     result = federation.get_result(variant="chr1:200:A:T")
-    check_promise(result["verdict"] == "absent", result)
+    assert result["verdict"] == "absent", result

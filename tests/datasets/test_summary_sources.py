@@ -121,7 +121,7 @@ def test_bcf_with_local_genotypes(federation):
         assert [result[name] for name in ("carrier_count", "allele_count", "allele_number")] == [2, 3, 5]
 
 
-@pytest.mark.parametrize("calls", ["0/0 0/0", "0/0 0/0 0/0 "])
+@pytest.mark.parametrize("calls", ["0/0 0/0", "0/0 0/0 0/0 0/0"])
 def test_wrong_column_count_is_refused_at_any_position(federation, calls):
     for index, position in enumerate([600, 100]):
         records = [format_snv(position, "0/1 0/0 0/0"), format_snv(900, "0/1 0/0 0/0")]

@@ -156,9 +156,8 @@ pub struct RegionAnswer {
     pub baseline: Baseline,
     /// With rows, some intervals for which everybody carries a variant that starts there.
     pub saturated_intervals: Vec<Interval>,
-    /// The blocks held [`crate::Evaluator::select_left_margin`]. It stays on the worker.
-    #[serde(skip)]
-    pub has_left_margin: bool,
+    /// At some base, everybody who covers it is missing. Complete only without a hit.
+    pub has_missing_base: bool,
 }
 
 impl RegionAnswer {
@@ -166,15 +165,9 @@ impl RegionAnswer {
         self.evidence.counts.has_hit()
     }
 
-    /// Adds `margin_answer`, which answers the left margin with the selection's start as `min_end`.
-    pub fn add_left_margin(&mut self, margin_answer: Self) {
-        self.baseline.invariant_changes.splice(..0, margin_answer.baseline.invariant_changes);
-        self.has_left_margin = true;
-    }
-
     /// Adds the answer of the same dataset for a later selection.
     pub fn append(&mut self, other: Self) {
-        self.has_left_margin |= other.has_left_margin;
+        self.has_missing_base |= other.has_missing_base;
         self.evidence.merge(&other.evidence);
         let mut other_groups = other.groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
@@ -189,7 +182,6 @@ impl RegionAnswer {
         self.saturated_intervals.extend(other.saturated_intervals);
         self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);
-        self.baseline.invariant_changes.extend(other.baseline.invariant_changes);
     }
 }
 

@@ -1,35 +1,26 @@
 //! A dataset's baseline: the counts that it has for a variant that none of its lines lists.
 
-use fedvar_genome::interval::Interval;
+use std::ops::ControlFlow;
+
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::EvaluateError;
 use crate::answer::LookupResult;
-use crate::call::{Call, Callability};
+use crate::call::Call;
+use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 use crate::track::{TrackCursor, Tracks};
 
-/// Returns the baseline of the variant with `span` and `types`. `cursors` are at its first base.
-pub(crate) fn count_baseline(
-    coverage: &ContigCoverage,
-    person_counts: &[u32],
-    cursors: &[TrackCursor],
-    span: Interval,
-    types: TypeSet,
-) -> VariantCounts {
-    let (mut counts, mut cursors) = (VariantCounts::default(), cursors.iter().peekable());
-    for (stratum, &person_count) in (0..).zip(person_counts) {
-        let (coverage, mut uncalled_count) = (coverage.cover_variant(stratum, span, types), person_count as i32);
-        while let Some(cursor) = cursors.next_if(|cursor| cursor.stratum == stratum) {
-            counts.add_people(cursor.person_count, (&Call::default(), cursor.callability), coverage, false);
-            uncalled_count = uncalled_count.wrapping_sub(cursor.person_count);
-        }
-        counts.add_people(uncalled_count, (&Call::default(), Callability::NONE), coverage, false);
-    }
-    counts
+/// Returns the position whose callability counts for the variant `key` of `types`: the first affected base of a small
+/// variant, and POS for any other.
+#[inline]
+pub(crate) fn find_counted_position(key: &RowKey<'_>, types: TypeSet, has_version_4_blocks: bool) -> u64 {
+    let skips_anchor = types == VariantClass::ShortDeletion.into() && !has_version_4_blocks;
+    if skips_anchor { key.get_affected_bases().start } else { key.span.start }
 }
 
 pub(crate) fn create_unlisted_result(person_count: u32) -> LookupResult {
@@ -42,48 +33,193 @@ pub(crate) fn create_unlisted_result(person_count: u32) -> LookupResult {
     }
 }
 
+/// The parts of a baseline, borrowed.
+#[derive(Clone, Copy)]
+pub(crate) struct BaselineView<'a> {
+    pub coverage: &'a ContigCoverage,
+    /// By stratum.
+    pub person_counts: &'a [u32],
+    /// In ascending order of their ends. If there are none, nobody has a callability.
+    pub tracks: &'a [Tracks],
+}
+
+/// A position in the tracks of one [`BaselineView`].
+#[derive(Default)]
+struct TracksCursor {
+    /// An index into [`BaselineView::tracks`], once they were needed.
+    index: Option<usize>,
+    cursors: Vec<TrackCursor>,
+}
+
+/// Advances `cursors` to `position`, and returns the last position with the same numbers.
+fn advance_cursors(cursors: &mut [TrackCursor], tracks: &Tracks, position: u64) -> Result<u64, EvaluateError> {
+    let advance_cursor = |end: u64, cursor: &mut TrackCursor| Some(end.min(cursor.advance(tracks, position)? - 1));
+    cursors.iter_mut().try_fold(tracks.interval.end, advance_cursor).ok_or(EvaluateError::Malformed { position })
+}
+
+impl BaselineView<'_> {
+    fn find_tracks(&self, position: u64) -> Option<usize> {
+        let index = self.tracks.partition_point(|tracks| tracks.interval.end < position);
+        (self.tracks.get(index)?.interval.start <= position).then_some(index)
+    }
+
+    /// Moves `cursor` forward to `position`, and returns the last position with the same callability.
+    #[inline]
+    fn seek_position(&self, cursor: &mut TracksCursor, position: u64) -> Result<u64, EvaluateError> {
+        let index = match cursor.index {
+            _ if self.tracks.is_empty() => return Ok(u64::MAX),
+            Some(index) if position <= self.tracks[index].interval.end => index,
+            _ => {
+                let index = self.find_tracks(position).ok_or(EvaluateError::MissingBlock { position })?;
+                cursor.cursors = self.tracks[index].create_cursors().ok_or(EvaluateError::Malformed { position })?;
+                *cursor.index.insert(index)
+            }
+        };
+        advance_cursors(&mut cursor.cursors, &self.tracks[index], position)
+    }
+
+    /// Returns the counts of each stratum for a variant with `span` and `types`, at the base of `cursors`.
+    #[inline]
+    fn count_strata(
+        &self,
+        cursors: &[TrackCursor],
+        span: Interval,
+        types: TypeSet,
+    ) -> impl Iterator<Item = VariantCounts> {
+        let mut cursors = cursors.iter().peekable();
+        (0..).zip(self.person_counts).map(move |(stratum, &person_count)| {
+            let coverage = self.coverage.cover_variant(stratum, span, types);
+            let (mut counts, mut remaining_count) = (VariantCounts::default(), person_count.cast_signed());
+            while let Some(cursor) = cursors.next_if(|cursor| cursor.stratum == stratum) {
+                counts.add_people(cursor.person_count, (&Call::default(), cursor.callability), coverage, false);
+                remaining_count = remaining_count.wrapping_sub(cursor.person_count);
+            }
+            counts.add_people(remaining_count, (&Call::default(), Callability::NONE), coverage, false);
+            counts
+        })
+    }
+
+    pub fn count_variant(&self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
+        Ok(self.count_next_variant(&mut TracksCursor::default(), key, types)?.0)
+    }
+
+    /// Also returns the last position with the same callability as the start of `key`.
+    fn count_next_variant(
+        &self,
+        cursor: &mut TracksCursor,
+        key: &RowKey<'_>,
+        types: TypeSet,
+    ) -> Result<(VariantCounts, u64), EvaluateError> {
+        let sum_strata = |cursors: &[TrackCursor]| {
+            let mut total = VariantCounts::default();
+            self.count_strata(cursors, key.span, types).for_each(|counts| total += counts);
+            total
+        };
+        if !self.coverage.needs_tracks(types) {
+            return Ok((sum_strata(&[]), u64::MAX));
+        }
+        let last_position = self.seek_position(cursor, key.span.start)?;
+        let position = find_counted_position(key, types, self.coverage.has_version_4_blocks);
+        let Some(index) = cursor.index.filter(|_| position > last_position) else {
+            return Ok((sum_strata(&cursor.cursors), last_position));
+        };
+        // The next variant can be counted at this one's anchor base, so `cursor` stays there.
+        let mut cursors = cursor.cursors.clone();
+        advance_cursors(&mut cursors, &self.tracks[index], position)?;
+        Ok((sum_strata(&cursors), last_position))
+    }
+
+    /// Visits the first base of each part of `interval` with constant counts for `types`, and those counts by stratum.
+    fn visit_runs(
+        &self,
+        interval: Interval,
+        types: TypeSet,
+        mut visit: impl FnMut(Interval, &[VariantCounts]) -> ControlFlow<()>,
+    ) -> Result<(), EvaluateError> {
+        let (mut position, mut cursor, mut counts) = (interval.start, TracksCursor::default(), Vec::new());
+        while position <= interval.end.min(MAX_POSITION) {
+            let (base, last_position) = (Interval::new(position, position), self.seek_position(&mut cursor, position)?);
+            counts.clear();
+            counts.extend(self.count_strata(&cursor.cursors, base, types));
+            if visit(base, &counts).is_break() {
+                break;
+            }
+            position = last_position.min(self.coverage.find_next_edge(position)) + 1;
+        }
+        Ok(())
+    }
+
+    /// Returns whether somebody is called or unlisted at each of `bases`, apart from up to `excluded_count` people.
+    /// Returns `None` if that depends on who is missing where.
+    pub fn find_witness(
+        &self,
+        bases: Interval,
+        types: TypeSet,
+        excluded_count: i64,
+    ) -> Result<Option<bool>, EvaluateError> {
+        // By stratum, the number of such people if different people are missing at each base, and if the same are.
+        let mut bounds = Vec::from_iter(self.person_counts.iter().map(|&count| (i64::from(count), i64::from(count))));
+        self.visit_runs(bases, types, |_, counts| {
+            for (((min_count, max_count), counts), &person_count) in
+                bounds.iter_mut().zip(counts).zip(self.person_counts)
+            {
+                let genotyped_count = i64::from(counts.called_sample_count) + i64::from(counts.unlisted_sample_count);
+                *min_count = 0.max(*min_count + genotyped_count - i64::from(person_count));
+                *max_count = genotyped_count.min(*max_count);
+            }
+            ControlFlow::Continue(())
+        })?;
+        let has_witness = bounds.iter().map(|&(min_count, _)| min_count).sum::<i64>() > excluded_count;
+        Ok((has_witness || bounds.iter().all(|&(_, max_count)| max_count <= 0)).then_some(has_witness))
+    }
+
+    /// Sets `has_witness` if a base of `interval` has one, and `has_missing_base` if all who cover a base are missing.
+    /// Breaks once both are set.
+    pub fn scan_region(
+        &self,
+        interval: Interval,
+        types: TypeSet,
+        has_witness: &mut bool,
+        has_missing_base: &mut bool,
+    ) -> Result<ControlFlow<()>, EvaluateError> {
+        let can_be_missing = self.coverage.has_blocks() || self.tracks.iter().any(|tracks| !tracks.bytes.is_empty());
+        let break_if = |is_done| if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        // No record has a base at position 0.
+        self.visit_runs(Interval { start: interval.start.max(1), ..interval }, types, |base, counts| {
+            if counts.iter().any(VariantCounts::has_genotypes)
+                || self.coverage.is_covered_by_sites_only_file(base, types)
+            {
+                *has_witness = true;
+            } else {
+                *has_missing_base |= counts.iter().any(|counts| counts.missing_sample_count > 0);
+            }
+            break_if(*has_witness && (*has_missing_base || !can_be_missing))
+        })?;
+        Ok(break_if(*has_witness && *has_missing_base))
+    }
+}
+
 /// The baseline of every variant that overlaps one interval. Workers send it with their rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Baseline {
     pub(crate) coverage: ContigCoverage,
-    /// By stratum.
     pub(crate) person_counts: Vec<u32>,
-    /// In ascending order of their ends. Empty if no file has reference blocks.
     pub(crate) tracks: Vec<Tracks>,
-    /// In ascending order of their positions, which are equal or disjoint. The first one that applies to a variant is added to its counts.
-    pub(crate) invariant_changes: Vec<InvariantChange>,
-}
-
-/// What the lines without an ALT add to the counts of the variants of `types` that start in `positions`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct InvariantChange {
-    pub positions: Interval,
-    pub types: TypeSet,
-    /// It applies only to the variant with this [`RowKey::compute_hash`], which has a row.
-    pub variant_hash: Option<u64>,
-    /// It applies only to the variants that end at or after this position, because coverage depends on the whole span.
-    pub min_end: u64,
-    pub counts: VariantCounts,
 }
 
 impl Baseline {
-    /// Returns the result for a variant that no line lists, or `None` if the tracks lack the start of `span`.
-    pub(crate) fn look_up(&self, span: Interval, types: TypeSet) -> Option<LookupResult> {
-        let (coverage, mut cursors) = (&self.coverage, Vec::new());
-        if coverage.has_blocks() {
-            let tracks = self.tracks.get(self.tracks.partition_point(|tracks| tracks.interval.end < span.start))?;
-            cursors = tracks.create_cursors().filter(|_| tracks.interval.start <= span.start)?;
-            for cursor in &mut cursors {
-                cursor.advance(tracks, span.start)?;
-            }
-        }
-        let is_covered = |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, span, types).is_covered;
-        let counts = count_baseline(coverage, &self.person_counts, &cursors, span, types);
+    pub(crate) fn as_view(&self) -> BaselineView<'_> {
+        BaselineView { coverage: &self.coverage, person_counts: &self.person_counts, tracks: &self.tracks }
+    }
+
+    /// Returns the result for a variant that no line lists, or `None` if the tracks lack the start of `key`.
+    pub(crate) fn look_up(&self, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
+        let (coverage, counts) = (&self.coverage, self.as_view().count_variant(key, types).ok()?);
+        let is_covered = |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.span, types).is_covered;
         Some(LookupResult {
             counts,
-            has_witness: counts.has_genotypes(),
             covered_sample_count: (0..).zip(&self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),
-            is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(span, types),
+            is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(key.span, types),
             ..LookupResult::default()
         })
     }
@@ -91,64 +227,51 @@ impl Baseline {
     /// Returns the number of people, if they are all covered and unlisted for every SNV in `interval` that no line
     /// lists, and there is no other evidence.
     pub(crate) fn count_unlisted_people(&self, interval: Interval) -> Option<u32> {
-        let result = self.look_up(interval, VariantClass::Snv.into()).filter(|_| !self.has_blocks())?;
-        let is_uniform = self.coverage.find_next_edge(interval.start) >= interval.end;
-        (is_uniform && result == create_unlisted_result(result.covered_sample_count))
-            .then_some(result.covered_sample_count)
+        let is_uniform =
+            self.has_empty_tracks(interval) && self.coverage.find_next_edge(interval.start) >= interval.end;
+        let result = self.look_up(&RowKey::from_invariant_span(interval), VariantClass::Snv.into())?;
+        let is_unlisted = result.counts == create_unlisted_result(result.covered_sample_count).counts;
+        (is_uniform && is_unlisted && !result.is_covered_by_sites_only_file).then_some(result.covered_sample_count)
     }
 
-    /// Returns whether it depends on callability, which it has only for some positions.
-    pub fn has_blocks(&self) -> bool {
-        self.coverage.has_blocks()
+    /// Returns whether no file has blocks, and nobody has a callability at `positions`.
+    fn has_empty_tracks(&self, positions: Interval) -> bool {
+        let tracks = &self.tracks[self.tracks.partition_point(|tracks| tracks.interval.end < positions.start)..];
+        let mut tracks = tracks.iter().take_while(|tracks| tracks.interval.start <= positions.end);
+        !self.coverage.has_blocks()
+            && !self.lacks_variant(positions.start, TypeSet::SMALL)
+            && tracks.all(|tracks| tracks.bytes.is_empty())
     }
 
-    /// Returns whether it lacks the callability for a variant that starts at `position`.
-    pub fn lacks_position(&self, position: u64) -> bool {
-        let tracks = self.tracks.get(self.tracks.partition_point(|tracks| tracks.interval.end < position));
-        self.has_blocks() && tracks.is_none_or(|tracks| position < tracks.interval.start)
+    /// Returns whether it lacks the callability for a variant of `types` that starts at `position`.
+    pub fn lacks_variant(&self, position: u64, types: TypeSet) -> bool {
+        !self.tracks.is_empty() && self.coverage.needs_tracks(types) && self.as_view().find_tracks(position).is_none()
     }
 
     pub fn byte_count(&self) -> usize {
-        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum::<usize>() + size_of_val(&*self.invariant_changes)
-    }
-
-    fn iter_invariant_changes(&self, positions: Interval) -> impl Iterator<Item = &InvariantChange> {
-        let start = self.invariant_changes.partition_point(|change| change.positions.end < positions.start);
-        self.invariant_changes[start..].iter().take_while(move |change| change.positions.start <= positions.end)
+        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
     }
 }
 
 /// Evaluates a [`Baseline`] for variants in ascending order of position.
 pub struct BaselineCursor {
     baseline: Baseline,
-    has_blocks: bool,
-    tracks_index: usize,
-    /// For the tracks at `tracks_index`, once they were needed.
-    cursors: Option<Vec<TrackCursor>>,
+    cursor: TracksCursor,
     /// The baseline of every variant of these types inside this interval, which holds no edge of a target or track.
     cached_counts: Option<(Interval, TypeSet, VariantCounts)>,
 }
 
 impl BaselineCursor {
     pub fn new(baseline: Baseline) -> Self {
-        Self {
-            has_blocks: baseline.coverage.has_blocks(),
-            baseline,
-            tracks_index: 0,
-            cursors: None,
-            cached_counts: None,
-        }
+        Self { baseline, cursor: TracksCursor::default(), cached_counts: None }
     }
 
     /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
     /// of every variant that starts in `positions`. Returns whether they are.
     pub fn list_uniform_counts(&self, positions: Interval, output: &mut Vec<(TypeSet, u32)>) -> bool {
-        if self.baseline.iter_invariant_changes(positions).next().is_some() {
-            return false;
-        }
-        let old_length = output.len();
+        let (old_length, has_empty_tracks) = (output.len(), self.baseline.has_empty_tracks(positions));
         for (stratum, &person_count) in (0..).zip(&self.baseline.person_counts) {
-            match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| !self.has_blocks) {
+            match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| has_empty_tracks) {
                 Some(types) => output.push((types, person_count)),
                 None => {
                     output.truncate(old_length);
@@ -160,56 +283,20 @@ impl BaselineCursor {
     }
 
     /// Returns what the dataset adds to its row of the variant `key`, if it has one. `types` are those of `key`.
+    ///
+    /// Fails with [`EvaluateError::MissingBlock`] if the baseline [`Baseline::lacks_variant`].
     #[inline]
     pub fn count_variant(&mut self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        let mut counts = self.count_people(key.span, types)?;
-        let mut changes = self.baseline.iter_invariant_changes(Interval::new(key.span.start, key.span.start));
-        let applies = |change: &&InvariantChange| {
-            change.types.contains(types)
-                && change.min_end <= key.span.end
-                && change.variant_hash.is_none_or(|hash| hash == key.compute_hash())
-        };
-        if let Some(change) = changes.find(applies) {
-            counts += change.counts;
-        }
-        Ok(counts)
-    }
-
-    /// Fails with [`EvaluateError::MissingBlock`] if the baseline lacks the callability at the start of `span`.
-    #[inline]
-    pub fn count_people(&mut self, span: Interval, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
+        let span = key.span;
         match self.cached_counts {
             Some((interval, cached_types, counts)) if interval.contains(span) && cached_types == types => Ok(counts),
             _ => {
-                let (counts, last_position) = self.compute_counts(span, types)?;
+                let (counts, last_position) =
+                    self.baseline.as_view().count_next_variant(&mut self.cursor, key, types)?;
                 let end = last_position.min(self.baseline.coverage.find_next_edge(span.start));
                 self.cached_counts = (span.end <= end).then_some((Interval::new(span.start, end), types, counts));
                 Ok(counts)
             }
         }
-    }
-
-    /// Also returns the last position with the same callability as the start of `span`.
-    fn compute_counts(&mut self, span: Interval, types: TypeSet) -> Result<(VariantCounts, u64), EvaluateError> {
-        let Baseline { coverage, person_counts, tracks, .. } = &self.baseline;
-        if !self.has_blocks {
-            return Ok((count_baseline(coverage, person_counts, &[], span, types), u64::MAX));
-        }
-        let position = span.start;
-        while tracks.get(self.tracks_index).is_some_and(|tracks| tracks.interval.end < position) {
-            (self.tracks_index, self.cursors) = (self.tracks_index + 1, None);
-        }
-        let tracks = tracks.get(self.tracks_index).filter(|tracks| tracks.interval.start <= position);
-        let tracks = tracks.ok_or(EvaluateError::MissingBlock { position })?;
-        let malformed = EvaluateError::Malformed { position };
-        let cursors = match &mut self.cursors {
-            Some(cursors) => cursors,
-            cursors => cursors.insert(tracks.create_cursors().ok_or(malformed)?),
-        };
-        let mut last_position = tracks.interval.end;
-        for cursor in cursors.iter_mut() {
-            last_position = last_position.min(cursor.advance(tracks, position).ok_or(malformed)? - 1);
-        }
-        Ok((count_baseline(coverage, person_counts, cursors, span, types), last_position))
     }
 }

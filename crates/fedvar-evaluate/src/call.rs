@@ -1,8 +1,8 @@
 //! What is known of one person at one variant. People of whom the same is known form a [`CallClass`].
 
-use fedvar_genome::coverage::{FileContent, SpanKind};
 use fedvar_genome::varint::{read_varint, read_varint_u32, write_varint};
 
+use crate::callability::Callability;
 use crate::line_facts::{LineFact, LineFacts};
 
 /// One sample's GT on one line, reduced to one ALT.
@@ -14,6 +14,8 @@ pub struct Genotype {
     pub called_count: u8,
     /// The sample is not called, but its copy number shows the variant.
     pub is_uncounted_evidence: bool,
+    /// The call has a missing allele and no ALT, as in `0/.`.
+    pub is_half_call: bool,
 }
 
 impl Genotype {
@@ -24,17 +26,7 @@ impl Genotype {
     pub const HEMIZYGOUS: Self = Self::new(1, true, 1);
 
     pub const fn new(copy_count: u8, is_exclusive: bool, called_count: u8) -> Self {
-        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false }
-    }
-}
-
-/// Returns 0 for no further copy, 1 for one, 2 for one that leaves no other allele, and 3 for two. That is exact
-/// up to a ploidy of 3.
-fn encode_increase(copy_count: u8, is_exclusive: bool) -> u8 {
-    match copy_count {
-        0 => 0,
-        1 => 1 + u8::from(is_exclusive),
-        _ => 3,
+        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false, is_half_call: false }
     }
 }
 
@@ -47,9 +39,8 @@ const COPIES_SHIFT: u32 = 19;
 /// The fields above are repeated from this bit on, for the lines that pass FILTER.
 const PASSING_SHIFT: u32 = 27;
 const IS_FILTERED_CARRIER: u64 = 1 << 54;
-/// Only a summary without [`LineFact::RecordCopies`] sets these bits: an [`encode_increase`] of the record's other ALTs
-/// that a query of this ALT selects, one of those of its type, and the same for the lines that pass FILTER.
-const SIBLINGS_SHIFT: u32 = 55;
+/// Each line that calls the person has a [`Genotype::is_half_call`], without and with `pass_only`.
+const HALF_CALL_BITS: [u64; 2] = [1 << 55, 1 << 56];
 
 const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
 const CALLED_MASK: u64 = 0xff << CALLED_SHIFT;
@@ -85,7 +76,11 @@ const fn encode_line(genotype: Genotype, is_passing: bool) -> u64 {
         | ((genotype.called_count > 0) as u64) << PROFILES_SHIFT
         | (genotype.called_count as u64) << CALLED_SHIFT
         | encode_dosage(genotype.copy_count, genotype.is_exclusive);
-    if is_passing { repeat_for_passing(bits) } else { bits | (IS_FILTERED_CARRIER * (genotype.copy_count > 0) as u64) }
+    let is_half_call = genotype.is_half_call as u64;
+    match is_passing {
+        true => repeat_for_passing(bits) | ((HALF_CALL_BITS[0] | HALF_CALL_BITS[1]) * is_half_call),
+        false => bits | (HALF_CALL_BITS[0] * is_half_call) | (IS_FILTERED_CARRIER * (genotype.copy_count > 0) as u64),
+    }
 }
 
 impl Call {
@@ -170,29 +165,13 @@ impl Call {
         if !self.facts.is_empty() || !other.facts.is_empty() {
             merged.facts = self.facts.iter().chain(other.facts.iter()).collect();
         }
-        if union >> SIBLINGS_SHIFT == 0 {
-            return merged;
-        }
-        for (index, (pass_only, is_whole_type)) in
-            (0..).zip([(false, false), (false, true), (true, false), (true, true)])
-        {
-            let [left, right] = [self, other].map(|call| call.get_record_dosage(pass_only, is_whole_type));
-            let (copy_count, is_exclusive) = left.max(right);
-            let code = encode_increase(copy_count - merged.get_copy_count(pass_only), is_exclusive);
-            merged.bits |= u64::from(code) << (SIBLINGS_SHIFT + 2 * index);
+        for (pass_only, bit) in [false, true].into_iter().zip(HALF_CALL_BITS) {
+            let is_complete = |call: &Self| call.select_bits(pass_only) & CALLED_MASK != 0 && call.bits & bit == 0;
+            if !is_complete(self) && !is_complete(other) {
+                merged.bits |= union & bit;
+            }
         }
         merged
-    }
-
-    /// Returns the copies with those at [`SIBLINGS_SHIFT`] of the same allele or the whole type, and whether they are
-    /// exclusive.
-    pub(crate) fn get_record_dosage(&self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
-        let copy_count = self.get_copy_count(pass_only);
-        match self.bits >> (SIBLINGS_SHIFT + 4 * u32::from(pass_only) + 2 * u32::from(is_whole_type)) & 3 {
-            0 => (copy_count, self.select_bits(pass_only) >> EXCLUSIVE_SHIFT & 1 == 1),
-            3 => (copy_count.saturating_add(2), true),
-            code => (copy_count.saturating_add(1), code == 2),
-        }
     }
 
     /// Gives the call at least this dosage for a query with `pass_only`.
@@ -212,18 +191,13 @@ impl Call {
             is_exclusive: bits >> EXCLUSIVE_SHIFT & 1 == 1,
             called_count: (bits >> CALLED_SHIFT) as u8,
             is_uncounted_evidence: bits & IS_EVIDENCE != 0 || self.iter_facts(pass_only).any(is_shared_evidence),
+            is_half_call: self.bits & HALF_CALL_BITS[usize::from(pass_only)] != 0,
         })
     }
 
     #[inline]
     pub fn get_copy_count(&self, pass_only: bool) -> u8 {
         (self.select_bits(pass_only) >> COPIES_SHIFT) as u8
-    }
-
-    /// Returns the call of a person without an ALT, as a missing one.
-    pub(crate) fn remove_genotype(mut self) -> Self {
-        self.bits &= repeat_for_passing(IS_LISTED | IS_EVIDENCE);
-        self
     }
 
     /// Returns whether the person carries the variant on any line.
@@ -238,16 +212,6 @@ impl Call {
         (self.select_bits(pass_only) >> PROFILES_SHIFT) as u8
     }
 
-    /// Returns the indexes of those profiles.
-    pub(crate) fn iter_called_profiles(&self, pass_only: bool) -> impl Iterator<Item = usize> {
-        let bits = self.get_called_profiles(pass_only);
-        let shared_indexes = self.iter_facts(pass_only).filter_map(|fact| match fact {
-            LineFact::SharedBitProfile(index) => Some(index as usize),
-            _ => None,
-        });
-        (0..SHARED_PROFILE_INDEX).filter(move |&index| bits & get_profile_bit(index) != 0).chain(shared_indexes)
-    }
-
     #[inline]
     pub(crate) fn is_filtered_carrier(&self) -> bool {
         self.bits & IS_FILTERED_CARRIER != 0
@@ -259,68 +223,8 @@ impl Call {
     }
 }
 
-/// What a person's files with reference blocks hold at one base: one level for the files with plain blocks, and
-/// one for the files with any blocks and with structural variants.
-///
-/// A level is 0 without a call, 1 on a called line, or 1 plus the ploidy of a block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Callability([u8; 2]);
-
-const LINE_LEVEL: u8 = 1;
-
-impl Callability {
-    pub const NONE: Self = Self([0, 0]);
-    /// The values with a code of two bits. The fourth code is followed by the two levels.
-    const FREQUENT: [Self; 3] = [Self::NONE, Self([LINE_LEVEL, 0]), Self([LINE_LEVEL + 2, 0])];
-
-    /// A call of `ploidy` on a record of `kind`, in a file with `content`.
-    pub fn new(kind: SpanKind, ploidy: u8, content: FileContent) -> Self {
-        let level = if kind == SpanKind::Line { LINE_LEVEL } else { ploidy.saturating_add(LINE_LEVEL) };
-        let is_plain = content.has_reference_blocks && kind != SpanKind::CopyNumberBlock;
-        // A small-variant file can cover declared structural types. Version 0.2 registered neutral segments as a gVCF.
-        let has_small_blocks = content.has_reference_blocks || (content.has_blocks() && content.covers_small);
-        let is_segment = has_small_blocks && kind == SpanKind::CopyNumberBlock;
-        let is_structural = is_segment || (content.has_blocks() && content.covers_structural);
-        Self([is_plain, is_structural].map(|applies| level * u8::from(applies)))
-    }
-
-    pub(crate) fn merge(self, other: Self) -> Self {
-        Self([self.0[0].max(other.0[0]), self.0[1].max(other.0[1])])
-    }
-
-    pub fn remove_structural_level(self) -> Self {
-        Self([self.0[0], 0])
-    }
-
-    /// Returns the ploidy of a block of one of the `kinds`, 0 for a called line, or `None` without any call.
-    #[inline]
-    pub(crate) fn get_block_ploidy(self, kinds: [bool; 2]) -> Option<u8> {
-        (self.0[0] * u8::from(kinds[0])).max(self.0[1] * u8::from(kinds[1])).checked_sub(LINE_LEVEL)
-    }
-
-    #[inline]
-    pub(crate) fn get_code(self) -> u8 {
-        Self::FREQUENT.iter().position(|&value| value == self).unwrap_or(Self::FREQUENT.len()) as u8
-    }
-
-    /// Appends what must follow the code.
-    #[inline]
-    pub(crate) fn encode_suffix(self, output: &mut Vec<u8>) {
-        if !Self::FREQUENT.contains(&self) {
-            output.extend(self.0);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn decode(code: u8, input: &mut &[u8]) -> Option<Self> {
-        match Self::FREQUENT.get(usize::from(code & 3)) {
-            Some(&value) => Some(value),
-            None => Some(Self([*input.split_off_first()?, *input.split_off_first()?])),
-        }
-    }
-}
-
-/// The people of one stratum who have the same call for a variant, and the same callability at its first base.
+/// The people of one stratum who have the same call for a variant, and the same callability at its first
+/// affected base.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallClass {
     pub stratum: u32,
@@ -384,13 +288,14 @@ impl CallClass {
         }
     }
 
-    /// Returns the code of a class and its number of people. The number is valid only if the code is an index into
-    /// [`FREQUENT_CALLS`]: the class then has that call, no callability and the previous stratum.
+    /// Returns the index of a class's call into [`FREQUENT_CALLS`], its callability and its number of people.
+    /// Returns `None` for a class with another call or stratum.
     #[inline(always)]
-    pub(crate) fn decode_code(input: &mut &[u8]) -> Option<(usize, u32)> {
-        let code = *input.split_off_first()?;
+    pub(crate) fn decode_frequent(input: &mut &[u8]) -> Option<(usize, Callability, u32)> {
+        let code = *input.split_off_first().filter(|&&code| code & (HAS_STRATUM | CALL_CODE_MASK) < FACTS_CODE)?;
+        let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
         let person_count = if code & IS_ONE_PERSON == 0 { read_varint_u32(input)? } else { 1 };
-        Some(((code & !IS_ONE_PERSON).into(), person_count))
+        Some(((code & CALL_CODE_MASK).into(), callability, person_count))
     }
 
     /// Returns the class and its number of people, or `None` if they are malformed.

@@ -4,7 +4,8 @@ use std::ops::{AddAssign, SubAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::call::{Call, Callability};
+use crate::call::Call;
+use crate::callability::{BaseCall, Callability};
 use crate::coverage::VariantCoverage;
 
 /// Declares the fields once, for the struct and for its conversions to and from an array.
@@ -40,7 +41,7 @@ macro_rules! declare_counts {
 // The fields that are most often stored come first, and a row packs the first four.
 declare_counts! {
     carrier_count,
-    /// People with a called allele on a line of the variant, or in a reference block at its first base.
+    /// People with a called allele on a line of the variant, or a reference call at its first affected base.
     called_sample_count,
     missing_sample_count,
     /// Carriers with two or more copies and no other called allele.
@@ -75,20 +76,28 @@ impl VariantCounts {
         pass_only: bool,
     ) {
         let add = |field: &mut i32, factor: u8| *field = field.wrapping_add(person_count.wrapping_mul(factor.into()));
-        let (listed_genotype, block_ploidy) =
-            (call.get_genotype(pass_only), callability.get_block_ploidy(coverage.block_kinds));
+        let (listed_genotype, is_listed) = (call.get_genotype(pass_only), call.get_genotype(false).is_some());
         let genotype = listed_genotype.unwrap_or_default();
-        let called_count = if genotype.called_count > 0 { genotype.called_count } else { block_ploidy.unwrap_or(0) };
-        let has_missing_call =
-            listed_genotype.is_some() && (coverage.has_missing_calls || coverage.covers_listed_people);
+        // A reference call of the base must not stand for a call that `pass_only` leaves out.
+        let is_filtered = pass_only && is_listed && (listed_genotype.is_none() || call.is_filtered_carrier());
+        let (reference_ploidy, is_base_missing) = match callability.select_call(coverage.block_kinds) {
+            BaseCall::Reference { ploidy } => (ploidy, false),
+            BaseCall::VariantLine => (0, false),
+            BaseCall::NoCall => (0, coverage.has_missing_calls),
+            BaseCall::Omitted => (0, coverage.requires_call),
+        };
+        let called_count =
+            if genotype.called_count > 0 || is_filtered { genotype.called_count } else { reference_ploidy };
+        let has_missing_call = is_listed && (coverage.has_missing_calls || coverage.covers_listed_people);
         if called_count > 0 {
             add(&mut self.called_sample_count, 1);
             add(&mut self.allele_number, called_count);
-        } else if has_missing_call || (coverage.requires_call && block_ploidy.is_none()) {
+        } else if has_missing_call || is_base_missing || (is_filtered && coverage.is_covered) {
             add(&mut self.missing_sample_count, 1);
         } else {
             add(&mut self.unlisted_sample_count, coverage.is_covered.into());
         }
+        add(&mut self.filtered_carrier_count, call.is_filtered_carrier().into());
         add(&mut self.uncounted_evidence_count, genotype.is_uncounted_evidence.into());
         if genotype.copy_count == 0 {
             return;
@@ -97,9 +106,8 @@ impl VariantCounts {
         add(&mut self.allele_count, genotype.copy_count);
         add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
         add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
-        add(&mut self.filtered_carrier_count, (call.is_filtered_carrier() && !pass_only).into());
-        // A reference block is a call, and is never off target.
-        if call.get_called_profiles(pass_only) & coverage.on_target_profiles == 0 && block_ploidy.unwrap_or(0) == 0 {
+        // A reference call of the base is never off target.
+        if call.get_called_profiles(pass_only) & coverage.on_target_profiles == 0 && reference_ploidy == 0 {
             add(&mut self.off_target_carrier_count, 1);
             add(&mut self.off_target_allele_count, genotype.copy_count);
             add(&mut self.off_target_allele_number, called_count);

@@ -70,11 +70,6 @@ impl FileCoverage {
     fn get_block_kinds(self, types: TypeSet) -> [bool; 2] {
         self.block_types.map(|block_types| block_types.overlaps(types))
     }
-
-    /// Returns whether, for one of `types`, its people are assumed to be reference without a call.
-    fn assumes_reference(self, types: TypeSet) -> bool {
-        !self.block_types[0].union(self.block_types[1]).contains(self.types.intersect(types))
-    }
 }
 
 /// How one stratum covers one variant.
@@ -105,6 +100,8 @@ pub struct ContigCoverage {
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
+    /// See [`Strata::has_version_4_blocks`].
+    pub(crate) has_version_4_blocks: bool,
     /// The union of the gaps of the files that cover structural variants. A baseline does not have it.
     #[serde(skip)]
     structural_gaps: Vec<Interval>,
@@ -180,7 +177,14 @@ impl ContigCoverage {
         }
         let has_declared_types = declarations.variant_types.is_some();
         let structural_gaps = merge_intervals(structural_gaps.into_values().flatten().collect());
-        Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types, structural_gaps }
+        Self {
+            interval_lists,
+            strata: stratum_files,
+            sites_only_files,
+            has_declared_types,
+            has_version_4_blocks: strata.has_version_4_blocks,
+            structural_gaps,
+        }
     }
 
     /// Returns whether the record of a structural variant at `position` can be in a missing shard.
@@ -188,15 +192,15 @@ impl ContigCoverage {
         overlaps_any(&self.structural_gaps, Interval::new(position, position))
     }
 
-    /// Returns whether some file has reference blocks, so that counts depend on callability.
-    pub fn has_blocks(&self) -> bool {
-        self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
+    /// Returns whether the counts of a variant of `types` can depend on callability.
+    #[inline]
+    pub fn needs_tracks(&self, types: TypeSet) -> bool {
+        !self.strata.is_empty() && types.overlaps(TypeSet::SMALL) || self.has_blocks()
     }
 
-    /// Returns whether each file, and each level of its blocks, covers either all small types or none.
-    pub(crate) fn has_uniform_small_types(&self) -> bool {
-        let mut type_sets = self.strata.iter().flatten().flat_map(|file| [file.types, file.block_types[0]]);
-        type_sets.all(|types| types.contains(TypeSet::SMALL) || !types.overlaps(TypeSet::SMALL))
+    /// Returns whether some file has reference blocks.
+    pub fn has_blocks(&self) -> bool {
+        self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
     }
 
     /// A variant is covered if its type is, and any base of its span is. An unknown `stratum` covers nothing.
@@ -208,16 +212,6 @@ impl ContigCoverage {
     /// Returns whether a call in a file of the profile at `profile_index` is on target.
     pub(crate) fn is_on_target(&self, stratum: u32, profile_index: usize, span: Interval, types: TypeSet) -> bool {
         self.cover_in_profiles(stratum, span, types, |index| index == profile_index).on_target_profiles != 0
-    }
-
-    pub(crate) fn is_covered_by_profile(
-        &self,
-        stratum: u32,
-        profile_index: usize,
-        span: Interval,
-        types: TypeSet,
-    ) -> bool {
-        self.cover_in_profiles(stratum, span, types, |index| index == profile_index).is_covered
     }
 
     #[inline]
@@ -239,7 +233,8 @@ impl ContigCoverage {
             coverage.covers_listed_people |= is_listed;
             coverage.has_missing_calls |= is_covered && !file.is_merged;
             coverage.requires_call |= is_covered && has_blocks;
-            coverage.block_kinds = [coverage.block_kinds[0] || kinds[0], coverage.block_kinds[1] || kinds[1]];
+            coverage.block_kinds[0] |= kinds[0] || is_covered && small_types != TypeSet::NONE;
+            coverage.block_kinds[1] |= kinds[1];
             // A file that was split by type covers only one small type, but its calls of the other are on target too.
             let covers_other_type = || {
                 files[index].types.union(file.split_types).overlaps(small_types)
@@ -258,28 +253,6 @@ impl ContigCoverage {
 
     pub(crate) fn is_covered_by_sites_only_file(&self, interval: Interval, types: TypeSet) -> bool {
         self.sites_only_files.iter().any(|&file| self.covers(file, interval, types))
-    }
-
-    /// Returns whether the people of `stratum` are assumed to be reference in some part of `interval`.
-    pub(crate) fn assumes_reference(&self, stratum: u32, interval: Interval, types: TypeSet) -> bool {
-        let files = self.get_files(stratum);
-        let is_assumed = files.iter().any(|&file| file.assumes_reference(types) && self.covers(file, interval, types));
-        if !is_assumed || files.iter().all(|file| file.get_block_kinds(types) == [false; 2]) {
-            return is_assumed;
-        }
-        // A file with blocks requires a call wherever it covers, whatever other files the people have.
-        let mut position = interval.start;
-        while position <= interval.end.min(MAX_POSITION) {
-            for class_types in [TypeSet::SMALL, TypeSet::STRUCTURAL] {
-                let coverage =
-                    self.cover_variant(stratum, Interval::new(position, position), types.intersect(class_types));
-                if coverage.is_covered && !coverage.requires_call {
-                    return true;
-                }
-            }
-            position = self.find_next_edge(position) + 1;
-        }
-        false
     }
 
     /// Returns how much of `interval` the stratum that covers most of it covers.
@@ -344,6 +317,7 @@ impl ContigCoverage {
             strata: self.strata.clone(),
             sites_only_files: self.sites_only_files.clone(),
             has_declared_types: self.has_declared_types,
+            has_version_4_blocks: self.has_version_4_blocks,
             structural_gaps: Vec::new(),
         }
     }

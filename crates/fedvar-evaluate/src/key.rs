@@ -50,6 +50,11 @@ impl<'a> RowKey<'a> {
         Self { span: variant.span(), reference: &variant.reference, alternate: &variant.alternate, attributes }
     }
 
+    /// Returns a key that [`Self::is_invariant`].
+    pub fn from_invariant_span(span: Interval) -> Self {
+        Self { span, reference: "N", alternate: "N", attributes: VariantAttributes::default() }
+    }
+
     /// See [`fedvar_genome::ambiguity::compute_certain_interval`].
     #[inline(always)]
     pub fn get_certain_interval(&self) -> Interval {
@@ -68,36 +73,31 @@ impl<'a> RowKey<'a> {
         Variant { position: self.span.start, reference, alternate, end: self.span.end }
     }
 
-    /// Such a row has the people on a record with the ALT `.`, at whose bases a line has an uncalled sample.
+    /// Such a line stands for consecutive records with the ALT `.` and equal calls.
     #[inline]
     pub fn is_invariant(&self) -> bool {
         self.reference == self.alternate
     }
 
-    /// Such a row has the people on a record with only the ALT `*` and an uncalled sample. It has no carrier.
+    /// Returns whether it [`Self::is_invariant`], or has only the ALT `*`. Such a line adds to tracks, and has no row.
     #[inline]
-    pub fn is_spanning_deletion(&self) -> bool {
-        self.alternate == "*"
+    pub fn has_no_variant(&self) -> bool {
+        self.is_invariant() || self.alternate == "*"
     }
 
-    /// Returns whether the variant starts at `position`. The ALT `*` denotes a deletion that starts earlier.
-    #[inline]
-    pub fn starts_variant_at(&self, position: u64) -> bool {
-        self.span.start == position && !self.is_spanning_deletion()
+    /// Returns the bases at which a missing call on its line applies. They are those of the affected bases for which
+    /// a read finds the line, so without a reference they lack the base after an insertion.
+    pub(crate) fn get_marked_bases(&self) -> Interval {
+        let bases = if self.has_no_variant() { self.span } else { self.get_affected_bases() };
+        bases.intersect(self.get_certain_interval()).unwrap_or(self.span)
     }
 
-    /// Returns whether it is a small variant whose REF contains `position`.
-    #[inline]
-    pub fn describes_base(&self, position: u64) -> bool {
-        (self.span.start..=self.span.end).contains(&position)
-            && !self.is_invariant()
-            && TypeSet::SMALL.contains(self.classify())
-    }
-
-    /// Returns whether [`Self::describes_base`] holds for both at the position of `other`.
-    #[inline]
-    pub fn shares_first_base(&self, other: &RowKey<'_>) -> bool {
-        self.describes_base(other.span.start) && other.describes_base(other.span.start)
+    /// Returns whether it is a deletion of all of `bases`.
+    pub(crate) fn deletes_bases(&self, bases: Interval) -> bool {
+        use VariantClass::*;
+        let class = VariantClass::from_alleles(self.reference, self.alternate, self.attributes);
+        matches!(class, ShortDeletion | LongDeletion | SymbolicDeletion)
+            && select_affected_bases(self.span, self.reference, self.alternate).contains(bases)
     }
 
     /// Returns a key that is ordered as [`Variant`] is.

@@ -8,6 +8,7 @@ pub(crate) mod composites;
 use std::borrow::Cow;
 use std::ops::Range;
 
+use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
@@ -128,7 +129,7 @@ pub struct MergedBlock {
     /// By row, over all parts.
     totals: Vec<RowTotals>,
     long_row_indexes: Vec<u32>,
-    /// The structural rows, and those of [`RowKey::is_invariant`] and [`RowKey::is_spanning_deletion`].
+    /// The structural rows.
     evidence_row_indexes: Vec<u32>,
     /// For each row and each part that lists it, the part's index and its counts minus its baseline.
     entries: Vec<u8>,
@@ -160,8 +161,10 @@ pub struct RegionCounts {
     pub allele_count: u64,
     pub variant_count: u64,
     pub has_uncounted_evidence: bool,
-    /// Somebody is assumed to be reference, or a sites-only file covers the region. It ignores who is called.
+    /// Some base has a witness. Like `has_missing_base`, it is set only without a hit.
     pub has_genotypes: bool,
+    /// See [`RegionAnswer::has_missing_base`].
+    pub has_missing_base: bool,
 }
 
 impl MergedBlock {
@@ -229,8 +232,7 @@ impl MergedBlock {
             sums[*part_index].add_row(counts);
         }
         self.long_row_indexes.extend((key.get_certain_interval().base_count() > MAX_SHORT_LENGTH).then_some(row_index));
-        let is_evidence =
-            TypeSet::STRUCTURAL.contains(key.classify()) || key.is_invariant() || key.is_spanning_deletion();
+        let is_evidence = TypeSet::STRUCTURAL.contains(key.classify());
         self.evidence_row_indexes.extend(is_evidence.then_some(row_index));
         self.rows.push(MergedRow { variant: key.to_variant(), attributes, entries: start..self.entries.len() as u32 });
     }
@@ -356,8 +358,7 @@ impl MergedBlock {
     }
 
     /// Returns each part's result for `query`. Returns `None` unless it is a small, spelled variant inside the
-    /// block, without a related variant, another spelling, uncounted evidence, a [`RowKey::is_invariant`] row or an
-    /// uncalled variant at its position.
+    /// block, without a related variant, another spelling or uncounted evidence, and counts show who has a witness.
     pub fn look_up(
         &self,
         contig: &ContigKey,
@@ -367,7 +368,7 @@ impl MergedBlock {
         let key = RowKey::new(query, VariantAttributes::default());
         let (matcher, types) = (VariantMatcher::new(contig, query, None, sequence), key.classify());
         let is_small = TypeSet::SMALL.contains(types) && classify_allele(key.alternate) == AlleleKind::Sequence;
-        if !is_small || !self.interval.contains(matcher.get_interval()) {
+        if !is_small || !self.interval.contains(matcher.get_interval().extend_right(1)) {
             return None;
         }
         if CompositeQuery::from_variant(&matcher, sequence)
@@ -380,7 +381,7 @@ impl MergedBlock {
         for (part, unlisted_count) in self.parts.iter().zip(&self.unlisted_counts) {
             results.push(match unlisted_count.filter(|_| is_snv) {
                 Some(person_count) => create_unlisted_result(person_count),
-                None => part.baseline.look_up(key.span, types)?,
+                None => part.baseline.look_up(&key, types)?,
             });
         }
         let mut overlapping_indexes = Vec::new();
@@ -395,22 +396,33 @@ impl MergedBlock {
             } else if matcher.matches(variant) || matcher.relate(contig, variant, *attributes).is_some() {
                 return None;
             } else if variant.span().overlaps(key.span) {
-                if RowKey::new(variant, *attributes).is_invariant() {
-                    return None;
-                }
                 overlapping_indexes.push(row_index);
             }
         }
+        let (bases, mut deleted_counts) = (compute_affected_bases(query, sequence), vec![0; results.len()]);
         for row_index in overlapping_indexes {
-            let other_key = RowKey::new(&self.rows[row_index].variant, VariantAttributes::default());
-            let (hash, shares_first_base) = (other_key.compute_hash(), other_key.shares_first_base(&key));
+            let other_key = RowKey::new(&self.rows[row_index].variant, self.rows[row_index].attributes);
+            let (hash, is_deletion) = (other_key.compute_hash(), other_key.deletes_bases(bases));
             for (part_index, counts) in self.iter_entries(row_index) {
                 let result = &mut results[part_index];
-                let lacks_call = result.counts.called_sample_count == 0 && counts.called_sample_count <= 0;
-                if shares_first_base && lacks_call && result.counts.unlisted_sample_count > 0 {
-                    return None;
-                }
                 result.overlapping_variants.extend((counts.exists() && !result.counts.exists()).then_some(hash));
+                if is_deletion {
+                    deleted_counts[part_index] +=
+                        i64::from(counts.homozygous_count) + i64::from(counts.hemizygous_count);
+                }
+            }
+        }
+        for ((result, part), deleted_count) in results.iter_mut().zip(&self.parts).zip(deleted_counts) {
+            result.has_witness = result.counts.has_genotypes();
+            if result.counts.exists() || is_snv && !result.is_listed && deleted_count == 0 {
+                continue;
+            }
+            let missing_count = if result.is_listed { result.counts.missing_sample_count.into() } else { 0 };
+            result.has_witness =
+                part.baseline.as_view().find_witness(bases, types, deleted_count + missing_count).ok()??;
+            // Counts do not tell a complete call on the variant's line from a half call.
+            if !result.has_witness && result.is_listed && result.counts.called_sample_count > 0 {
+                return None;
             }
         }
         Some(results)
@@ -436,6 +448,12 @@ pub fn count_region<'a>(
     if counts.variant_count == 0 && parts.clone().any(|(.., sums)| sums.needs_calls) {
         return None;
     }
+    for (block, part_index, _) in parts.clone().take_while(|_| counts.variant_count == 0) {
+        let (baseline, bases) = (block.parts[part_index].baseline.as_view(), block.interval.intersect(interval)?);
+        _ = baseline
+            .scan_region(bases, TypeSet::SMALL, &mut counts.has_genotypes, &mut counts.has_missing_base)
+            .ok()?;
+    }
     let baseline = parts.next().map(|(block, part_index, _)| &block.parts[part_index].baseline)?;
     let mut coverage = Cow::Borrowed(&baseline.coverage);
     for (block, part_index, _) in parts {
@@ -446,14 +464,12 @@ pub fn count_region<'a>(
     }
     let has_people = |stratum: usize| baseline.person_counts.get(stratum) > Some(&0);
     counts.coverage = coverage.measure_coverage(interval, TypeSet::ALL, has_people);
-    counts.has_genotypes = coverage.is_covered_by_sites_only_file(interval, TypeSet::SMALL);
     for (stratum, &person_count) in (0..).zip(&baseline.person_counts).filter(|(_, count)| **count > 0) {
         match coverage.cover_variant(stratum, interval, TypeSet::ALL).is_covered {
             true => counts.sample_count += person_count,
             false if counts.allele_count > 0 => return None,
             false => {}
         }
-        counts.has_genotypes |= coverage.assumes_reference(stratum, interval, TypeSet::SMALL);
     }
     counts.carrier_count =
         if is_saturated { Some(counts.sample_count) } else { (counts.allele_count == 0).then_some(0) };

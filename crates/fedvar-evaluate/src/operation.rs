@@ -1,5 +1,6 @@
 //! The questions that an evaluator answers about one contig of one dataset.
 
+use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
@@ -70,6 +71,7 @@ impl Lookup {
         search_interval: Interval,
     ) -> Self {
         let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
+        let interval = interval.enclose(compute_affected_bases(&variant, None));
         Self {
             variant,
             other_reading: other_reading.map(Box::new),
@@ -83,6 +85,7 @@ impl Lookup {
     /// Returns the lookup with an `interval` that includes the related variants elsewhere in a repeat of `sequence`.
     pub fn include_repeat(&self, contig: &ContigKey, sequence: Option<&dyn ContigSequence>) -> Self {
         let interval = VariantMatcher::new(contig, &self.variant, None, sequence).get_interval();
+        let interval = interval.enclose(compute_affected_bases(&self.variant, sequence));
         Self { interval: self.interval.enclose(interval), ..self.clone() }
     }
 
@@ -161,8 +164,6 @@ pub struct EvaluationOptions {
     pub returns_carriers: bool,
     /// Only the verdict of a lookup is used, and the people who are covered.
     pub is_existence_test: bool,
-    /// The whole target is one base, whose verdict depends on the calls of each variant that starts there.
-    pub is_single_position: bool,
 }
 
 impl EvaluationOptions {

@@ -113,8 +113,9 @@ pub struct Strata {
     pub refinement: Option<Arc<StrataRefinement>>,
     /// These are the strata of a [`StrataRefinement`], so stored blocks need [`crate::Block::refine_strata`].
     pub is_refined: bool,
-    /// A reference call can have had DP 0, as in a summary of version 3. Not a part of the stored form.
-    pub has_calls_without_reads: bool,
+    /// Stored blocks need [`crate::Block::convert_version_4`], and count a deletion at its anchor base. Not a part
+    /// of the stored form.
+    pub has_version_4_blocks: bool,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -149,7 +150,7 @@ impl TryFrom<StrataDefinition> for Strata {
             gaps: StrataGaps::default(),
             refinement: None,
             is_refined: false,
-            has_calls_without_reads: false,
+            has_version_4_blocks: false,
             person_counts,
             number_count,
             strata_by_person: OnceLock::new(),
@@ -238,6 +239,11 @@ impl Strata {
         profiles.any(|profile| profile.content.covers_structural)
     }
 
+    /// Returns whether some file of its people has blocks.
+    pub fn has_blocks(&self) -> bool {
+        self.definition.profiles.iter().flatten().any(FileProfile::has_blocks)
+    }
+
     /// Returns the people who can be carriers on the contig.
     pub fn select_people_with_records(&self) -> SampleSet {
         self.select_people(|stratum| self.has_records(stratum))
@@ -313,7 +319,7 @@ impl Strata {
             let strata = Self {
                 gaps: StrataGaps { strata: parts.concat(), sites_only },
                 is_refined: true,
-                has_calls_without_reads: self.has_calls_without_reads,
+                has_version_4_blocks: self.has_version_4_blocks,
                 ..definition.try_into().expect("both strata have the same people")
             };
             self.refinement = Some(StrataRefinement { strata: strata.into(), intervals }.into());

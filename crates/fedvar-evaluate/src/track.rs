@@ -8,7 +8,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
 use serde::{Deserialize, Serialize};
 
-use crate::call::Callability;
+use crate::callability::Callability;
 use crate::key::{decode_zigzag, encode_zigzag};
 
 struct TrackEncoder {
@@ -56,33 +56,31 @@ impl TrackWriter {
 
     #[inline]
     pub fn add_change(&mut self, position: u64, stratum: u32, old: Callability, new: Callability) {
+        self.add_people(position, stratum, old, -1);
+        self.add_people(position, stratum, new, 1);
+    }
+
+    /// Removes people if `person_count` is negative.
+    #[inline]
+    pub fn add_people(&mut self, position: u64, stratum: u32, callability: Callability, person_count: i64) {
+        if callability == Callability::NONE {
+            return;
+        }
         if stratum as usize >= self.encoders.len() {
             self.encoders.resize_with(stratum as usize + 1, Vec::new);
         }
         let encoders = &mut self.encoders[stratum as usize];
-        for (callability, change) in [(old, -1), (new, 1)] {
-            if callability == Callability::NONE {
-                continue;
-            }
-            let index = encoders.iter().position(|encoder| encoder.callability == callability).unwrap_or_else(|| {
-                let (written_position, steps) = (self.start, Vec::new());
-                encoders.push(TrackEncoder {
-                    callability,
-                    count: 0,
-                    position,
-                    written_count: 0,
-                    written_position,
-                    steps,
-                });
-                encoders.len() - 1
-            });
-            let encoder = &mut encoders[index];
-            if encoder.position != position {
-                self.size += encoder.write_step();
-                encoder.position = position;
-            }
-            encoder.count += change;
+        let index = encoders.iter().position(|encoder| encoder.callability == callability).unwrap_or_else(|| {
+            let (written_position, steps) = (self.start, Vec::new());
+            encoders.push(TrackEncoder { callability, count: 0, position, written_count: 0, written_position, steps });
+            encoders.len() - 1
+        });
+        let encoder = &mut encoders[index];
+        if encoder.position != position {
+            self.size += encoder.write_step();
+            encoder.position = position;
         }
+        encoder.count += person_count;
     }
 
     /// Appends the tracks so far to `output`, and starts new ones at `next_start` with the current numbers.
@@ -107,7 +105,7 @@ impl TrackWriter {
 
 const TRACK_HEADER_SIZE: usize = 8;
 
-/// The tracks of one interval.
+/// The tracks of one interval and of the next base, at which a deletion that starts at its end is counted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tracks {
     pub(crate) interval: Interval,
@@ -115,6 +113,21 @@ pub struct Tracks {
 }
 
 impl Tracks {
+    /// Visits each part of `interval` in which a track has a constant, positive number. Returns `None` if they are malformed.
+    pub(crate) fn visit_runs(&self, interval: Interval, mut visit: impl FnMut(&TrackCursor, Interval)) -> Option<()> {
+        for mut cursor in self.create_cursors()? {
+            let mut position = interval.start;
+            while position <= interval.end {
+                let next_position = cursor.advance(self, position)?;
+                if cursor.person_count > 0 {
+                    visit(&cursor, Interval::new(position, interval.end.min(next_position - 1)));
+                }
+                position = next_position;
+            }
+        }
+        Some(())
+    }
+
     /// Returns a cursor before the first step of each track, or `None` if they are malformed.
     pub(crate) fn create_cursors(&self) -> Option<Vec<TrackCursor>> {
         let (mut input, mut cursors) = (&*self.bytes, Vec::new());

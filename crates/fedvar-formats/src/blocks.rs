@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::sample_set::{Members, count_set_bits};
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line,
-    LineFact, PersonSpan, RowKey, SampleSet, SitesOnlyEvidence, Strata,
+    Block, BlockBuilder, BlockOptions, Call, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns, Genotype,
+    Line, LineFact, RowKey, SampleSet, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls};
-use crate::uncalled_segments::UncalledSegments;
 
 /// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
 /// Insertion over up to this many lines sorts them, or at least lengthens the runs.
@@ -26,37 +25,30 @@ pub struct FileRecords<'a> {
 }
 
 impl<'a> FileRecords<'a> {
-    /// Visits the lines in the order of the file.
+    /// Returns the lines in the order of the file.
     #[inline]
-    pub fn visit_lines(self, mut visit: impl FnMut(RecordLine<'a>)) {
-        for batch in &self.records.batches {
-            for allele in &batch.alleles {
-                visit(RecordLine { allele, batch, file: self.file });
-            }
-        }
-    }
-
-    /// Appends the spans over which the file's people are called. It has some only if it has reference blocks.
-    pub fn append_spans(self, spans: &mut Vec<PersonSpan>) {
-        let mut segments = UncalledSegments::default();
-        self.records.iter_spans().for_each(|called| segments.add_span(0, called));
-        self.records.iter_spans().for_each(|called| segments.append_person_spans(0, self.file, called, spans));
+    pub fn iter_lines(self) -> impl Iterator<Item = RecordLine<'a>> + Clone {
+        let (batches, file) = (self.records.batches.iter(), self.file);
+        batches.flat_map(move |batch| batch.alleles.iter().map(move |allele| RecordLine { allele, batch, file }))
     }
 }
 
 /// The lines and the spans of several files, ready to be merged for any interval.
 pub struct SortedLines<'a> {
     lines: Vec<RecordLine<'a>>,
-    spans: Vec<PersonSpan>,
+    spans: CallSpans,
 }
 
 impl<'a> SortedLines<'a> {
     pub fn new(files: impl IntoIterator<Item = FileRecords<'a>>) -> Self {
-        let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), Vec::new(), true);
-        for file in files {
+        let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), CallSpans::default(), true);
+        for (file_number, file) in (0..).zip(files) {
             let file_start = lines.len();
-            file.append_spans(&mut spans);
-            file.visit_lines(|line| {
+            for called in file.records.iter_spans() {
+                spans.add_column((file_number, file.file), called.column, called.span, called.kind, called.ploidy);
+            }
+            spans.add_lines(file.iter_lines().map(|line| (file_number, line))).expect("a record has all its sets");
+            file.iter_lines().for_each(|line| {
                 let min_index = lines.len().saturating_sub(MAX_INSERTION_DISTANCE).max(file_start);
                 let mut index = lines.len();
                 while index > 0 && lines[index - 1].variant() > line.variant() {
@@ -75,9 +67,8 @@ impl<'a> SortedLines<'a> {
         Self { lines, spans }
     }
 
-    /// Returns the spans that overlap `interval`.
-    pub fn select_spans(&self, interval: Interval) -> Vec<PersonSpan> {
-        self.spans.iter().filter(|span| span.span.overlaps(interval)).copied().collect()
+    pub fn get_spans(&self) -> &CallSpans {
+        &self.spans
     }
 
     /// Adds the variants that overlap `interval`, which is that of `builder`.
@@ -92,9 +83,9 @@ impl<'a> SortedLines<'a> {
         }
     }
 
-    /// Returns the blocks of `interval`. They are exact where every overlapping record was decoded.
+    /// Returns the blocks of `interval`. They are exact if every record that overlaps it or the next base was decoded.
     pub fn build_blocks(&self, strata: &Strata, interval: Interval, options: BlockOptions) -> Vec<Block> {
-        let mut builder = BlockBuilder::new(strata, interval, self.select_spans(interval), &[options]);
+        let mut builder = BlockBuilder::new(strata, interval, &self.spans, &[options]);
         self.push_rows(interval, &mut builder);
         builder.finish().swap_remove(0)
     }
@@ -171,6 +162,9 @@ impl<'a> RecordLine<'a> {
         for call in batch.get_polyploid_calls(calls) {
             partition.change_column(call.column, set_called_count(call.called_count));
         }
+        for &column in batch.get_half_called_columns(calls) {
+            partition.change_column(column, |genotype| Genotype { is_half_call: true, ..genotype });
+        }
         for &column in batch.get_evidence_columns(calls) {
             partition.change_column(column, |genotype| Genotype { is_uncounted_evidence: true, ..genotype });
         }
@@ -193,6 +187,15 @@ impl Line for RecordLine<'_> {
             return SitesOnlyEvidence::Unconfirmed;
         }
         SitesOnlyEvidence::new(self.has_evidence_without_calls() && self.file.column_count == 0, self.allele.is_passing)
+    }
+
+    #[inline]
+    fn may_have_spans(&self) -> bool {
+        self.allele.calls.as_ref().is_some_and(|calls| {
+            !matches!(self.batch.get_class(calls, CallClass::Uncalled), ColumnSet::List([]))
+                || !self.batch.get_half_called_columns(calls).is_empty()
+                || self.key().is_invariant()
+        })
     }
 
     #[inline]
@@ -230,6 +233,7 @@ impl Line for RecordLine<'_> {
         let is_diploid_first_allele = matches!(batch.get_class(calls, CallClass::SinglyCalled), ColumnSet::List([]))
             && batch.get_other_carriers(calls).is_empty()
             && batch.get_polyploid_calls(calls).is_empty()
+            && batch.get_half_called_columns(calls).is_empty()
             && batch.get_evidence_columns(calls).is_empty();
         if is_diploid_first_allele {
             visit_set(Genotype::HETEROZYGOUS, self.get_class(calls, CallClass::Heterozygous))?;

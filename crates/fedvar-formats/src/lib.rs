@@ -13,13 +13,11 @@ mod error;
 mod genotypes;
 mod header;
 mod index;
-mod line_overlaps;
 #[cfg(target_arch = "x86_64")]
 mod mask;
 mod records;
 pub mod summary;
 pub mod tables;
-mod uncalled_segments;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use blocks::{FileRecords, RecordLine, SortedLines};
@@ -28,4 +26,3 @@ pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
 pub use records::{CalledSpan, RecordStatistics, Records};
-pub use uncalled_segments::UncalledSegments;

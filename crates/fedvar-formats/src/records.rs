@@ -13,7 +13,6 @@ use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
-use crate::line_overlaps::{LineOverlaps, ReferenceCalls};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -51,8 +50,6 @@ pub struct Records {
     /// Those of the records in `outlines`.
     pub breakend_links: Vec<BreakendLink>,
     pub(crate) batches: Vec<RecordBatch>,
-    pub(crate) line_overlaps: LineOverlaps,
-    sample_count: u32,
     memory_size: usize,
 }
 
@@ -62,12 +59,10 @@ impl Records {
         batch: RecordBatch,
         outlines: Vec<RecordOutline>,
         breakend_links: Vec<BreakendLink>,
-        line_overlaps: LineOverlaps,
     ) -> Self {
-        let sample_count = batch.sample_count;
         let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*breakend_links);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
-        Self { statistics, outlines, breakend_links, batches, line_overlaps, sample_count, memory_size }
+        Self { statistics, outlines, breakend_links, batches, memory_size }
     }
 
     /// Returns the called spans, if the decoder `keeps_spans`.
@@ -93,14 +88,6 @@ impl Records {
         self.outlines.extend(next.outlines);
         self.breakend_links.extend(next.breakend_links);
         self.memory_size += next.memory_size;
-        self.sample_count = self.sample_count.max(next.sample_count);
-        let mut batch = RecordBatch::new(self.sample_count);
-        self.line_overlaps.append(next.line_overlaps, &mut batch);
-        self.line_overlaps.remove_inner_bases(statistics.last_position);
-        if !batch.alleles.is_empty() {
-            self.memory_size += batch.memory_size();
-            self.batches.push(batch);
-        }
         require_memory_limit(self.memory_size)
     }
 }
@@ -142,17 +129,18 @@ pub(crate) struct StoredCalls {
     sets: [StoredSet; CALL_CLASS_COUNT],
     carriers: Range<u32>,
     polyploid_calls: Range<u32>,
+    half_called_columns: Range<u32>,
     evidence_columns: Range<u32>,
     genotype_hashes: Range<u32>,
 }
 
-/// The bases over which one record, or several adjacent ones, call one sample.
+/// The bases over which one record, or several adjacent ones, have the same ploidy for one sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CalledSpan {
     pub column: u32,
     pub span: Interval,
     pub kind: SpanKind,
-    /// The number of called alleles. It is 0 only for an entry of [`crate::UncalledSegments`].
+    /// The number of called alleles. It is 0 for a block with a missing call.
     pub ploidy: u8,
 }
 
@@ -213,6 +201,7 @@ impl RecordBatch {
         let uncalled = self.store_set(genotypes.get_bitmap(CallClass::Uncalled));
         let singly_called = self.store_set(genotypes.get_bitmap(CallClass::SinglyCalled));
         let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
+        let half_called_columns = append_items(&mut self.columns, &genotypes.half_called_columns);
         genotypes.carriers.sort_by_key(|carrier| carrier.allele);
         for (index, &allele) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
             let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
@@ -229,19 +218,45 @@ impl RecordBatch {
                 sets,
                 carriers,
                 polyploid_calls: polyploid_calls.clone(),
+                half_called_columns: half_called_columns.clone(),
                 evidence_columns: 0..0,
                 genotype_hashes: 0..0,
             });
         }
     }
 
-    /// Sets the calls of the last allele.
-    pub fn store_reference_calls(&mut self, calls: &ReferenceCalls) {
-        let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
-        sets[CallClass::SinglyCalled as usize] = self.store_set(&calls.singly_called_bitmap);
-        let polyploid_calls = append_items(&mut self.polyploid_calls, &calls.polyploid_calls);
-        self.get_last_alleles(1)[0].calls =
-            Some(StoredCalls { sets, carriers: 0..0, polyploid_calls, evidence_columns: 0..0, genotype_hashes: 0..0 });
+    /// Adds a record without a variant. It extends the last line if that is adjacent and has equal calls.
+    pub fn store_line_without_variant(&mut self, key: RowKey<'_>, genotypes: &mut Genotypes) {
+        let is_continued = |last: &RecordAllele| {
+            (last.variant.end + 1, &*last.variant.reference, &*last.variant.alternate)
+                == (key.span.start, key.reference, key.alternate)
+                && last.calls.as_ref().is_some_and(|calls| self.has_equal_ploidies(calls, genotypes))
+        };
+        if self.alleles.last().is_some_and(is_continued) {
+            self.get_last_alleles(1)[0].variant.end = key.span.end;
+            return;
+        }
+        self.push_allele(key.to_variant(), key.attributes, true);
+        // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
+        genotypes.carriers.clear();
+        self.store_calls(&[2], genotypes);
+    }
+
+    fn has_equal_ploidies(&self, calls: &StoredCalls, genotypes: &Genotypes) -> bool {
+        let is_class_equal = |class| match (self.get_class(calls, class), genotypes.get_bitmap(class)) {
+            (ColumnSet::Bitmap(words), bitmap) => words == bitmap,
+            (ColumnSet::List(columns), bitmap) => {
+                let is_in_bitmap = |&column: &u32| bitmap[column as usize / 64] >> (column % 64) & 1 == 1;
+                columns.len() == count_set_bits(bitmap) as usize && columns.iter().all(is_in_bitmap)
+            }
+        };
+        [CallClass::Uncalled, CallClass::SinglyCalled].into_iter().all(is_class_equal)
+            && self.get_polyploid_calls(calls) == genotypes.polyploid_calls
+            && self.get_half_called_columns(calls) == genotypes.half_called_columns
+    }
+
+    pub fn get_half_called_columns(&self, calls: &StoredCalls) -> &[u32] {
+        &self.columns[calls.half_called_columns.start as usize..calls.half_called_columns.end as usize]
     }
 
     /// Finds the samples that carry several symbolic ALTs of one type among the last alleles, which are of one record.

@@ -1,13 +1,12 @@
 //! Reads the callability of a block.
 
-use fedvar_genome::interval::Interval;
-use fedvar_genome::varint::{read_varint, read_varint_u32};
+use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32};
 
 use super::{Block, Detail};
 use crate::EvaluateError;
-use crate::build::PersonSpan;
-use crate::call::Callability;
-use crate::sample_set::{Members, PersonNumber, SetDecoder};
+use crate::callability::Callability;
+use crate::sample_set::{Members, SetDecoder};
 use crate::strata::{Group, NO_STRATUM, Strata};
 use crate::track::{TrackWriter, Tracks};
 
@@ -15,8 +14,59 @@ use crate::track::{TrackWriter, Tracks};
 pub(crate) const IS_TRANSIENT: u64 = 1 << 2;
 pub(crate) const IS_ONE_PERSON: u64 = 1 << 3;
 pub(crate) const DISTANCE_SHIFT: u32 = 4;
+/// In place of the set of a change, the offset of an equal set in the encoded rows follows.
+pub(crate) const ROW_SET_MARKER: u8 = 0;
 
 impl Block {
+    /// Returns whether anybody has a callability.
+    pub fn has_tracks(&self) -> bool {
+        self.split_content().is_ok_and(|(_, callability)| !callability.is_empty())
+    }
+
+    /// Returns each of the ascending `blocks` with its part of `interval`. That of the last can include the next base.
+    pub(crate) fn divide_interval(blocks: &[Self], interval: Interval) -> impl Iterator<Item = (&Self, Interval)> {
+        blocks.iter().enumerate().filter_map(move |(index, block)| {
+            Some((block, block.interval.extend_right((index + 1 == blocks.len()).into()).intersect(interval)?))
+        })
+    }
+
+    fn get_stored_tracks(&self) -> Result<Tracks, EvaluateError> {
+        Ok(Tracks { interval: self.interval, bytes: self.content.slice_ref(self.split_content()?.1) })
+    }
+
+    /// Returns the sorted intervals in which somebody has a callability. `blocks` have [`Detail::Counts`].
+    pub fn list_track_intervals(blocks: &[Self]) -> Result<Vec<Interval>, EvaluateError> {
+        let mut intervals = Vec::new();
+        for block in blocks {
+            let outcome = block.get_stored_tracks()?.visit_runs(block.interval, |_, run| intervals.push(run));
+            outcome.ok_or_else(|| block.describe_malformed())?;
+        }
+        Ok(merge_intervals(intervals))
+    }
+
+    /// Gives a block without tracks the sum of those of `files`, which have different people. Each is the stratum of
+    /// its people, and its ascending blocks. All blocks have [`Detail::Counts`].
+    pub fn sum_tracks<'a>(&mut self, files: impl Iterator<Item = (u32, &'a [Self])>) -> Result<(), EvaluateError> {
+        let (mut steps, mut writer) = (Vec::new(), TrackWriter::new(self.interval.start));
+        for (stratum, blocks) in files {
+            for (block, part) in Self::divide_interval(blocks, self.interval.extend_right(1)) {
+                let outcome = block.get_stored_tracks()?.visit_runs(part, |cursor, run| {
+                    steps.push((run.start, stratum, cursor.callability, i64::from(cursor.person_count)));
+                    steps.push((run.end + 1, stratum, cursor.callability, -i64::from(cursor.person_count)));
+                });
+                outcome.ok_or_else(|| block.describe_malformed())?;
+            }
+        }
+        steps.sort_by_key(|&(position, ..)| position);
+        for (position, stratum, callability, person_count) in steps {
+            writer.add_people(position, stratum, callability, person_count);
+        }
+        let mut content = Vec::from(std::mem::take(&mut self.content));
+        writer.flush(self.interval.end, &mut content);
+        self.content = content.into();
+        Ok(())
+    }
+
     /// Returns tracks for each of `groups`, or for everybody, that hold at least the block's part of `interval`.
     pub(crate) fn compute_tracks(
         &self,
@@ -24,14 +74,13 @@ impl Block {
         strata: &Strata,
         groups: Option<&[Group]>,
     ) -> Result<Vec<Tracks>, EvaluateError> {
-        if self.detail < Detail::Calls && groups.is_none() {
-            let bytes = self.content.slice_ref(self.split_content()?.1);
-            return Ok(vec![Tracks { interval: self.interval, bytes }]);
+        if self.detail < Detail::Calls && groups.is_none() || !self.has_tracks() {
+            return Ok(vec![self.get_stored_tracks()?; groups.map_or(1, <[_]>::len)]);
         }
         let interval = interval.intersect(self.interval).expect("the caller selected an overlapping block");
         let mut writers: Vec<_> = (0..groups.map_or(1, <[_]>::len)).map(|_| TrackWriter::new(interval.start)).collect();
         let strata_by_person = strata.get_strata_by_person();
-        self.visit_changes(interval, strata.number_count(), |position, person, old, new| {
+        self.visit_changes(interval.extend_right(1), strata.number_count(), |position, person, old, new| {
             let find_group = |groups: &[Group]| groups.iter().position(|group| group.people.contains(person));
             let stratum = strata_by_person[person as usize];
             if let Some(group_index) = groups.map_or(Some(0), find_group).filter(|_| stratum != NO_STRATUM) {
@@ -59,21 +108,24 @@ impl Block {
         Ok(callabilities)
     }
 
-    /// Returns each person's callability in the block. Person numbers are below `number_count`.
-    pub fn list_spans(&self, number_count: u32) -> Result<Vec<PersonSpan>, EvaluateError> {
-        let (mut spans, mut open_indexes) = (Vec::<PersonSpan>::new(), Vec::new());
-        self.visit_changes(self.interval, number_count, |position, person, old, callability| {
-            open_indexes.resize(number_count as usize, 0usize);
-            if old != Callability::NONE {
-                spans[open_indexes[person as usize]].span.end = position.saturating_sub(1);
-            }
-            if callability != Callability::NONE {
-                open_indexes[person as usize] = spans.len();
-                let span = Interval::new(position, self.interval.end);
-                spans.push(PersonSpan { person: PersonNumber(person), span, callability });
+    /// Visits, for each person number below `number_count`, each part of `interval` with a constant callability.
+    pub(crate) fn visit_person_runs(
+        &self,
+        interval: Interval,
+        number_count: u32,
+        mut visit: impl FnMut(u32, Interval, Callability),
+    ) -> Result<(), EvaluateError> {
+        let mut open_runs = vec![(interval.start, Callability::NONE); number_count as usize];
+        self.visit_changes(interval, number_count, |position, person, _, new| {
+            let (start, old) = std::mem::replace(&mut open_runs[person as usize], (position, new));
+            if start < position {
+                visit(person, Interval::new(start, position - 1), old);
             }
         })?;
-        Ok(spans)
+        for (person, (start, callability)) in (0..).zip(open_runs) {
+            visit(person, Interval::new(start, interval.end), callability);
+        }
+        Ok(())
     }
 
     /// Visits the position, the person, and the old and the new callability of each change in `interval`, in
@@ -84,7 +136,7 @@ impl Block {
         number_count: u32,
         visit: impl FnMut(u64, u32, Callability, Callability),
     ) -> Result<(), EvaluateError> {
-        let input = self.split_content()?.1;
+        let (rows, input) = self.split_content()?;
         if input.is_empty() {
             return Ok(());
         }
@@ -93,7 +145,7 @@ impl Block {
         }
         let states = vec![Callability::NONE; number_count as usize];
         let reader = ChangeReader { interval, states, is_started: false, visit };
-        reader.read_changes(input, self.interval.start).ok_or_else(|| self.describe_malformed())
+        reader.read_changes(input, rows.input, self.interval.start).ok_or_else(|| self.describe_malformed())
     }
 }
 
@@ -106,7 +158,7 @@ struct ChangeReader<F> {
 }
 
 impl<F: FnMut(u64, u32, Callability, Callability)> ChangeReader<F> {
-    fn read_changes(mut self, mut input: &[u8], mut position: u64) -> Option<()> {
+    fn read_changes(mut self, mut input: &[u8], encoded_rows: &[u8], mut position: u64) -> Option<()> {
         let (mut decoder, number_count) = (SetDecoder::default(), self.states.len() as u32);
         // The people whose callability at `position` is transient, with the one that they return to.
         let mut reversions = Vec::new();
@@ -123,7 +175,14 @@ impl<F: FnMut(u64, u32, Callability, Callability)> ChangeReader<F> {
             let (callability, person);
             callability = Callability::decode(code as u8, &mut input)?;
             let people = if code & IS_ONE_PERSON == 0 {
-                decoder.decode_set(&mut input, number_count)?
+                let mut set = input;
+                if read_byte_string(&mut input)?.is_empty() {
+                    set = encoded_rows.get(usize::try_from(read_varint(&mut input)?).ok()?..)?;
+                }
+                if code & IS_TRANSIENT != 0 && position < self.interval.start {
+                    continue;
+                }
+                decoder.decode_set(&mut set, number_count)?
             } else {
                 person = [read_varint_u32(&mut input).filter(|&person| person < number_count)?];
                 Members::List(&person)

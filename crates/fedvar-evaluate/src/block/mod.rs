@@ -6,6 +6,7 @@ mod callability;
 mod refinement;
 mod row;
 mod slices;
+mod version_4;
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT};
+pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER};
 pub use self::refinement::StrataMapping;
 pub(crate) use self::row::REMAINDER_MARKER;
 pub use self::row::{ClassMembers, Row, RowReader};
@@ -53,7 +54,7 @@ impl Totals {
 /// The totals of the rows that start in a block, without and with `pass_only`.
 pub type BlockTotals = [Totals; 2];
 
-/// The rows that overlap `interval`, in ascending order, and the callability of its bases.
+/// The rows that overlap `interval`, in ascending order, and the callability of its bases and of the next one.
 ///
 /// A row that starts before `interval` is *repeated*. Its classes need not have the right callability.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use fedvar_genome::varint::{read_byte_string, write_byte_string};
 use super::{Detail, Totals};
 use crate::EvaluateError;
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
+use crate::callability::Callability;
 use crate::key::RowKey;
 use crate::line_facts::LineFact;
 use crate::sample_set::{Members, PersonNumber, SampleSet, SetDecoder};
@@ -48,7 +49,8 @@ pub enum ClassMembers<'a> {
     Known(Members<'a>),
     /// All others of the stratum or the file. Such a class has no carriers, and follows the other classes.
     Remainder,
-    Unknown,
+    /// Only the callability that they share is known.
+    Unknown(Callability),
 }
 
 /// One variant, with the people who are on its lines.
@@ -106,9 +108,9 @@ impl Row<'_> {
         self.visit_classes(|class, person_count| {
             let class_detail = if class.call.is_carrier() { Detail::Carriers } else { Detail::Calls };
             let members = if self.detail < class_detail {
-                Some(ClassMembers::Unknown)
+                Some(ClassMembers::Unknown(class.callability))
             } else if detail < class_detail {
-                read_byte_string(&mut sets).map(|_| ClassMembers::Unknown)
+                read_byte_string(&mut sets).map(|_| ClassMembers::Unknown(class.callability))
             } else if class_detail == Detail::Calls && sets.first() == Some(&REMAINDER_MARKER) {
                 sets.split_off_first().map(|_| ClassMembers::Remainder)
             } else {

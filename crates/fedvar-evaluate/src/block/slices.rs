@@ -121,7 +121,8 @@ mod tests {
     #[test]
     fn slices_give_the_totals_of_the_selected_rows() {
         let (strata, interval) = (Strata::from_file(FileProfile::COHORT, 3000), Interval::new(50, 1000));
-        let mut builder = BlockBuilder::new(&strata, interval, Vec::new(), &[BlockOptions::undivided(Detail::Calls)]);
+        let spans = Default::default();
+        let mut builder = BlockBuilder::new(&strata, interval, &spans, &[BlockOptions::undivided(Detail::Calls)]);
         let mut rows = Vec::new();
         for person in 0..2000 {
             let position = u64::from(person / 2);

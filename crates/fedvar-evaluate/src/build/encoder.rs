@@ -1,15 +1,21 @@
 //! Encodes ascending rows and changes of callability, and cuts them into blocks.
 
+use std::collections::HashMap;
+use std::ops::Range;
+
 use fedvar_genome::interval::Interval;
-use fedvar_genome::varint::{write_byte_string, write_varint};
+use fedvar_genome::varint::{read_byte_string, write_byte_string, write_varint};
 
 use super::changes::{Change, ChangeKind};
 use super::draft::RowDraft;
-use crate::block::{Block, BlockTotals, DISTANCE_SHIFT, Detail, IS_ONE_PERSON, IS_TRANSIENT, Row};
-use crate::call::Callability;
+use crate::block::{Block, BlockTotals, DISTANCE_SHIFT, Detail, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER, Row};
+use crate::callability::Callability;
 use crate::key::RowKey;
 use crate::sample_set::encode_list;
 use crate::track::TrackWriter;
+
+/// A shorter set takes no more bytes than a reference to it.
+const MIN_SHARED_SET_SIZE: usize = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct BlockOptions {
@@ -40,6 +46,9 @@ pub(super) struct BlockEncoder {
     change_position: u64,
     changes: Vec<u8>,
     people: Vec<u32>,
+    /// The sets of each row in `rows`, and each set in `changes`.
+    row_set_ranges: Vec<Range<usize>>,
+    change_set_ranges: Vec<Range<usize>>,
     /// The bytes that repeat the previous block. They are at most half of a block.
     repeated_size: usize,
 }
@@ -59,6 +68,8 @@ impl BlockEncoder {
             change_position: start,
             changes: Vec::new(),
             people: Vec::new(),
+            row_set_ranges: Vec::new(),
+            change_set_ranges: Vec::new(),
             repeated_size: 0,
         }
     }
@@ -68,7 +79,7 @@ impl BlockEncoder {
         self.rows.len() + self.tracks.size() + self.changes.len()
     }
 
-    /// Precedes the changes and rows at `position`. `states` holds each person's callability before it.
+    /// Follows the changes at `position`, and precedes its rows. `states` holds each person's callability there.
     #[inline]
     pub fn start_position(&mut self, position: u64, states: &[Callability]) {
         if self.measure_size() >= self.options.size.max(2 * self.repeated_size) {
@@ -99,24 +110,26 @@ impl BlockEncoder {
         }
         self.max_end = self.max_end.max(row.key.get_certain_interval().end);
         row.encode(&mut self.row_position, &mut self.rows);
+        if row.detail == Detail::Calls && row.sets.len() >= MIN_SHARED_SET_SIZE {
+            self.row_set_ranges.push(self.rows.len() - row.sets.len()..self.rows.len());
+        }
     }
 
-    /// Adds the sorted changes at one position, which `states` does not have yet.
-    pub fn push_changes(&mut self, changes: &[Change], states: &[Callability], strata_by_person: &[u32]) {
+    /// Adds the sorted changes at `position`.
+    pub fn push_changes(&mut self, position: u64, changes: &[Change], strata_by_person: &[u32]) {
         if self.options.detail == Detail::Calls {
-            return self.encode_changes(changes);
+            return self.encode_changes(position, changes);
         }
-        for &Change { position, person, callability, .. } in changes {
-            self.tracks.add_change(position, strata_by_person[person as usize], states[person as usize], callability);
+        for change in changes {
+            self.tracks.add_change(position, strata_by_person[change.person as usize], change.old, change.new);
         }
     }
 
-    fn encode_changes(&mut self, changes: &[Change]) {
-        for changes in changes.chunk_by(|left, right| (left.kind, left.callability) == (right.kind, right.callability))
-        {
-            let Change { position, kind, callability, person } = changes[0];
-            // A reversion is implied, unless its transient change is in the previous block.
-            if kind == ChangeKind::Reversion && position > self.start {
+    fn encode_changes(&mut self, position: u64, changes: &[Change]) {
+        for changes in changes.chunk_by(|left, right| left.get_set_key() == right.get_set_key()) {
+            let Change { kind, new: callability, person, .. } = changes[0];
+            // A reversion is implied, except after the first base, whose callability a block states as lasting.
+            if kind == ChangeKind::Reversion && position > self.start + 1 {
                 continue;
             }
             let code = (position - std::mem::replace(&mut self.change_position, position)) << DISTANCE_SHIFT
@@ -130,7 +143,9 @@ impl BlockEncoder {
             } else {
                 self.people.clear();
                 self.people.extend(changes.iter().map(|change| change.person));
+                let start = self.changes.len();
                 encode_list(&self.people, &mut self.changes);
+                self.change_set_ranges.push(start..self.changes.len());
             }
         }
     }
@@ -152,10 +167,16 @@ impl BlockEncoder {
         if self.options.detail == Detail::Calls {
             let mut changes = Vec::new();
             for (person, &callability) in (0..).zip(states).filter(|(_, state)| **state != Callability::NONE) {
-                changes.push(Change { position, kind: ChangeKind::Lasting, callability, person });
+                changes.push(Change {
+                    kind: ChangeKind::Lasting,
+                    old: Callability::NONE,
+                    new: callability,
+                    set_number: 0,
+                    person,
+                });
             }
-            changes.sort_by_key(|change| change.callability);
-            self.encode_changes(&changes);
+            changes.sort_by_key(Change::get_set_key);
+            self.encode_changes(position, &changes);
         }
         self.repeated_size = self.measure_size();
     }
@@ -164,8 +185,9 @@ impl BlockEncoder {
         let mut content = Vec::with_capacity(self.measure_size() + 8);
         write_varint(self.start - self.base_position, &mut content);
         write_byte_string(&self.rows, &mut content);
+        self.flush_changes(&mut content);
         self.rows.clear();
-        content.append(&mut self.changes);
+        self.row_set_ranges.clear();
         self.tracks.flush(end + 1, &mut content);
         let totals = self.options.has_totals.then(|| {
             let [mut unfiltered, passing] = std::mem::take(&mut self.totals);
@@ -173,6 +195,29 @@ impl BlockEncoder {
             Box::new([unfiltered, passing])
         });
         Block { totals, ..Block::new(Interval::new(self.start, end), self.options.detail, content.into()) }
+    }
+
+    /// Moves the changes to `content`. The missing people of a line are a set of its row too, and are stored once.
+    fn flush_changes(&mut self, content: &mut Vec<u8>) {
+        let mut row_offsets = HashMap::new();
+        for range in self.row_set_ranges.iter().take_while(|_| !self.change_set_ranges.is_empty()) {
+            let (mut sets, mut start) = (&self.rows[range.clone()], range.start);
+            while read_byte_string(&mut sets).is_some() {
+                let end = range.end - sets.len();
+                row_offsets.extend((end - start >= MIN_SHARED_SET_SIZE).then(|| (&self.rows[start..end], start)));
+                start = end;
+            }
+        }
+        let mut copied_size = 0;
+        for range in self.change_set_ranges.drain(..) {
+            if let Some(&offset) = row_offsets.get(&self.changes[range.clone()]) {
+                content.extend(&self.changes[std::mem::replace(&mut copied_size, range.end)..range.start]);
+                content.push(ROW_SET_MARKER);
+                write_varint(offset as u64, content);
+            }
+        }
+        content.extend(&self.changes[copied_size..]);
+        self.changes.clear();
     }
 
     pub fn finish(mut self, end: u64) -> Vec<Block> {

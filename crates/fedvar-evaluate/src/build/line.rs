@@ -52,7 +52,7 @@ pub struct FileColumns {
     pub(super) strata: Option<Vec<StratumColumns>>,
     /// Contains the number of each of its people.
     pub(super) numbers: std::ops::Range<u32>,
-    has_repeated_person: bool,
+    pub(super) has_repeated_person: bool,
     has_excluded_people: bool,
     people_hash: OnceLock<u64>,
 }
@@ -110,8 +110,18 @@ impl FileColumns {
 
     /// Returns whether even counts need the call and the callability of each column.
     pub fn needs_calls(&self) -> bool {
-        let is_one_stratum = matches!(self.strata.as_deref(), Some([_])) && !self.has_excluded_people;
-        self.profile.has_blocks() || (self.column_count > 1 && !is_one_stratum)
+        self.profile.has_blocks() || (self.column_count > 1 && self.find_only_stratum().is_none())
+    }
+
+    /// Returns the stratum that has all of its people, unless they must be handled person by person.
+    pub fn find_only_stratum(&self) -> Option<u32> {
+        let [part] = self.strata.as_deref()? else { return None };
+        (!self.has_excluded_people).then_some(part.stratum)
+    }
+
+    /// In such a file, a missing GT can mean that the sample's block from an earlier record continues (VCF 4.5).
+    pub(super) fn has_shared_blocks(&self) -> bool {
+        self.profile.content.has_reference_blocks && self.column_count > 1
     }
 
     /// Returns the person of `column`, unless that person is excluded from `strata`.
@@ -156,6 +166,11 @@ pub trait Line {
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence;
 
+    /// Returns false if it is known to add nothing to [`super::CallSpans`].
+    fn may_have_spans(&self) -> bool {
+        true
+    }
+
     /// Visits disjoint sets of columns, each with its call and its size. Their members are needed up to `detail`.
     fn visit_calls(
         &self,
@@ -182,7 +197,7 @@ pub trait Line {
                     let columns = (0..column_count).filter(|&column| !visited_columns.contains(column));
                     columns.for_each(|column| visit(column, call.clone()));
                 }
-                ClassMembers::Unknown => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+                ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
             }
             Ok(())
         })

@@ -4,21 +4,25 @@ mod changes;
 mod draft;
 mod encoder;
 mod line;
+mod spans;
 
 use fedvar_genome::interval::Interval;
 
-pub use self::changes::PersonSpan;
-use self::changes::{Change, list_changes};
+use self::changes::{Change, ChangeSweep};
 pub(crate) use self::draft::RowDraft;
 use self::encoder::BlockEncoder;
 pub use self::encoder::BlockOptions;
 use self::line::StratumColumns;
 pub use self::line::{FileColumns, Line, SampleNumbering};
+pub use self::spans::CallSpans;
+pub(crate) use self::spans::{Effect, SpanSource};
 use crate::EvaluateError;
+use crate::baseline::find_counted_position;
 use crate::block::{Block, ClassMembers, Detail};
-use crate::call::{Call, CallClass, Callability, SitesOnlyEvidence};
+use crate::call::{Call, CallClass, SitesOnlyEvidence};
+use crate::callability::Callability;
 use crate::key::RowKey;
-use crate::sample_set::{Members, PersonNumber};
+use crate::sample_set::{Members, PersonNumber, SampleSet};
 use crate::strata::{NO_STRATUM, Strata};
 
 /// Takes the variants that overlap one interval in ascending order. It ignores people who are in no stratum.
@@ -34,10 +38,9 @@ pub struct BlockBuilder<'a> {
     /// The last position that the encoders were told of.
     position: u64,
     row_position: u64,
+    sweep: ChangeSweep<'a>,
     changes: Vec<Change>,
-    applied_change_count: usize,
-    /// By person. Empty if there are no changes.
-    callabilities: Vec<Callability>,
+    base: BaseCalls,
     /// By person, the calls of the current row. Empty until a row needs it.
     calls: Vec<Call>,
     /// The people with an entry in `calls`.
@@ -46,14 +49,14 @@ pub struct BlockBuilder<'a> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    /// Builds one list of blocks for each of `options`. `spans` can have any order, and extend past `interval`.
+    /// Builds one list of blocks for each of `options`. `spans` are complete for `interval` and the next base.
     ///
     /// # Panics
     /// If `options` has both [`Detail::Carriers`] and [`Detail::Calls`].
-    pub fn new(strata: &'a Strata, interval: Interval, mut spans: Vec<PersonSpan>, options: &[BlockOptions]) -> Self {
+    pub fn new(strata: &'a Strata, interval: Interval, spans: &'a CallSpans, options: &[BlockOptions]) -> Self {
         let strata_by_person = strata.get_strata_by_person();
-        spans.retain(|span| strata_by_person.get(span.person.0 as usize).is_some_and(|&stratum| stratum != NO_STRATUM));
-        let changes = list_changes(spans, interval);
+        let sweep = ChangeSweep::new(spans, interval.extend_right(1), strata_by_person);
+        let person_count = if sweep.next_changes.is_empty() { 0 } else { strata_by_person.len() };
         let encoded_detail = options.iter().map(|options| options.detail).max().unwrap_or(Detail::Counts);
         assert!(options.iter().all(|options| [Detail::Counts, encoded_detail].contains(&options.detail)));
         let has_totals = options.iter().any(|options| options.has_totals);
@@ -66,9 +69,9 @@ impl<'a> BlockBuilder<'a> {
             needed_detail: encoded_detail.max(if has_totals { Detail::Carriers } else { Detail::Counts }),
             position: interval.start,
             row_position: 0,
-            callabilities: vec![Callability::NONE; if changes.is_empty() { 0 } else { strata_by_person.len() }],
-            changes,
-            applied_change_count: 0,
+            base: BaseCalls { callabilities: vec![Callability::NONE; person_count], ..BaseCalls::default() },
+            sweep,
+            changes: Vec::new(),
             calls: Vec::new(),
             listed_people: Vec::new(),
             draft: RowDraft::default(),
@@ -113,16 +116,33 @@ impl<'a> BlockBuilder<'a> {
     /// If `key` starts before the previous row, or does not overlap the interval.
     #[inline]
     pub fn end_row(&mut self, key: RowKey<'_>) {
+        let is_ahead = self.start_row(&key);
+        self.encode_row(key, is_ahead);
+    }
+
+    /// Advances `self.base` to the base at which `key` is counted. Returns whether that took the sweep's next changes.
+    #[inline]
+    fn start_row(&mut self, key: &RowKey<'_>) -> bool {
         let span = key.get_certain_interval();
         assert!(span.start >= self.row_position && span.overlaps(self.interval), "the row at {span:?} is misplaced");
         self.row_position = span.start;
         self.apply_changes(span.start);
         self.start_position(span.start);
+        let is_ahead = self.sweep.next_position == span.start + 1
+            && self.sweep.next_position == find_counted_position(key, key.classify(), self.strata.has_version_4_blocks);
+        for change in self.sweep.next_changes.iter().take_while(|_| is_ahead) {
+            self.base.set_callability(change.person, change.new);
+        }
+        is_ahead
+    }
+
+    #[inline]
+    fn encode_row(&mut self, key: RowKey<'_>, is_ahead: bool) {
         for person in self.listed_people.drain(..) {
             let draft = self.draft.find_class(CallClass {
                 stratum: self.strata_by_person[person as usize],
                 call: std::mem::take(&mut self.calls[person as usize]),
-                callability: self.callabilities.get(person as usize).copied().unwrap_or_default(),
+                callability: self.base.callabilities.get(person as usize).copied().unwrap_or_default(),
             });
             draft.person_count += 1;
             draft.list.push(person);
@@ -134,13 +154,19 @@ impl<'a> BlockBuilder<'a> {
             }
         }
         self.draft.clear();
+        for change in self.sweep.next_changes.iter().take_while(|_| is_ahead) {
+            self.base.set_callability(change.person, change.old);
+        }
     }
 
-    /// Adds a whole row from all its `lines`, of which there is at least one.
+    /// Adds a whole row from all its `lines`, of which there is at least one. Those without a variant have no row.
     ///
     /// If no person is on two of them or has reference blocks, their sets are counted without visiting people.
     #[inline]
     pub fn push_row(&mut self, lines: &[impl Line]) -> Result<(), EvaluateError> {
+        if lines[0].key().has_no_variant() {
+            return Ok(());
+        }
         let are_sets_usable = lines.iter().all(|line| self.get_usable_strata(line.file()).is_some())
             && (lines.len() == 1 || FileColumns::are_disjoint(lines.iter().map(Line::file)))
             && self.listed_people.is_empty();
@@ -148,6 +174,7 @@ impl<'a> BlockBuilder<'a> {
         for line in &lines[1..] {
             key.attributes = key.attributes.merge(line.key().attributes);
         }
+        let is_ahead = self.start_row(&key);
         for line in lines {
             let file = line.file();
             self.add_sites_only_evidence(line.sites_only_evidence());
@@ -158,7 +185,7 @@ impl<'a> BlockBuilder<'a> {
                 })?,
             }
         }
-        self.end_row(key);
+        self.encode_row(key, is_ahead);
         Ok(())
     }
 
@@ -184,11 +211,12 @@ impl<'a> BlockBuilder<'a> {
     fn add_sets(&mut self, line: &impl Line, part: &StratumColumns) -> Result<(), EvaluateError> {
         let (file, mut remaining_count) = (line.file(), part.column_count);
         let is_whole_file = part.column_count == file.column_count;
-        let detail = if is_whole_file { self.needed_detail } else { Detail::Calls };
-        line.visit_calls(detail, |call, column_count, members| {
+        let mut marked_sets = self.base.group_columns(file);
+        let detail = if is_whole_file && marked_sets.is_empty() { self.needed_detail } else { Detail::Calls };
+        let mut add_class = |call: Call, callability, column_count, members: ClassMembers<'_>| {
             let class_detail = if call.is_carrier() { Detail::Carriers } else { Detail::Calls };
             let person_count = match members {
-                ClassMembers::Unknown if detail >= class_detail => return Err(EvaluateError::NeedsDetail(detail)),
+                ClassMembers::Unknown(_) if detail >= class_detail => return Err(EvaluateError::NeedsDetail(detail)),
                 ClassMembers::Known(columns) if !is_whole_file => columns.count_in(&part.columns),
                 ClassMembers::Remainder => remaining_count,
                 _ => column_count,
@@ -199,7 +227,7 @@ impl<'a> BlockBuilder<'a> {
             remaining_count = (remaining_count.checked_sub(person_count))
                 .ok_or_else(|| EvaluateError::Malformed { position: line.key().span.start })?;
             let (stratum, call) = (part.stratum, file.attribute_call(call, part.profile_index));
-            let draft = self.draft.find_class(CallClass { stratum, call, callability: Callability::NONE });
+            let draft = self.draft.find_class(CallClass { stratum, call, callability });
             draft.person_count += person_count;
             match (members, &file.numbering) {
                 _ if self.needed_detail < class_detail => {}
@@ -216,34 +244,100 @@ impl<'a> BlockBuilder<'a> {
                 _ => draft.is_remainder = true,
             }
             Ok(())
+        };
+        line.visit_calls(detail, |call, mut column_count, members| {
+            let mut other_columns = None;
+            for (callability, marked_columns) in &mut marked_sets {
+                let columns = match members {
+                    ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+                    ClassMembers::Remainder => std::mem::take(marked_columns),
+                    ClassMembers::Known(columns) if columns.count_in(marked_columns) == 0 => continue,
+                    ClassMembers::Known(columns) => {
+                        other_columns.get_or_insert_with(|| columns.to_set()).take_shared(marked_columns)
+                    }
+                };
+                let count = columns.count_samples() as u32;
+                column_count = column_count.saturating_sub(count);
+                add_class(call.clone(), *callability, count, ClassMembers::Known(columns.as_members()))?;
+            }
+            let callability =
+                if let ClassMembers::Unknown(callability) = members { callability } else { Callability::NONE };
+            let members = other_columns.as_ref().map_or(members, |columns| ClassMembers::Known(columns.as_members()));
+            add_class(call, callability, column_count, members)
         })
     }
 
     #[inline]
     fn start_position(&mut self, position: u64) {
-        if position > self.position {
+        if position > self.position && position <= self.interval.end {
             self.position = position;
             for encoder in &mut self.encoders {
-                encoder.start_position(position, &self.callabilities);
+                encoder.start_position(position, &self.base.callabilities);
             }
         }
     }
 
     #[inline]
     fn apply_changes(&mut self, last_position: u64) {
-        while let Some(&Change { position, .. }) = self.changes.get(self.applied_change_count)
-            && position <= last_position
-        {
-            self.start_position(position);
-            let changes = &self.changes[self.applied_change_count..];
-            let changes = &changes[..changes.iter().take_while(|change| change.position == position).count()];
+        while !self.sweep.next_changes.is_empty() && self.sweep.next_position <= last_position {
+            let position = self.sweep.next_position;
+            self.sweep.take_changes(&mut self.changes);
             for encoder in &mut self.encoders {
-                encoder.push_changes(changes, &self.callabilities, self.strata_by_person);
+                encoder.push_changes(position, &self.changes, self.strata_by_person);
             }
-            for change in changes {
-                self.callabilities[change.person as usize] = change.callability;
-            }
-            self.applied_change_count += changes.len();
+            self.changes.iter().for_each(|change| self.base.set_callability(change.person, change.new));
+            self.start_position(position);
         }
+    }
+}
+
+/// The callability of everybody at one base.
+#[derive(Default)]
+struct BaseCalls {
+    /// By person. Empty if there are no changes.
+    callabilities: Vec<Callability>,
+    /// Those with another one than [`Callability::NONE`].
+    marked_people: SampleSet,
+    marked_count: u32,
+}
+
+impl BaseCalls {
+    #[inline]
+    fn set_callability(&mut self, person: u32, callability: Callability) {
+        if std::mem::replace(&mut self.callabilities[person as usize], callability) == Callability::NONE {
+            self.marked_people.insert(person);
+            self.marked_count += 1;
+        }
+        if callability == Callability::NONE {
+            self.marked_people.remove(person);
+            self.marked_count -= 1;
+        }
+    }
+
+    /// Returns the columns of the marked people of `file`, by callability.
+    #[inline]
+    fn group_columns(&self, file: &FileColumns) -> Vec<(Callability, SampleSet)> {
+        let mut groups = Vec::<(Callability, SampleSet)>::new();
+        let mut add_column = |column, person: u32| {
+            let callability = self.callabilities[person as usize];
+            let index = groups.iter().position(|group| group.0 == callability).unwrap_or_else(|| {
+                groups.push((callability, SampleSet::with_capacity(file.column_count)));
+                groups.len() - 1
+            });
+            groups[index].1.insert(column);
+        };
+        match &file.numbering {
+            _ if self.marked_count == 0 => {}
+            SampleNumbering::Consecutive { first_number } => self.marked_people.as_members().for_each(|person| {
+                if file.numbers.contains(&person) {
+                    add_column(person - first_number, person);
+                }
+            }),
+            SampleNumbering::Explicit(numbers) => {
+                let marked_columns = (0..).zip(numbers).filter(|&(_, &person)| self.marked_people.contains(person));
+                marked_columns.for_each(|(column, &person)| add_column(column, person));
+            }
+        }
+        groups
     }
 }

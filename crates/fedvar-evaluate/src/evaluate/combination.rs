@@ -8,6 +8,7 @@ use fedvar_genome::variant::Variant;
 use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
 use crate::answer::{LookupResult, TaskAnswer};
+use crate::baseline::find_counted_position;
 use crate::block::{Block, Row};
 use crate::call::Call;
 use crate::combination::{CombinedPeople, LookupPeople, SetOperation};
@@ -41,25 +42,12 @@ impl Evaluator<'_> {
             return Ok(people);
         }
         let (mut calls, mut callabilities) = (vec![Call::default(); number_count as usize], Vec::new());
-        if self.coverage.has_blocks() {
-            let first_base = Interval::new(key.span.start, key.span.start);
-            for block in select_blocks(blocks, first_base)? {
-                callabilities = block.list_callabilities(key.span.start, number_count)?;
-            }
+        let position = find_counted_position(key, types, self.coverage.has_version_4_blocks);
+        for block in select_blocks(blocks, Interval::new(key.span.start, key.span.start))? {
+            callabilities = block.list_callabilities(position, number_count)?;
         }
-        match rows {
-            [row] => {
-                let may_lack_reads = self.may_lack_reads(row)?;
-                row.visit_people(self.strata, decoder, |person, class| {
-                    let call = self.remove_uncovered_call(&row.key, class, key.span, types).call;
-                    calls[person.0 as usize] = if may_lack_reads { call.remove_genotype() } else { call };
-                })?;
-            }
-            _ => {
-                for (person, class) in self.merge_people(key, rows, decoder)? {
-                    calls[person.0 as usize] = class.call;
-                }
-            }
+        for (person, class) in self.merge_people(rows, decoder)? {
+            calls[person.0 as usize] = class.call;
         }
         for ((person, &stratum), call) in (0..).zip(self.strata.get_strata_by_person()).zip(calls) {
             let Some(&coverage) = coverages.get(stratum as usize) else { continue };
@@ -79,7 +67,6 @@ impl Evaluator<'_> {
     /// Returns the copies in `dosages` that are due to the `rows` in `counted_variants`, and then adds all rows to those.
     pub(super) fn list_repeated_copies(
         &self,
-        key: &RowKey<'_>,
         rows: &[Row<'_>],
         counted_variants: &mut BTreeSet<Variant>,
         dosages: &[(u8, SampleSet)],
@@ -90,7 +77,7 @@ impl Evaluator<'_> {
         if new_rows.len() == rows.len() {
             return Ok(repeated_copies);
         }
-        let new_people = self.merge_people(key, &new_rows, &mut SetDecoder::default())?;
+        let new_people = self.merge_people(&new_rows, &mut SetDecoder::default())?;
         for (copy_count, carriers) in dosages {
             carriers.as_members().for_each(|person| {
                 let index = new_people.binary_search_by_key(&person, |entry| entry.0.0);

@@ -1,11 +1,12 @@
 //! Answers a lookup from a list of variants without their counts, where that suffices.
 
+use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::VariantClass;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::Evaluator;
 use crate::answer::{LookupDetails, LookupResult};
@@ -23,6 +24,7 @@ const HAS_CARRIER: u8 = 1;
 const HAS_UNCOUNTED_EVIDENCE: u8 = 2;
 /// Somebody is on a line of the variant.
 const IS_LISTED: u8 = 4;
+/// Somebody has a call on it that is no [`crate::Genotype::is_half_call`].
 const HAS_CALL: u8 = 8;
 /// A call without a line. It marks a variant that does not exist and has withdrawn evidence.
 const WITHDRAWN_EVIDENCE_BITS: u8 = HAS_CALL;
@@ -38,6 +40,9 @@ impl KeyBits {
         Self::from_passing(HAS_UNCOUNTED_EVIDENCE),
     ];
 
+    /// Those of a key that [`RowKey::is_invariant`]. It spans bases with tracks outside the small variants with people.
+    pub const TRACKS: Self = Self::FREQUENT[2];
+
     const fn from_passing(bits: u8) -> Self {
         Self(bits | bits << PASSING_SHIFT)
     }
@@ -51,7 +56,9 @@ impl KeyBits {
             row.visit_classes(|class, _| {
                 if let Some(genotype) = class.call.get_genotype(pass_only) {
                     let carrier_bit = HAS_CARRIER * u8::from(genotype.copy_count > 0);
-                    own_bits |= IS_LISTED | carrier_bit | (HAS_CALL * u8::from(genotype.called_count > 0));
+                    own_bits |= IS_LISTED
+                        | carrier_bit
+                        | (HAS_CALL * u8::from(genotype.called_count > 0 && !genotype.is_half_call));
                 }
                 has_withdrawn_evidence |= class.call.has_withdrawn_evidence(pass_only);
                 Ok(())
@@ -60,6 +67,11 @@ impl KeyBits {
             bits |= if has_withdrawn_evidence && !exists { WITHDRAWN_EVIDENCE_BITS } else { own_bits } << shift;
         }
         Ok(Self(bits))
+    }
+
+    /// Returns whether somebody can have a callability in the span of `key`, in a dataset without blocks.
+    pub fn may_have_tracks(self, key: &RowKey<'_>) -> bool {
+        self.0 & (IS_LISTED | WITHDRAWN_EVIDENCE_BITS) != 0 && TypeSet::SMALL.contains(key.classify())
     }
 
     fn select_bits(self, pass_only: bool) -> u8 {
@@ -92,7 +104,8 @@ impl Evaluator<'_> {
         let types = classify(first);
         let is_equal = |lookup: &&Lookup| {
             empty_interval.contains(lookup.interval)
-                && covered_interval.contains(lookup.variant.span())
+                && covered_interval
+                    .contains(lookup.variant.span().enclose(compute_affected_bases(&lookup.variant, self.sequence)))
                 && lookup.breakend_contig.is_none()
                 && classify_allele(&lookup.variant.alternate) == AlleleKind::Sequence
                 && classify(lookup) == types
@@ -131,25 +144,28 @@ impl Evaluator<'_> {
         }
         let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
-        let (mut last_end, mut has_uncalled_line) = (0, false);
+        let (mut last_end, mut needs_blocks) = (0, self.strata.has_blocks());
+        let bases = compute_affected_bases(&lookup.variant, self.sequence);
         for ListedKey { variant, attributes, bits, .. } in keys {
-            let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
-            if bits == 0 || is_junction(key.alternate) {
+            let key = RowKey::new(variant, *attributes);
+            needs_blocks |= key.span.overlaps(bases) && bits.may_have_tracks(&key);
+            let (unfiltered_bits, bits) = (bits.select_bits(false), bits.select_bits(self.options.pass_only));
+            if key.has_no_variant() || is_junction(key.alternate) {
                 continue;
             }
-            let is_related = matcher.relate(self.contig, variant, *attributes).is_some();
+            let is_related = bits != 0 && matcher.relate(self.contig, variant, *attributes).is_some();
             if !is_related && !key.span.overlaps(lookup.search_interval.enclose(lookup.variant.span())) {
                 continue;
             }
-            // The bits are those of everybody, and do not tell who is missing.
-            if self.groups.is_some()
-                || bits == WITHDRAWN_EVIDENCE_BITS
-                || key.is_invariant() && key.span.overlaps(lookup.variant.span())
-            {
+            // The bits are those of everybody, and do not tell who is missing or homozygous.
+            if self.groups.is_some() || bits == WITHDRAWN_EVIDENCE_BITS {
                 return None;
             }
+            needs_blocks |= bits & HAS_CARRIER != 0 && key.deletes_bases(bases);
             if matcher.matches(variant) {
-                if !self.options.keeps_variant(&key) {
+                let has_only_failing_hits =
+                    bits != unfiltered_bits && bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == 0;
+                if has_only_failing_hits || !self.options.keeps_variant(&key) {
                     return None;
                 }
                 matching_bits |= bits;
@@ -158,8 +174,6 @@ impl Evaluator<'_> {
                 }
                 continue;
             }
-            has_uncalled_line |= bits & (IS_LISTED | HAS_CALL) == IS_LISTED
-                && key.shares_first_base(&RowKey::new(&lookup.variant, Default::default()));
             has_related_variant |= is_related;
             if bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0 && key.span.overlaps(lookup.variant.span()) {
                 result.overlapping_variants.push(key.compute_hash());
@@ -170,9 +184,10 @@ impl Evaluator<'_> {
         }
         let key = lookup.create_key(last_end, self.coverage);
         self.add_variant_coverage(&key, &mut result);
-        if matching_bits == 0 && !has_related_variant && !has_uncalled_line && !self.coverage.has_blocks() {
+        if matching_bits == 0 && !has_related_variant && !needs_blocks {
             let mut details = LookupDetails::default();
             self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
+            result.has_witness = self.find_witness(&key, &result.counts, &[], &[], &[]).ok()?;
             details.is_excluded = !self.options.can_keep_query(&lookup.variant);
             result.set_details(details);
             return Some(result);
@@ -185,7 +200,7 @@ impl Evaluator<'_> {
         if result.counts.exists() {
             result.overlapping_variants.clear();
         }
-        result.has_witness = result.counts.has_genotypes() && !self.strata.has_calls_without_reads;
+        result.has_witness = result.counts.has_genotypes();
         let is_decided = result.counts.exists() || (result.has_witness && !has_related_variant);
         (self.options.is_existence_test && is_decided).then_some(result)
     }

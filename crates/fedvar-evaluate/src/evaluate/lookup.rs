@@ -6,15 +6,14 @@ use std::ops::ControlFlow;
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
-use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::VariantClass;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
-use crate::baseline::count_baseline;
+use crate::baseline::BaselineView;
 use crate::block::{Block, Row};
-use crate::call::{Call, CallClass};
+use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
@@ -71,12 +70,9 @@ impl Evaluator<'_> {
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
-        let (mut invariant_rows, mut last_end) =
-            (Vec::new(), if lookup.is_spelled_structural() { 0 } else { span.end });
+        let mut last_end = if lookup.is_spelled_structural() { 0 } else { span.end };
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
-            if row.key.is_invariant() || is_junction(row.key.alternate) {
-                let has_first_base = row.key.span.contains(Interval::new(span.start, span.start));
-                invariant_rows.extend((row.key.is_invariant() && has_first_base).then_some(row));
+            if is_junction(row.key.alternate) {
                 return Ok(ControlFlow::Continue(()));
             }
             nearby_rows.extend((!is_mate_search).then_some(row));
@@ -121,24 +117,18 @@ impl Evaluator<'_> {
         let key = lookup.create_key(last_end, self.coverage);
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
-        }
-        if !invariant_rows.is_empty() && self.uses_invariant_lines(&key) {
-            matching_rows.extend(invariant_rows);
-        }
-        if !is_mate_search {
             self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;
         }
         if let Some(people) = &mut details.people
             && classify_allele(&lookup.variant.alternate) == AlleleKind::Symbolic
         {
-            people.repeated_copies =
-                self.list_repeated_copies(&key, &matching_rows, counted_variants, &people.dosages)?;
+            people.repeated_copies = self.list_repeated_copies(&matching_rows, counted_variants, &people.dosages)?;
         }
         if !is_mate_search && !result.counts.exists() {
             details.is_excluded = is_filtered;
-            if result.counts.called_sample_count == 0 && result.counts.unlisted_sample_count > 0 {
-                result.has_witness &=
-                    !self.is_uncalled_base(lookup, &key, blocks, &matching_rows, &overlapping_rows, &mut details)?;
+            result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
+            if self.options.pass_only && self.has_failing_hit(&matching_rows)? {
+                result.reasons |= Reason::Filtered;
             }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
@@ -150,40 +140,15 @@ impl Evaluator<'_> {
         Ok(result)
     }
 
-    /// Returns whether nobody has a genotype for the small variant `key` once the other
-    /// small variants at its position, and the uncalled ones across it, count as its lines.
-    fn is_uncalled_base(
-        &self,
-        lookup: &Lookup,
-        key: &RowKey<'_>,
-        blocks: &[Block],
-        matching_rows: &[Row<'_>],
-        overlapping_rows: &[Row<'_>],
-        details: &mut LookupDetails,
-    ) -> Result<bool, EvaluateError> {
-        let (mut rows, mut is_called, decoder) = (Vec::new(), None, &mut SetDecoder::default());
-        for row in overlapping_rows.iter().filter(|row| row.key.shares_first_base(key)) {
-            let has_call = self.find_call(row, decoder)?;
-            // A call of an earlier variant does not overrule an uncalled line at the base itself.
-            if row.key.starts_variant_at(key.span.start) || has_call == Some(false) {
-                is_called = is_called.max(has_call);
-                rows.push(*row);
-            }
-        }
-        if is_called != Some(false) {
-            return Ok(false);
-        }
-        rows.extend(matching_rows);
-        rows.sort_by_key(|row| row.key.span.start);
-        let (mut base_result, mut base_details) = Default::default();
-        self.count_matching_rows(lookup, key, blocks, &rows, &mut base_result, &mut base_details)?;
-        if !base_result.counts.has_genotypes()
-            && !self.has_person_without_failed_call(key.span, key.classify(), &rows)?
-        {
-            details.people = details.people.take().and(base_details.people);
-            return Ok(true);
-        }
-        Ok(false)
+    /// Returns whether one of `rows` exists without `pass_only`.
+    fn has_failing_hit(&self, rows: &[Row<'_>]) -> Result<bool, EvaluateError> {
+        let is_hit = |class: &CallClass| {
+            class
+                .call
+                .get_genotype(false)
+                .is_some_and(|genotype| genotype.copy_count > 0 || genotype.is_uncounted_evidence)
+        };
+        Ok(rows.iter().any(|row| row.sites_only_evidence.is_visible(false)) || self.count_people(rows, &is_hit)? > 0)
     }
 
     pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {
@@ -241,13 +206,13 @@ impl Evaluator<'_> {
     }
 
     /// Counts `rows` as the lines of the variant `key` for each group, minus its baseline.
-    pub(super) fn count_lines(
+    fn count_lines(
         &self,
         key: &RowKey<'_>,
         rows: &[Row<'_>],
         decoder: &mut SetDecoder,
     ) -> Result<Vec<RowCounter<'_>>, EvaluateError> {
-        let merged_people = if rows.len() > 1 { self.merge_people(key, rows, decoder)? } else { Vec::new() };
+        let merged_people = if rows.len() > 1 { self.merge_people(rows, decoder)? } else { Vec::new() };
         let count_group = |group: Option<&Group>| {
             let mut counter = RowCounter::new(self, key.span, key.classify());
             if let [row] = rows {
@@ -262,89 +227,47 @@ impl Evaluator<'_> {
         self.list_groups().map(count_group).collect()
     }
 
-    /// Returns the baseline of `key` for each group.
-    pub(super) fn count_baselines(
-        &self,
-        key: &RowKey<'_>,
-        blocks: &[Block],
-    ) -> Result<Vec<VariantCounts>, EvaluateError> {
-        let (position, mut tracks_by_group) = (key.span.start, Vec::new());
-        if self.coverage.has_blocks() {
-            let first_base = Interval::new(position, position);
+    /// Returns the baseline of `key` for each group. Without `blocks`, nobody has a callability.
+    fn count_baselines(&self, key: &RowKey<'_>, blocks: &[Block]) -> Result<Vec<VariantCounts>, EvaluateError> {
+        let (first_base, mut tracks_by_group) = (Interval::new(key.span.start, key.span.start), Vec::new());
+        if !blocks.is_empty() && self.coverage.needs_tracks(key.classify()) {
             for block in select_blocks(blocks, first_base)? {
                 tracks_by_group = block.compute_tracks(first_base, self.strata, self.groups)?;
             }
         }
-        let mut baselines = Vec::new();
-        for (group_index, group) in self.list_groups().enumerate() {
-            let mut cursors = Vec::new();
-            if let Some(tracks) = tracks_by_group.get(group_index) {
-                cursors = tracks.create_cursors().ok_or(EvaluateError::Malformed { position })?;
-                for cursor in &mut cursors {
-                    cursor.advance(tracks, position).ok_or(EvaluateError::Malformed { position })?;
-                }
-            }
-            let person_counts = self.get_person_counts(group);
-            baselines.push(count_baseline(self.coverage, person_counts, &cursors, key.span, key.classify()));
-        }
-        Ok(baselines)
+        let count_group = |(index, group)| {
+            let (person_counts, tracks) =
+                (self.get_person_counts(group), tracks_by_group.get(index..=index).unwrap_or_default());
+            BaselineView { coverage: self.coverage, person_counts, tracks }.count_variant(key, key.classify())
+        };
+        self.list_groups().enumerate().map(count_group).collect()
     }
 
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
-    /// A line without an ALT counts only for the people who are on no other of `rows`. It can be the trimmed line of
-    /// `query`, so a missing call on it overrides the rows with [`PersonRow::is_secondary`].
     pub(super) fn merge_people(
         &self,
-        query: &RowKey<'_>,
         rows: &[Row<'_>],
         decoder: &mut SetDecoder,
     ) -> Result<Vec<(PersonNumber, CallClass)>, EvaluateError> {
         let (pass_only, mut entries, mut people) = (self.options.pass_only, Vec::new(), Vec::new());
         let withdrawn = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref());
-        let is_snv = query.classify() == VariantClass::Snv.into();
         for row in rows {
-            let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
-            let (position, is_invariant) = (row.key.span.start, row.key.is_invariant());
-            let is_secondary = is_invariant && (row.key.reference.len() == 1) != is_snv;
             let withdrawn_files = row.list_withdrawn_files(withdrawn, self.strata, decoder)?;
-            row.visit_people(self.strata, decoder, |person, class| {
-                let is_uncalled = class.call.get_genotype(pass_only).is_some_and(|call| call.called_count == 0);
-                let mut class = self.remove_uncovered_call(&row.key, class, query.span, query.classify());
+            row.visit_people(self.strata, decoder, |person, mut class| {
                 class.call.withdraw_evidence(&withdrawn_files);
-                if class.call != Call::default() {
-                    entries.push(PersonRow {
-                        person,
-                        class,
-                        position,
-                        is_subtype,
-                        is_invariant,
-                        is_secondary,
-                        is_uncalled,
-                    });
-                }
+                entries.push((person, class));
             })?;
         }
-        entries.sort_by_key(|entry| (entry.person, entry.is_invariant, entry.is_secondary));
-        for entries in entries.chunk_by(|left, right| left.person == right.person) {
-            let variant_entries = &entries[..entries.partition_point(|entry| !entry.is_invariant)];
-            let is_listed = variant_entries.iter().any(|entry| entry.class.call.get_genotype(pass_only).is_some());
-            let own_entries = &entries[..entries.partition_point(|entry| !entry.is_secondary)];
-            let entries = if is_listed {
-                variant_entries
-            } else if own_entries.iter().any(|entry| entry.is_uncalled) {
-                own_entries
-            } else {
-                entries
-            };
-            let mut merged = entries[0].class.clone();
-            for entry in &entries[1..] {
-                merged.call = merged.call.merge(&entry.class.call);
+        entries.sort_by_key(|&(person, _)| person);
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            let (person, mut merged) = entries[0].clone();
+            for (_, class) in &entries[1..] {
+                merged.call = merged.call.merge(&class.call);
             }
-            let estimates = entries.iter().filter_map(|entry| entry.estimate_record_dosage(entries, pass_only));
-            if let Some(dosage) = estimates.max().max(sum_record_copies(entries, pass_only)) {
+            if let Some(dosage) = sum_record_copies(entries.iter().map(|(_, class)| class), pass_only) {
                 merged.call.raise_dosage(pass_only, dosage);
             }
-            people.push((entries[0].person, merged));
+            people.push((person, merged));
         }
         Ok(people)
     }
@@ -360,44 +283,12 @@ impl Evaluator<'_> {
     }
 }
 
-/// One person in one of the rows that a query selects.
-struct PersonRow {
-    person: PersonNumber,
-    class: CallClass,
-    position: u64,
-    is_subtype: bool,
-    is_invariant: bool,
-    /// The row has no ALT, and its REF has several bases for an SNV, or one base for another variant.
-    is_secondary: bool,
-    is_uncalled: bool,
-}
-
-impl PersonRow {
-    /// For a summary without [`LineFact::RecordCopies`]: returns the dosage with the record's other ALTs, unless a filter
-    /// has left them out of the person's `selected_rows`.
-    fn estimate_record_dosage(&self, selected_rows: &[Self], pass_only: bool) -> Option<(u8, bool)> {
-        let dosage @ (record_count, _) = self.class.call.get_record_dosage(pass_only, self.is_subtype);
-        let mut selected_count = 0u8;
-        // Each ALT of the record has its position and at least its dosage, which is stored exactly up to 3.
-        let first_index = selected_rows.partition_point(|row| row.position < self.position);
-        for row in selected_rows[first_index..].iter().take_while(|row| row.position == self.position) {
-            if row.class.call.get_record_dosage(pass_only, true).0 >= record_count.min(3) {
-                selected_count = selected_count.saturating_add(row.class.call.get_copy_count(pass_only));
-            }
-            if selected_count >= record_count {
-                return Some(dosage);
-            }
-        }
-        None
-    }
-}
-
-/// Returns the highest dosage that the ALTs of one record add up to in a person's `selected_rows`.
-fn sum_record_copies(selected_rows: &[PersonRow], pass_only: bool) -> Option<(u8, bool)> {
+/// Returns the highest dosage that the ALTs of one record add up to in the `classes` of one person.
+fn sum_record_copies<'a>(classes: impl Iterator<Item = &'a CallClass>, pass_only: bool) -> Option<(u8, bool)> {
     let mut sums = BTreeMap::<_, u8>::new();
-    for row in selected_rows {
+    for class in classes {
         // A record that passes FILTER and an equal one that fails have the same fact.
-        let mut facts: Vec<_> = row.class.call.iter_facts(pass_only).collect();
+        let mut facts: Vec<_> = class.call.iter_facts(pass_only).collect();
         facts.dedup();
         for fact in facts {
             if let LineFact::RecordCopies { genotype_hash, copy_count, called_count } = fact {

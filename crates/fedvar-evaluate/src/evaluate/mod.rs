@@ -2,13 +2,11 @@
 
 mod combination;
 mod composites;
-mod invariant_lines;
 mod keys;
-mod left_margin;
 mod lookup;
 mod region;
-mod single_position;
 mod table;
+mod witness;
 
 use std::ops::ControlFlow;
 
@@ -23,7 +21,6 @@ use crate::block::{Block, Detail, Row};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
 use crate::counts::VariantCounts;
 use crate::coverage::{ContigCoverage, VariantCoverage};
-use crate::key::RowKey;
 use crate::operation::{EvaluationOptions, Operation, Selection};
 use crate::sample_set::SetDecoder;
 use crate::strata::{Group, NO_STRATUM, Strata};
@@ -56,7 +53,7 @@ impl Evaluator<'_> {
             Operation::Exists(selection) | Operation::Count(selection) => selection.interval,
             Operation::Rows(selection) => self.add_baseline_margin(selection),
         };
-        vec![self.select_left_margin(operation).map_or(interval, |margin| interval.enclose(margin.interval))]
+        vec![interval]
     }
 
     /// Returns the detail that `operation` needs, unless several rows match one lookup.
@@ -86,7 +83,7 @@ impl Evaluator<'_> {
 
     fn add_baseline_margin(&self, selection: Selection) -> Interval {
         let margin = BASELINE_MARGIN.min(selection.interval.start.saturating_sub(selection.min_position));
-        selection.interval.extend_left(if self.coverage.has_blocks() { margin } else { 0 })
+        selection.interval.extend_left(if self.coverage.needs_tracks(self.options.get_types()) { margin } else { 0 })
     }
 
     /// Returns each group, or one `None` for everybody.
@@ -145,42 +142,6 @@ impl Evaluator<'_> {
         Ok(has_carrier)
     }
 
-    /// Returns whether nothing shows that anybody had reads on the lines of `row`, whose calls then count as missing.
-    #[inline]
-    fn may_lack_reads(&self, row: &Row<'_>) -> Result<bool, EvaluateError> {
-        if !self.strata.has_calls_without_reads || !TypeSet::SMALL.contains(row.key.classify()) {
-            return Ok(false);
-        }
-        let mut has_evidence = row.has_uncounted_evidence(false)?;
-        row.visit_classes(|class, _| {
-            has_evidence |= class.call.is_carrier();
-            Ok(())
-        })?;
-        Ok(!has_evidence)
-    }
-
-    /// Returns `class`, of the row `key`, as it counts for a variant with `span` and `types`. On a line without an ALT,
-    /// only a file that covers that variant has a call of it. After the first base of that line or of another small variant,
-    /// to which the callability of `class` belongs, the people with blocks keep their baseline.
-    #[inline]
-    fn remove_uncovered_call(&self, key: &RowKey<'_>, class: CallClass, span: Interval, types: TypeSet) -> CallClass {
-        let is_earlier_variant =
-            key.span.start < span.start && TypeSet::SMALL.contains(types) && key.describes_base(span.start);
-        if !key.is_invariant() && !is_earlier_variant {
-            return class;
-        }
-        if key.span.start != span.start
-            && self.coverage.cover_variant(class.stratum, span, types).block_kinds != [false; 2]
-        {
-            return CallClass { call: Call::default(), ..class };
-        }
-        let is_covering = |index| self.coverage.is_covered_by_profile(class.stratum, index, span, types);
-        if is_earlier_variant || class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
-            return class;
-        }
-        CallClass { call: class.call.remove_genotype(), ..class }
-    }
-
     /// Returns whether the carriers of `row` would be its whole denominator: nobody is covered, or called without it.
     /// Withdrawn people do not count, and those outside the query's groups do.
     #[cold]
@@ -224,7 +185,7 @@ struct RowCounter<'a> {
     /// The stratum of the last class, and its coverage.
     coverage: (u32, VariantCoverage),
     counts: VariantCounts,
-    /// Somebody is on a line of the variant.
+    /// Somebody is on a line of the variant that the query sees.
     is_listed: bool,
     /// The calls in [`VariantCoverage::other_type_profiles`] are off target.
     excludes_other_type: bool,
@@ -252,13 +213,13 @@ impl<'a> RowCounter<'a> {
     #[inline(always)]
     fn add_class(&mut self, CallClass { stratum, call, callability }: CallClass, person_count: i32) {
         let pass_only = self.evaluator.options.pass_only;
-        if person_count == 0 || call.get_genotype(pass_only).is_none() {
+        if person_count == 0 || call.get_genotype(false).is_none() {
             return;
         }
         if self.coverage.0 != stratum {
             self.coverage = (stratum, self.evaluator.coverage.cover_variant(stratum, self.span, self.types));
         }
-        self.is_listed = true;
+        self.is_listed |= call.get_genotype(pass_only).is_some();
         let mut coverage = self.resolve_shared_bit(&call);
         self.has_other_type |= coverage.other_type_profiles != 0;
         if self.excludes_other_type {
@@ -326,11 +287,8 @@ impl<'a> RowCounter<'a> {
         group: Option<&Group>,
         decoder: &mut SetDecoder,
     ) -> Result<(), EvaluateError> {
-        let may_lack_reads = self.evaluator.may_lack_reads(row)?;
         row.count_classes(group, self.evaluator.strata, decoder, |class, person_count| {
-            let class = self.evaluator.remove_uncovered_call(&row.key, class, self.span, self.types);
-            let call = if may_lack_reads { class.call.remove_genotype() } else { class.call };
-            self.add_class(CallClass { call, ..class }, person_count);
+            self.add_class(class, person_count)
         })
     }
 }

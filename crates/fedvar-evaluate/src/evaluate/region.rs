@@ -1,20 +1,16 @@
 //! Answers an existence test, a count or a list of rows for a selection.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::is_junction;
-use fedvar_genome::interval::{Interval, complement, merge_intervals};
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::interval::Interval;
 
 use super::table::CallTable;
-use super::{Evaluator, RowCounter, select_blocks, visit_rows};
+use super::{Evaluator, select_blocks, visit_rows};
 use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
-use crate::baseline::{Baseline, BaselineCursor};
 use crate::block::{Block, Row, Totals};
+use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
-use crate::key::RowKey;
 use crate::operation::{Operation, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
@@ -39,16 +35,13 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let selection = operation.get_selection().expect("a lookup has no region");
         let selected_blocks = select_blocks(blocks, selection.interval)?;
-        // A cached window or a page can lack the margin, which the worker then reads.
-        let margin = self.select_left_margin(operation).filter(|margin| select_blocks(blocks, margin.interval).is_ok());
-        answer.has_left_margin |= margin.is_some();
         match operation {
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
-            Operation::Rows(_) => self.list_rows(selection, margin, blocks, answer)?,
+            Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
         if !answer.has_hit() {
-            self.find_genotypes(selection, selected_blocks, answer)?;
+            self.find_region_witnesses(selection.interval, selected_blocks, answer)?;
             self.find_possible_variants(selection, selected_blocks, answer)?;
             self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
@@ -123,28 +116,19 @@ impl Evaluator<'_> {
             self.add_coverage(coverage_intervals, answer);
         }
         if let Operation::Rows(selection) = operation {
-            let Baseline { tracks, invariant_changes, .. } = std::mem::take(&mut answer.baseline);
-            answer.baseline = Baseline { invariant_changes, ..self.create_baseline(selection.interval, tracks) };
-        }
-    }
-
-    fn create_baseline(&self, interval: Interval, tracks: Vec<Tracks>) -> Baseline {
-        Baseline {
-            coverage: self.coverage.clip(interval),
-            person_counts: self.sum_person_counts(),
-            tracks,
-            ..Baseline::default()
+            answer.baseline.coverage = self.coverage.clip(selection.interval);
+            answer.baseline.person_counts = self.sum_person_counts();
         }
     }
 
     /// Returns, by stratum, the people in all groups.
-    fn sum_person_counts(&self) -> Vec<u32> {
+    pub(super) fn sum_person_counts(&self) -> Vec<u32> {
         let sum_stratum = |index| self.list_groups().map(|group| self.get_person_counts(group)[index]).sum();
         (0..self.strata.person_counts().len()).map(|index: usize| sum_stratum(index)).collect()
     }
 
     /// Returns the tracks of the people in all groups.
-    fn compute_tracks(&self, block: &Block, interval: Interval) -> Result<Tracks, EvaluateError> {
+    pub(super) fn compute_tracks(&self, block: &Block, interval: Interval) -> Result<Tracks, EvaluateError> {
         let united_group = self.groups.map(|groups| {
             let mut people = SampleSet::default();
             groups.iter().for_each(|group| people.insert_all(&group.people));
@@ -155,7 +139,7 @@ impl Evaluator<'_> {
     }
 
     /// Such an `interval` holds variants that reach into a later region, whose coverage is unknown here.
-    fn precedes_region(&self, interval: Interval) -> bool {
+    pub(super) fn precedes_region(&self, interval: Interval) -> bool {
         interval.end < self.options.min_end
     }
 
@@ -268,36 +252,20 @@ impl Evaluator<'_> {
     fn list_rows(
         &self,
         selection: Selection,
-        left_margin: Option<Selection>,
         blocks: &[Block],
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
-        if let Some(Selection { interval, .. }) = left_margin {
-            let (blocks, mut invariant_rows) = (select_blocks(blocks, interval)?, Vec::new());
-            visit_rows(blocks, Selection::overlapping(interval), |row| {
-                invariant_rows.extend(row.key.is_invariant().then_some(row));
-                Ok(ControlFlow::Continue(()))
-            })?;
-            answer.baseline.invariant_changes.extend(self.list_invariant_changes(interval, blocks, &invariant_rows)?);
-        }
         let interval = self.add_baseline_margin(selection);
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
         let table = CallTable::new(self, selection.interval);
         let has_uncovered_stratum = self.has_uncovered_stratum(selection.interval);
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
-        let (keeps_every_variant, mut invariant_rows) = (self.options.keeps_every_variant(), Vec::new());
-        visit_rows(blocks, Selection::overlapping(selection.interval), |row| {
-            if row.key.is_invariant() {
-                invariant_rows.push(row);
-            }
-            if !selection.selects(row.key.get_certain_interval()) {
-                return Ok(ControlFlow::Continue(()));
-            }
+        let keeps_every_variant = self.options.keeps_every_variant();
+        visit_rows(blocks, selection, |row| {
             if !keeps_every_variant && !self.options.keeps_variant(&row.key) {
                 return Ok(ControlFlow::Continue(()));
             }
             let result = table.as_ref().and_then(|table| table.count_row(&row));
-            let result = result.filter(|(counts, _)| counts.carrier_count > 0 || !self.strata.has_calls_without_reads);
             let (counts, is_listed) = match result {
                 Some(result) => result,
                 None => {
@@ -308,9 +276,7 @@ impl Evaluator<'_> {
                     self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
                 }
             };
-            // A hot block needs the row of an ALT `*` only to find an uncalled base.
-            let is_redundant = row.key.is_spanning_deletion() && counts.called_sample_count > 0;
-            if is_listed && !is_redundant || counts.exists() {
+            if is_listed || counts != VariantCounts::default() {
                 answer.rows.push_row(&row.key, counts);
             }
             answer.evidence.counts.has_carrier |= counts.carrier_count > 0;
@@ -321,13 +287,7 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
-        let changes = self.list_invariant_changes(selection.interval, blocks, &invariant_rows)?;
-        answer.baseline.invariant_changes.extend(changes);
-        if self.coverage.has_blocks() {
-            for block in blocks {
-                answer.baseline.tracks.push(self.compute_tracks(block, interval)?);
-            }
-        }
+        answer.baseline.tracks.extend(self.list_tracks(blocks, interval)?);
         Ok(())
     }
 
@@ -358,162 +318,5 @@ impl Evaluator<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })
-    }
-
-    /// Looks for somebody who is called or assumed to be reference.
-    fn find_genotypes(
-        &self,
-        selection: Selection,
-        blocks: &[Block],
-        answer: &mut RegionAnswer,
-    ) -> Result<(), EvaluateError> {
-        let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_supporting_types());
-        let needs_small_call = types.overlaps(TypeSet::SMALL);
-        // Before the region or the filter's first position, only the calls of kept variants are evidence.
-        let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
-        let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
-        let interval = Interval::new(min_position.clamp(interval.start, interval.end), interval.end);
-        let (witnesses, is_single_position) =
-            (&mut answer.evidence.witnesses, self.options.is_single_position && is_in_region);
-        let is_uncalled_base = is_single_position && self.add_position_evidence(blocks, interval, types, witnesses)?;
-        if is_in_region && !witnesses.has_witness {
-            witnesses.has_witness = coverage.is_covered_by_sites_only_file(interval, types)
-                || !is_uncalled_base && self.has_unlisted_person(blocks, interval, types)?;
-        }
-        if witnesses.has_witness && !is_single_position {
-            return Ok(());
-        }
-        let mut all_tracks = Vec::new();
-        for block in if is_in_region && coverage.has_blocks() { blocks } else { &[] } {
-            // A list of rows has already computed them.
-            let needed_interval = block.interval.intersect(interval);
-            if needed_interval.is_none() {
-                continue;
-            }
-            let mut known_tracks = answer.baseline.tracks.iter().rev().take(blocks.len());
-            let tracks = match known_tracks.find(|tracks| tracks.interval.intersect(interval) == needed_interval) {
-                Some(tracks) => Cow::Borrowed(tracks),
-                None => Cow::Owned(self.compute_tracks(block, interval)?),
-            };
-            let scan_tracks = |types| self.scan_tracks(&tracks, interval, types).ok_or(block.describe_malformed());
-            let (has_block_call, has_line_call) = scan_tracks(types)?;
-            witnesses.has_call |= is_single_position && scan_tracks(types.intersect(TypeSet::SMALL))?.0;
-            witnesses.has_witness |= has_block_call || has_line_call && !is_uncalled_base;
-            if is_single_position {
-                all_tracks.push(tracks.into_owned());
-            } else if witnesses.has_witness {
-                return Ok(());
-            }
-        }
-        let mut baseline = is_single_position.then(|| BaselineCursor::new(self.create_baseline(interval, all_tracks)));
-        let mut decoder = SetDecoder::default();
-        visit_rows(blocks, selection, |row| {
-            let (key, mut is_called) = (&row.key, false);
-            // The reference calls on a junction's line only mark who lacks its breakend.
-            if !self.options.keeps_variant(key) || is_junction(key.alternate) || key.is_spanning_deletion() {
-                return Ok(ControlFlow::Continue(()));
-            }
-            for group in self.list_groups() {
-                row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
-                    let call = self.remove_uncovered_call(key, class, key.span, key.classify()).call;
-                    let genotype = call.get_genotype(self.options.pass_only).unwrap_or_default();
-                    is_called |= genotype.called_count > 0 && person_count > 0;
-                })?;
-            }
-            is_called &= !self.may_lack_reads(&row)?;
-            witnesses.has_witness |= is_called && (!needs_small_call || TypeSet::SMALL.contains(key.classify()));
-            let starts_here = key.span.start == interval.start;
-            if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {
-                let RowCounter { mut counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
-                counts += baseline.count_people(key.span, key.classify())?;
-                if is_called || (is_listed && !counts.has_genotypes()) {
-                    witnesses.add_listed_variant(ListedVariant::Small(key.compute_hash()), is_called);
-                }
-            }
-            Ok(ControlFlow::Continue(()))
-        })
-    }
-
-    /// Returns whether somebody is assumed to be reference for one of `types`, at some base of `interval`.
-    fn has_unlisted_person(&self, blocks: &[Block], interval: Interval, types: TypeSet) -> Result<bool, EvaluateError> {
-        let (coverage, person_counts) = (self.coverage, self.sum_person_counts());
-        let list_strata = || (0..).zip(&person_counts).filter(|(_, count)| **count > 0).map(|(stratum, _)| stratum);
-        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, types)) {
-            return Ok(false);
-        }
-        let small_types = types.intersect(TypeSet::SMALL);
-        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, small_types)) {
-            return Ok(true);
-        }
-        let list_spans =
-            |is_selected| self.list_uncalled_spans(blocks, interval, small_types, &person_counts, is_selected);
-        let mut uncalled_spans = match self.options.is_single_position {
-            // `add_position_evidence` compares a line with the ALT `*` with the other lines at its base.
-            true => list_spans(|key| key.is_invariant())?,
-            false => list_spans(|key| key.is_invariant() || key.is_spanning_deletion())?,
-        };
-        // A file with a line for each base has no such line where somebody has a variant.
-        if !uncalled_spans.is_empty() {
-            for (stratum, spans) in list_spans(|key| !key.is_invariant() && TypeSet::SMALL.contains(key.classify()))? {
-                uncalled_spans.entry(stratum).and_modify(|total| total.extend(spans));
-            }
-        }
-        Ok(list_strata().any(|stratum| {
-            let other_spans = complement(&merge_intervals(uncalled_spans.remove(&stratum).unwrap_or_default()));
-            let mut parts = other_spans.into_iter().filter_map(|span| span.intersect(interval));
-            parts.any(|part| coverage.assumes_reference(stratum, part, types))
-        }))
-    }
-
-    /// Returns, by stratum, the spans of the selected rows on which none of its `person_counts` people is called.
-    fn list_uncalled_spans(
-        &self,
-        blocks: &[Block],
-        interval: Interval,
-        types: TypeSet,
-        person_counts: &[u32],
-        is_selected: fn(&RowKey<'_>) -> bool,
-    ) -> Result<BTreeMap<u32, Vec<Interval>>, EvaluateError> {
-        let (mut spans, mut decoder) = (BTreeMap::<_, Vec<_>>::new(), SetDecoder::default());
-        visit_rows(blocks, Selection::overlapping(interval), |row| {
-            let mut missing_counts = BTreeMap::<_, i32>::new();
-            for group in self.list_groups().take_while(|_| is_selected(&row.key)) {
-                row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
-                    let class = self.remove_uncovered_call(&row.key, class, row.key.span, types);
-                    if class.call.get_genotype(false).is_some_and(|genotype| genotype.called_count == 0) {
-                        let count = missing_counts.entry(class.stratum).or_default();
-                        *count = count.wrapping_add(person_count);
-                    }
-                })?;
-            }
-            for (stratum, missing_count) in missing_counts {
-                if person_counts.get(stratum as usize) == Some(&missing_count.cast_unsigned()) {
-                    spans.entry(stratum).or_default().push(row.key.span);
-                }
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(spans)
-    }
-
-    /// Returns whether, somewhere in `interval`, somebody is in a called block, and whether a covered person is on
-    /// a called line. Returns `None` if `tracks` are malformed.
-    fn scan_tracks(&self, tracks: &Tracks, interval: Interval, types: TypeSet) -> Option<(bool, bool)> {
-        let (interval, mut has_block_call, mut has_line_call) = (interval.intersect(tracks.interval)?, false, false);
-        for mut cursor in tracks.create_cursors()? {
-            let mut position = interval.start;
-            while position <= interval.end && !has_block_call {
-                let next_position = cursor.advance(tracks, position)?;
-                let run = Interval::new(position, interval.end.min(next_position - 1));
-                let coverage = self.coverage.cover_variant(cursor.stratum, run, types);
-                match cursor.callability.get_block_ploidy(coverage.block_kinds).filter(|_| cursor.person_count > 0) {
-                    Some(0) => has_line_call |= coverage.is_covered,
-                    Some(_) => has_block_call = true,
-                    None => {}
-                }
-                position = next_position;
-            }
-        }
-        Some((has_block_call, has_line_call))
     }
 }

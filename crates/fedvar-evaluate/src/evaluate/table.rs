@@ -7,11 +7,14 @@ use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
 use crate::block::Row;
 use crate::call::{Call, CallClass, FREQUENT_CALLS};
+use crate::callability::Callability;
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::coverage::{ContigCoverage, VariantCoverage};
 
 /// The counts of one person, padded to whole vectors. The last element is 1 if the person is on a visible line.
 type Factors = [i32; (FIELD_COUNT + 1).next_multiple_of(4)];
+
+const CALLABILITIES: [Callability; 2] = [Callability::NONE, Callability::NO_CALL];
 
 pub(super) struct CallTable<'a> {
     contig_coverage: &'a ContigCoverage,
@@ -19,8 +22,8 @@ pub(super) struct CallTable<'a> {
     coverage: VariantCoverage,
     /// The type for which every row of the interval has that coverage, if there is one.
     uniform_type: Option<TypeSet>,
-    /// For each of [`FREQUENT_CALLS`].
-    factors: [Factors; FREQUENT_CALLS.len()],
+    /// For each of [`FREQUENT_CALLS`] and of [`CALLABILITIES`].
+    factors: [[Factors; CALLABILITIES.len()]; FREQUENT_CALLS.len()],
 }
 
 impl<'a> CallTable<'a> {
@@ -30,13 +33,14 @@ impl<'a> CallTable<'a> {
             return None;
         }
         let (span, types) = (Interval::new(interval.start, interval.start), TypeSet::from_types(&[VariantType::Snv]));
-        let factors = FREQUENT_CALLS.map(|bits| {
+        let compute_factors = |bits, callability| {
             let (mut counter, mut factors) = (RowCounter::new(evaluator, span, types), Factors::default());
-            counter.add_class(CallClass { call: Call::from_bits(bits), ..CallClass::default() }, 1);
+            counter.add_class(CallClass { call: Call::from_bits(bits), stratum: 0, callability }, 1);
             factors[..FIELD_COUNT].copy_from_slice(&counter.counts.to_array());
             factors[factors.len() - 1] = counter.is_listed.into();
             factors
-        });
+        };
+        let factors = FREQUENT_CALLS.map(|bits| CALLABILITIES.map(|callability| compute_factors(bits, callability)));
         let contig_coverage = evaluator.coverage;
         let uniform_type = contig_coverage.get_uniform_types(0, interval).map(|_| types);
         Some(Self { contig_coverage, coverage: contig_coverage.cover_variant(0, span, types), uniform_type, factors })
@@ -56,8 +60,9 @@ impl<'a> CallTable<'a> {
         }
         let (mut input, mut sums) = (row.classes, Factors::default());
         while !input.is_empty() {
-            let (code, person_count) = CallClass::decode_code(&mut input)?;
-            for (sum, factor) in sums.iter_mut().zip(self.factors.get(code)?) {
+            let (call_index, callability, person_count) = CallClass::decode_frequent(&mut input)?;
+            let factors = &self.factors[call_index][CALLABILITIES.iter().position(|&other| other == callability)?];
+            for (sum, factor) in sums.iter_mut().zip(factors) {
                 *sum = sum.wrapping_add(factor.wrapping_mul(person_count as i32));
             }
         }

@@ -63,6 +63,12 @@ impl Members<'_> {
         }
     }
 
+    pub fn to_set(self) -> SampleSet {
+        let mut set = SampleSet::default();
+        set.insert_members(self);
+        set
+    }
+
     /// Returns the number of members that are in `mask`.
     pub fn count_in(self, mask: &SampleSet) -> u32 {
         match self {
@@ -163,6 +169,14 @@ impl SampleSet {
         if let Some(word) = self.0.get_mut(sample_number as usize / 64) {
             *word &= !(1 << (sample_number % 64));
         }
+    }
+
+    /// Removes the samples that are in both sets from both, and returns them.
+    pub fn take_shared(&mut self, other: &mut Self) -> Self {
+        let shared = self.intersect(other);
+        self.remove_all(&shared);
+        other.remove_all(&shared);
+        shared
     }
 
     /// Removes the samples of `other`.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use fedvar_evaluate::RowKey;
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::breakend::infer_junction;
 use fedvar_genome::breakend_link::{BreakendLink, hash_ids};
@@ -24,7 +25,6 @@ use super::fields::{
 };
 use super::outline::{CallOutliner, classify_typed_line, classify_variant, is_repeat_record};
 use crate::genotypes::{GenotypeError, Genotypes};
-use crate::line_overlaps::{LineOverlaps, ReferenceCalls};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
 
@@ -111,7 +111,6 @@ pub(super) struct RecordCollector<'a> {
     batch: RecordBatch,
     outlines: Vec<RecordOutline>,
     breakend_links: Vec<BreakendLink>,
-    line_overlaps: LineOverlaps,
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
@@ -119,9 +118,8 @@ pub(super) struct RecordCollector<'a> {
     copy_number_alleles: Vec<CopyNumberAllele>,
     /// The junctions of the current record that overlap the decoder's intervals.
     junctions: Vec<Variant>,
-    /// The current record's REF as both alleles, if it has no ALT, is no block and overlaps those intervals.
-    /// With only the ALT `*`, it is the key of [`fedvar_evaluate::RowKey::is_spanning_deletion`].
-    invariant_allele: Option<Variant>,
+    /// The key of the current record, if it overlaps those intervals and is a short line with only the ALT `.` or `*`.
+    key_without_variant: Option<RowKey<'static>>,
     /// The distance from the file's positions to those of the variants.
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
@@ -144,12 +142,11 @@ impl<'a> RecordCollector<'a> {
             batch: RecordBatch::new(decoder.sample_count),
             outlines: Vec::new(),
             breakend_links: Vec::new(),
-            line_overlaps: LineOverlaps::default(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
             junctions: Vec::new(),
-            invariant_allele: None,
+            key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
             call_outliner: CallOutliner::new(decoder),
@@ -230,14 +227,12 @@ impl<'a> RecordCollector<'a> {
             && span.base_count() < MIN_STRUCTURAL_LENGTH
             && overlaps_any(decoder.intervals, span)
             && site.alternates().all(|allele| matches!(allele, b"." | b"*"))
-            && parse_block_end(site).is_none();
-        self.invariant_allele = is_invariant.then(|| {
-            let reference = reference.to_ascii_uppercase();
-            if site.alternates().any(|allele| allele == b"*") {
-                let reference = reference.chars().take(1).collect();
-                return Variant { position, reference, alternate: "*".into(), end: position };
-            }
-            Variant { position, alternate: reference.as_str().into(), reference: reference.into(), end: span.end }
+            && parse_block_end(site).is_none()
+            && site.get_info_text(FieldKey::Type).is_none()
+            && !is_repeat_record(site);
+        self.key_without_variant = is_invariant.then(|| {
+            let key = RowKey::from_invariant_span(span);
+            if site.alternates().any(|allele| allele == b"*") { RowKey { alternate: "*", ..key } } else { key }
         });
         if decoder.measures_spans {
             let outline = &mut record.outline;
@@ -298,26 +293,6 @@ impl<'a> RecordCollector<'a> {
     /// Adds the lines that the current record implies, after its own. The genotypes are still those of the record.
     #[cold]
     fn store_implied_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) {
-        if let Some(variant) = self.invariant_allele.take() {
-            // In a split joint file, a line without an ALT can be a variant's own line. A missing call on it must
-            // yield neither to a longer line nor to an equal one, which belong to other variants.
-            let is_base_line = variant.reference.len() == 1 && variant.alternate == variant.reference;
-            if has_genotypes && self.genotypes.has_uncalled_sample() {
-                if !is_base_line {
-                    self.add_uncalled_bases(variant.span());
-                }
-                // FILTER does not turn a missing call into a reference call.
-                self.batch.push_allele(variant, VariantAttributes::default(), true);
-                // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
-                self.genotypes.carriers.clear();
-                self.batch.store_calls(&[2], self.genotypes);
-            } else if has_genotypes && is_base_line {
-                self.line_overlaps.remove_inner_bases(variant.position);
-                let calls = ReferenceCalls::new(variant.reference.as_bytes()[0], self.genotypes);
-                self.line_overlaps.add_base((variant.position, Some(calls)), &mut self.batch);
-            }
-            return;
-        }
         if has_genotypes && self.genotypes.has_called_allele() {
             self.genotypes.hide_carriers();
         } else {
@@ -329,12 +304,6 @@ impl<'a> RecordCollector<'a> {
             self.selected_alleles = vec![1];
             self.store_unconfirmed_alleles();
         }
-    }
-
-    /// Registers `span`, a part of the current record's short REF, as that of a line with an uncalled sample.
-    fn add_uncalled_bases(&mut self, span: Interval) {
-        self.line_overlaps.remove_inner_bases(self.record.outline.span.start);
-        (span.start..=span.end).for_each(|position| self.line_overlaps.add_base((position, None), &mut self.batch));
     }
 
     /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
@@ -473,7 +442,10 @@ impl<'a> RecordCollector<'a> {
             }
             self.store_alleles(site, has_genotypes)?;
         }
-        if self.invariant_allele.is_some() || !self.junctions.is_empty() {
+        if let Some(key) = self.key_without_variant.take().filter(|_| has_genotypes) {
+            self.batch.store_line_without_variant(key, self.genotypes);
+        }
+        if !self.junctions.is_empty() {
             self.store_implied_alleles(site, has_genotypes);
         }
         Ok(())
@@ -529,7 +501,7 @@ impl<'a> RecordCollector<'a> {
             }
         }
         if record.keeps_span {
-            self.store_spans(site, samples, span_kind, record.is_segment && has_genotypes);
+            self.store_spans(site, samples, span_kind, record.is_reference_block && has_genotypes);
         }
         self.store_alleles(site, has_genotypes)?;
         self.batch.store_evidence(&evidence);
@@ -562,7 +534,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     /// Stores the span of the current record for each sample that it calls, or with `keeps_uncalled` for all.
-    /// It extends an adjacent, equal one, unless [`crate::UncalledSegments`] needs the start of either.
+    /// It extends an adjacent, equal one.
     fn store_spans(
         &mut self,
         site: &impl SiteFields,
@@ -580,17 +552,12 @@ impl<'a> RecordCollector<'a> {
         }
         if kind != SpanKind::Line {
             samples.for_each_sample_without_reads(|column| self.called_counts[column] = 0);
+            self.genotypes.half_called_columns.iter().for_each(|&column| self.called_counts[column as usize] = 0);
         }
         self.last_span_indexes.resize(sample_count, usize::MAX);
-        let is_structural =
-            self.record.is_segment || kind == SpanKind::Line && span.base_count() > MIN_STRUCTURAL_LENGTH;
         for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|entry| keeps_uncalled || *entry.1 > 0) {
             span.end = ends.get(column).copied().unwrap_or(span.end);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
-                _ if is_structural => {
-                    self.last_span_indexes[column] = usize::MAX;
-                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy });
-                }
                 Some(last) if (last.kind, last.ploidy) == (kind, ploidy) && span.start <= last.span.end + 1 => {
                     last.span.end = last.span.end.max(span.end);
                 }
@@ -613,16 +580,6 @@ impl<'a> RecordCollector<'a> {
             }
             if self.record.has_symbolic_allele && self.selected_alleles.len() > 1 {
                 self.batch.store_genotype_hashes(self.selected_alleles.len());
-            }
-            let (record_span, end_index) = (self.record.outline.span, self.batch.alleles.len());
-            let is_small = !self.record.has_symbolic_allele && record_span.base_count() <= MIN_STRUCTURAL_LENGTH;
-            if is_small && self.genotypes.has_uncalled_sample() {
-                for index in end_index - self.selected_alleles.len()..end_index {
-                    // Only the bases in both spans are seen by every decoder whose intervals contain them.
-                    if let Some(span) = self.batch.alleles[index].variant.span().intersect(record_span) {
-                        self.add_uncalled_bases(span);
-                    }
-                }
             }
         } else {
             let allele_counts = parse_allele_counts(site);
@@ -663,7 +620,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links, self.line_overlaps)
+        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links)
     }
 }
 

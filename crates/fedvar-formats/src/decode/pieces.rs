@@ -188,8 +188,7 @@ impl RangeAssembler {
 
     /// Removes the records decoded so far, which bounds the memory of a long scan.
     pub fn take_records(&mut self) -> Records {
-        let mut records = std::mem::take(&mut self.records);
-        self.records.line_overlaps = std::mem::take(&mut records.line_overlaps);
+        let records = std::mem::take(&mut self.records);
         self.records.statistics.last_position = records.statistics.last_position;
         records
     }

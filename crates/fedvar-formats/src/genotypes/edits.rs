@@ -61,6 +61,9 @@ impl Genotypes {
         let mut calls = std::mem::take(&mut self.polyploid_calls);
         calls.retain(|call| !self.contains(CallClass::Uncalled, call.column as usize));
         self.polyploid_calls = calls;
+        let mut half_called_columns = std::mem::take(&mut self.half_called_columns);
+        half_called_columns.retain(|&column| !self.contains(CallClass::Uncalled, column as usize));
+        self.half_called_columns = half_called_columns;
     }
 
     /// Replaces each carried allele with `map_allele(column, allele)`, and adds up a sample's copies of one result.

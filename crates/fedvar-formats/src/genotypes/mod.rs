@@ -80,6 +80,8 @@ pub(crate) struct Genotypes {
     bitmaps: kernels::ClassBitmaps,
     pub carriers: Vec<Carrier>,
     pub polyploid_calls: Vec<PolyploidCall>,
+    /// The samples with a [`fedvar_evaluate::Genotype::is_half_call`].
+    pub half_called_columns: Vec<u32>,
     sample_count: usize,
     alternate_count: u32,
     /// The samples that a fixed-width kernel could not classify.
@@ -106,6 +108,7 @@ impl Genotypes {
         }
         self.carriers.clear();
         self.polyploid_calls.clear();
+        self.half_called_columns.clear();
     }
 
     pub fn get_bitmap(&self, class: CallClass) -> &[u64] {
@@ -142,6 +145,9 @@ impl Genotypes {
             _ => self.polyploid_calls.push(PolyploidCall { column: column as u32, called_count: called_count as u8 }),
         }
         self.alleles.sort_unstable();
+        if called_count < ploidy && self.alleles.last() == Some(&0) {
+            self.half_called_columns.push(column as u32);
+        }
         for copies in self.alleles.chunk_by(|left, right| left == right).filter(|copies| copies[0] > 0) {
             if copies[0] > self.alternate_count {
                 return Err(GenotypeError::AlleleIndex);

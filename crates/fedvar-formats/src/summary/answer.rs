@@ -8,9 +8,8 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
-    Operation, PersonSpan, RegionAnswer, Row, RowKey, Selection, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals,
-    visit_rows,
+    Block, BlockBuilder, BlockOptions, Call, CallSpans, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns,
+    Line, Operation, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
@@ -64,7 +63,7 @@ impl<'a> LoadedPlan<'a> {
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
         let mut blocks = match dataset_plan {
             None => self.merge_files(operation)?,
-            Some(_) => self.open_blocks(0),
+            Some(_) => self.open_blocks(0, operation)?,
         };
         for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
             block.slice_totals.clone_from(totals);
@@ -118,50 +117,56 @@ impl<'a> LoadedPlan<'a> {
         &self.pages[index.expect("the page was planned")]
     }
 
-    fn open_blocks(&self, source_index: usize) -> Vec<Block> {
-        let plan = &self.plan.source_plans[source_index];
+    fn open_blocks(&self, source_index: usize, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
+        let (plan, strata) = (&self.plan.source_plans[source_index], &self.sources[source_index].contig.strata);
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
         let blocks = (plan.pages.iter())
             .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
-        blocks.collect()
+        // The carriers of a region do not depend on tracks, and a miss in an outdated summary proves nothing.
+        if !strata.has_version_4_blocks || matches!(operation, Operation::Exists(_) | Operation::Count(_)) {
+            return Ok(blocks.collect());
+        }
+        let intervals =
+            merge_intervals(plan.selections.iter().map(|selection| selection.interval.extend_right(1)).collect());
+        blocks.map(|block| block.convert_version_4(strata, &intervals)).collect()
     }
 
     /// Merges the selected rows of all files into one block.
     fn merge_files(&self, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
-        let file_blocks: Vec<_> = (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect();
-        let (decoder, mut lines, mut spans) = (RefCell::default(), Vec::new(), Vec::new());
-        for (source_index, (source, plan)) in self.sources.iter().zip(&self.plan.source_plans).enumerate() {
-            let (file, blocks) = (source.file.expect("only a sole source has no file"), &file_blocks[source_index]);
+        let intervals = self.evaluator.list_intervals(operation);
+        let Some(interval) = intervals.into_iter().reduce(Interval::enclose) else { return Ok(Vec::new()) };
+        let mut files = Vec::new();
+        for (source_index, source) in self.sources.iter().enumerate() {
+            files.push((
+                source.file.expect("only a sole source has no file"),
+                self.open_blocks(source_index, operation)?,
+            ));
+        }
+        let (decoder, mut lines) = (RefCell::default(), Vec::new());
+        for ((file, blocks), plan) in files.iter().zip(&self.plan.source_plans) {
             for &selection in &plan.selections {
                 let blocks = &blocks[blocks.partition_point(|block| block.interval.end < selection.interval.start)..];
                 let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
-                // A line without an ALT applies to every base of its REF, even if it starts before `min_position`.
-                let min_position = if selection == plan.selections[0] { 0 } else { selection.min_position };
-                visit_rows(blocks, Selection { min_position, ..selection }, |row| {
-                    if row.key.is_invariant() || selection.selects(row.key.get_certain_interval()) {
-                        lines.push(StoredLine { row, file, decoder: &decoder });
-                    }
+                visit_rows(blocks, selection, |row| {
+                    lines.push(StoredLine { row, file, decoder: &decoder });
                     Ok(ControlFlow::Continue(()))
                 })?;
             }
-            if !file.profile.has_blocks() {
-                continue;
-            }
-            for block in blocks {
-                for span in block.list_spans(file.column_count)? {
-                    spans.push(PersonSpan { person: file.numbering.get_person(span.person.0), ..span });
-                }
-            }
         }
-        let intervals = self.evaluator.list_intervals(operation);
-        let Some(interval) = intervals.into_iter().reduce(Interval::enclose) else { return Ok(Vec::new()) };
         lines.sort_by(|left, right| left.key().sort_key().cmp(&right.key().sort_key()));
+        let (counted_files, mut spans) = (select_counted_files(&files), CallSpans::default());
+        // Totals answer only a region with a hit, which needs no tracks.
+        for (file, blocks) in files.iter().filter(|_| counted_files.is_none() && !self.plan.has_totals()) {
+            spans.add_blocks(blocks, interval, file.column_count, |column| Some(file.numbering.get_person(column)))?;
+        }
         let options = BlockOptions::undivided(self.plan.precision.detail);
-        let mut builder = BlockBuilder::new(self.evaluator.strata, interval, spans, &[options]);
+        let mut builder = BlockBuilder::new(self.evaluator.strata, interval, &spans, &[options]);
         for lines in lines.chunk_by(|left, right| left.key().sort_key() == right.key().sort_key()) {
             builder.push_row(lines)?;
         }
-        Ok(builder.finish().swap_remove(0))
+        let mut blocks = builder.finish().swap_remove(0);
+        blocks[0].sum_tracks(counted_files.into_iter().flatten())?;
+        Ok(blocks)
     }
 
     /// Returns whether the totals are exact for the query's people, or `None` if they are malformed.
@@ -202,6 +207,17 @@ impl<'a> LoadedPlan<'a> {
         answer.evidence.counts.has_uncounted_evidence |= end.uncounted_row_count != start.uncounted_row_count;
         !is_masked || end.uncounted_row_count == start.uncounted_row_count
     }
+}
+
+/// Returns the stratum and the blocks of each of `files` with people, if their tracks can be added without knowing
+/// who is in them.
+fn select_counted_files<'a>(files: &'a [(&FileColumns, Vec<Block>)]) -> Option<Vec<(u32, &'a [Block])>> {
+    let has_counts = files.iter().flat_map(|(_, blocks)| blocks).all(|block| block.detail == Detail::Counts);
+    if !has_counts || !FileColumns::are_disjoint(files.iter().map(|&(file, _)| file)) {
+        return None;
+    }
+    let files = files.iter().filter(|(file, _)| file.column_count > 0);
+    files.map(|(file, blocks)| Some((file.find_only_stratum()?, &blocks[..]))).collect()
 }
 
 /// A row of one file's summary.

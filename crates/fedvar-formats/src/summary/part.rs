@@ -4,10 +4,10 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Detail, EvaluateError, KeyBits, PersonSpan, Selection, Strata,
+    Block, BlockBuilder, BlockOptions, CallSpans, Detail, EvaluateError, KeyBits, RowKey, Selection, Strata,
     mark_clustered_rows, visit_rows,
 };
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
 use super::Dosages;
@@ -51,7 +51,7 @@ impl EncodedPart {
     pub fn build<E>(
         strata: &Strata,
         interval: Interval,
-        spans: Vec<PersonSpan>,
+        spans: &CallSpans,
         add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
     ) -> Result<Self, E> {
         let calls_page_size = MIN_CALLS_PAGE_SIZE.max(strata.number_count() as usize);
@@ -63,7 +63,7 @@ impl EncodedPart {
         [counts_page_size, calls_page_size]: [usize; 2],
         strata: &Strata,
         interval: Interval,
-        spans: Vec<PersonSpan>,
+        spans: &CallSpans,
         add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
     ) -> Result<Self, E> {
         let options = [
@@ -83,13 +83,13 @@ impl EncodedPart {
             checkpoints: Vec::new(),
             saturated_intervals,
         };
-        part.encode_keys(strata.number_count()).expect("the blocks were just encoded");
+        part.encode_keys(strata).expect("the blocks were just encoded");
         part.sum_dosages(strata.number_count(), calls_page_size).expect("the blocks were just encoded");
         Ok(part)
     }
 
-    fn encode_keys(&mut self, number_count: u32) -> Result<(), EvaluateError> {
-        let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, number_count)?);
+    fn encode_keys(&mut self, strata: &Strata) -> Result<(), EvaluateError> {
+        let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, strata.number_count())?);
         visit_rows(&self.counts, Selection::overlapping(self.interval), |row| {
             keys.push((row.key, KeyBits::from_row(&row)?, marks[keys.len()]));
             Ok(ControlFlow::Continue(()))
@@ -97,6 +97,14 @@ impl EncodedPart {
         let spans =
             keys.iter().map(|(key, ..)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
         self.extent = spans.reduce(Interval::enclose);
+        // With blocks, every miss is read. Otherwise the keys must show where the tracks can change an answer.
+        if !strata.has_blocks() {
+            let key_spans = keys.iter().filter(|(key, bits, _)| bits.may_have_tracks(key)).map(|(key, ..)| key.span);
+            let other_bases = complement(&merge_intervals(key_spans.collect()));
+            let spans = intersect_intervals(&Block::list_track_intervals(&self.counts)?, &other_bases);
+            keys.extend(spans.into_iter().map(|span| (RowKey::from_invariant_span(span), KeyBits::TRACKS, true)));
+            keys.sort_by_key(|(key, ..)| key.span.start);
+        }
         self.keys = encode_pages(self.interval.start, &keys);
         Ok(())
     }

@@ -11,6 +11,7 @@ use fedvar_formats::summary::{
     EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SummaryMetadata, SummaryWriter,
 };
 use fedvar_formats::{Result, SortedLines};
+use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::variant::Variant;
@@ -105,7 +106,7 @@ impl Query {
     pub fn list_rows(&self, interval: Interval, answer: &RegionAnswer) -> Vec<(Variant, Option<VariantCounts>)> {
         let (mut cursor, mut rows) = (BaselineCursor::new(answer.baseline.clone()), Vec::new());
         for (key, mut counts) in answer.rows.iter() {
-            match cursor.count_people(key.span, key.classify()) {
+            match cursor.count_variant(&key, key.classify()) {
                 Err(EvaluateError::MissingBlock { .. }) if key.span.start < interval.start => {
                     rows.push((key.to_variant(), None));
                 }
@@ -120,7 +121,7 @@ impl Query {
 }
 
 pub fn create_lookup(variant: Variant) -> Lookup {
-    let interval = variant.span();
+    let interval = variant.span().enclose(compute_affected_bases(&variant, None));
     Lookup {
         variant,
         other_reading: None,
@@ -143,11 +144,10 @@ pub fn write_summary(
     writer.start_contig(contig.clone(), strata.clone()).unwrap();
     for &next_start in part_starts.iter().chain([&(MAX_POSITION + 1)]) {
         let interval = Interval::new(std::mem::replace(&mut start, next_start), next_start - 1);
-        let part =
-            EncodedPart::build_with_page_sizes(page_sizes, strata, interval, lines.select_spans(interval), |builder| {
-                lines.push_rows(interval, builder);
-                Ok::<_, ()>(())
-            });
+        let part = EncodedPart::build_with_page_sizes(page_sizes, strata, interval, lines.get_spans(), |builder| {
+            lines.push_rows(interval, builder);
+            Ok::<_, ()>(())
+        });
         writer.write_part(part.unwrap()).unwrap();
     }
     writer.finish(SummaryMetadata { number_count: strata.number_count(), ..Default::default() }).unwrap().into()

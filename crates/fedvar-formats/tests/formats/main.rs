@@ -1,9 +1,9 @@
 //! Compares index-guided decoding with a naive scan of the VCF text. It needs bcftools, bgzip and tabix.
 
+mod all_sites;
 mod evaluation;
 mod fixture;
 mod invalid_input;
-mod line_overlaps;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 mod naive;
 mod people;

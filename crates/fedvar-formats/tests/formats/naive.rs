@@ -1,8 +1,9 @@
 //! A slow reader of VCF text that shares only allele normalization with the decoder.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use fedvar_evaluate::VariantCounts;
+use fedvar_genome::ambiguity::{compute_affected_bases, compute_certain_interval};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
 use fedvar_genome::variant::Variant;
@@ -14,6 +15,20 @@ struct SampleCall {
     dosage: (u32, bool),
     called_count: u32,
     is_filtered: bool,
+    /// It is on a line that `pass_only` keeps.
+    is_visible: bool,
+    is_complete: bool,
+}
+
+/// A line with GT that has a small variant or none.
+struct SmallLine {
+    file_index: usize,
+    has_alternate: bool,
+    /// Where a missing call on it applies.
+    bases: Interval,
+    certain_interval: Interval,
+    /// The number and the GT of each sample, and whether it carries the variant.
+    genotypes: Vec<(u32, String, bool)>,
 }
 
 #[derive(Clone, Default)]
@@ -30,6 +45,8 @@ impl NaiveVariant {
         merged.dosage = merged.dosage.max(call.dosage);
         merged.called_count = merged.called_count.max(call.called_count);
         merged.is_filtered |= call.is_filtered;
+        merged.is_complete |= call.is_complete;
+        merged.is_visible |= call.is_visible;
     }
 
     pub fn merge(mut self, other: &Self) -> Self {
@@ -38,17 +55,13 @@ impl NaiveVariant {
         self
     }
 
-    /// Adds the calls of the people in `other` who are on none of the variant's own lines.
-    pub fn add_unlisted_calls(mut self, other: Self) -> Self {
-        self.calls = other.calls.into_iter().chain(self.calls).collect();
-        self
-    }
-
-    /// Gives each person who is uncalled on one of `lines` only their calls on `lines`.
-    pub fn keep_missing_calls(mut self, lines: &[&Self]) -> Self {
-        let merged = lines.iter().fold(Self::default(), |merged, next| merged.merge(next));
-        for (number, _) in lines.iter().flat_map(|line| &line.calls).filter(|(_, call)| call.called_count == 0) {
-            self.calls.insert(*number, merged.calls[number]);
+    /// Gives their call in `base_calls` to the people who have none, unless `pass_only` has removed it.
+    pub fn add_base_calls(mut self, base_calls: &Self) -> Self {
+        for (&sample_number, base_call) in &base_calls.calls {
+            let call = self.calls.entry(sample_number).or_insert(*base_call);
+            if call.called_count == 0 && call.is_visible && !call.is_filtered {
+                call.called_count = base_call.called_count;
+            }
         }
         self
     }
@@ -81,11 +94,77 @@ impl NaiveVariant {
 #[derive(Default)]
 pub struct NaiveScan {
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
-    /// By contig, the lines that a record with the ALT `.` or `*`, or a breakend with a later mate there, implies.
+    /// By contig, the lines that a breakend with a later mate there implies.
     pub implied_lines: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
+    small_lines: HashMap<String, Vec<SmallLine>>,
+    file_count: usize,
+}
+
+fn is_small(variant: &Variant) -> bool {
+    variant.alternate.chars().all(char::is_alphabetic) && variant.alternate.len().abs_diff(variant.reference.len()) < 50
 }
 
 impl NaiveScan {
+    /// Returns the reference calls and the missing calls at the first affected base of a small `variant`.
+    pub fn find_base_calls(&self, contig: &str, variant: &Variant) -> NaiveVariant {
+        let position = compute_affected_bases(variant, None).start.max(variant.position);
+        if is_small(variant) { self.find_position_calls(contig, position) } else { NaiveVariant::default() }
+    }
+
+    /// Returns whether there are people, and none of the `person_count` is a witness of the listed, small `variant`.
+    pub fn lacks_witness(
+        &self,
+        contig: &str,
+        variant: &Variant,
+        sequence: &dyn ContigSequence,
+        person_count: usize,
+    ) -> bool {
+        let (own_line, bases) = (&self.contigs[contig][variant], compute_affected_bases(variant, Some(sequence)));
+        let lines = (bases.start..=bases.end).map(|position| self.find_position_calls(contig, position));
+        let lines = lines.chain([own_line.clone().add_base_calls(&self.find_base_calls(contig, variant))]);
+        let mut excluded_people =
+            BTreeMap::from_iter(lines.flat_map(|line| line.calls).filter(|(_, call)| call.called_count == 0));
+        for (other, line) in &self.contigs[contig] {
+            let is_deletion = other.reference.get(..1) == Some(&other.alternate) || other.alternate == "<DEL>";
+            if is_deletion && other.position < bases.start && bases.end <= other.end {
+                excluded_people.extend(line.calls.iter().filter(|(_, call)| call.dosage.1));
+            }
+        }
+        person_count > 0
+            && excluded_people.len() == person_count
+            && !own_line.calls.values().any(|call| call.is_complete)
+    }
+
+    pub fn find_position_calls(&self, contig: &str, position: u64) -> NaiveVariant {
+        let (base, mut states) = (Interval::new(position, position), BTreeMap::<_, (u32, [bool; 3])>::new());
+        for line in
+            self.small_lines.get(contig).into_iter().flatten().filter(|line| line.certain_interval.contains(base))
+        {
+            for (sample_number, genotype, is_carrier) in &line.genotypes {
+                let (ploidy, [is_uncalled, is_half_called, carries_variant]) =
+                    states.entry((line.file_index, *sample_number)).or_default();
+                *carries_variant |= is_carrier;
+                if line.bases.contains(base) {
+                    let called_count = parse_call(genotype, &[], true).called_count;
+                    *is_uncalled |= called_count == 0;
+                    let is_half_call =
+                        genotype.contains('.') && !genotype.contains(|digit| ('1'..='9').contains(&digit));
+                    *is_half_called |= is_half_call;
+                    *ploidy = if line.has_alternate || is_half_call { *ploidy } else { called_count.max(*ploidy) };
+                }
+            }
+        }
+        let mut calls = NaiveVariant::default();
+        for ((_, sample_number), (ploidy, [is_uncalled, is_half_called, carries_variant])) in states {
+            let is_missing = is_uncalled || is_half_called && !carries_variant;
+            if is_missing || ploidy > 0 {
+                let called_count = if is_missing { 0 } else { ploidy };
+                calls.add_call(sample_number, SampleCall { called_count, is_visible: true, ..SampleCall::default() });
+            }
+        }
+        calls
+    }
+
     /// Adds a file whose sample column `n` has the number `sample_numbers[n]`.
     pub fn add_file(
         &mut self,
@@ -94,7 +173,7 @@ impl NaiveScan {
         sequence: Option<&dyn ContigSequence>,
         pass_only: bool,
     ) {
-        let (mut uncalled_bases, mut called_bases) = (HashSet::new(), Vec::new());
+        self.file_count += 1;
         for line in text.lines().filter(|line| !line.starts_with('#') && !line.is_empty()) {
             let columns: Vec<&str> = line.split('\t').collect();
             let variants = self.contigs.entry(columns[0].into()).or_default();
@@ -106,7 +185,7 @@ impl NaiveScan {
             };
             let key_index = columns.get(8).and_then(|keys| keys.split(':').position(|key| key == "GT"));
             let (alternates, lengths) = (columns[4].split(',').collect::<Vec<_>>(), get_info("SVLEN"));
-            let (mut indexes_by_variant, mut small_spans) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+            let (mut indexes_by_variant, is_visible) = (BTreeMap::<_, Vec<_>>::new(), is_passing || !pass_only);
             for (index, alternate) in alternates.iter().enumerate() {
                 let length = lengths.get(if lengths.len() == 1 { 0 } else { index }).copied().flatten();
                 let span_fields = SpanFields {
@@ -120,12 +199,7 @@ impl NaiveScan {
                     continue;
                 };
                 allele.variant.alternate = respell_alternate(&allele.variant.alternate).into();
-                if alternate.chars().all(char::is_alphabetic) && alternate.len().abs_diff(columns[3].len()) < 50 {
-                    small_spans.push(allele.variant.span());
-                }
-                if is_passing || !pass_only {
-                    indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
-                }
+                indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
             }
             let genotypes = Vec::from_iter(columns.iter().skip(9).map(|fields| parse_genotype(columns[8], fields)));
             let is_block = !get_info("END").is_empty() || columns.get(8).is_some_and(|keys| keys.contains(":LEN"));
@@ -138,24 +212,39 @@ impl NaiveScan {
             };
             let is_called = |genotype: &&str| genotype.contains(|letter: char| letter.is_ascii_digit());
             let (position, reference): (u64, _) = (columns[1].parse().unwrap(), columns[3].to_uppercase());
-            let line = create_variant(position, &reference, &reference);
-            let implied_variant = match columns[4] {
-                _ if is_block || key_index.is_none() || reference.len() >= 50 => None,
-                "." => Some(line.clone()),
-                _ => alternates.iter().all(|&text| text == "*").then(|| create_variant(position, &reference[..1], "*")),
+            let mut add_small_line = |bases: Interval, certain_interval, indexes: &[usize]| {
+                let describe_sample = |(&number, &genotype): (&u32, &&str)| {
+                    (number, genotype.into(), parse_call(genotype, indexes, true).dosage.0 > 0)
+                };
+                self.small_lines.entry(columns[0].into()).or_default().push(SmallLine {
+                    file_index: self.file_count,
+                    has_alternate: columns[4] != ".",
+                    bases,
+                    certain_interval,
+                    genotypes: sample_numbers
+                        .iter()
+                        .zip(&genotypes)
+                        .filter(|_| key_index.is_some())
+                        .map(describe_sample)
+                        .collect(),
+                });
             };
-            if key_index.is_some() && !genotypes.iter().all(is_called) {
-                if columns[4] != "." || reference.len() > 1 {
-                    small_spans.extend(implied_variant.as_ref().map(Variant::span));
-                }
-                for span in small_spans.iter().filter_map(|span| span.intersect(line.span())) {
-                    uncalled_bases.extend((span.start..=span.end).map(|position| (columns[0], position)));
-                }
-                implied_variant.into_iter().for_each(|variant| add_implied_line(variant, &str::to_owned));
-            } else if implied_variant.as_ref() == Some(&line) && reference.len() == 1 {
-                called_bases.push((columns[0], line, genotypes.clone()));
+            if !is_block && reference.len() < 50 && alternates.iter().all(|text| [".", "*"].contains(text)) {
+                let span = Interval::new(position, position + reference.len() as u64 - 1);
+                add_small_line(span, span, &[]);
             }
-            for junction in indexes_by_variant.keys().filter_map(|variant| find_junction(columns[0], variant)) {
+            for (variant, indexes) in indexes_by_variant.iter().filter(|entry| is_small(entry.0)) {
+                add_small_line(
+                    compute_affected_bases(variant, sequence),
+                    compute_certain_interval(variant, sequence),
+                    indexes,
+                );
+            }
+            for junction in indexes_by_variant
+                .keys()
+                .filter(|_| is_visible)
+                .filter_map(|variant| find_junction(columns[0], variant))
+            {
                 let is_carrier = |genotype: &str| genotype.contains(|letter| ('1'..='9').contains(&letter));
                 let has_call = genotypes.iter().any(is_called);
                 add_implied_line(junction, &|genotype| {
@@ -170,9 +259,9 @@ impl NaiveScan {
                 let has_copy_numbers = columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"))
                     && convert_copy_number(Some(2), &alternate).is_some();
                 if sample_numbers.is_empty() || (key_index.is_none() && !has_copy_numbers) {
-                    variant.has_uncounted_evidence |=
-                        indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)))
-                            || get_info("AN") == [Some(0)];
+                    variant.has_uncounted_evidence |= is_visible
+                        && (indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)))
+                            || get_info("AN") == [Some(0)]);
                     continue;
                 }
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
@@ -184,19 +273,16 @@ impl NaiveScan {
                     if let Some(genotype) = convert_copy_number(copy_number, &alternate).filter(|_| !has_called_allele)
                     {
                         match columns[0].trim_start_matches("chr") {
-                            "X" | "Y" => variant.has_uncounted_evidence |= genotype != "0/0" && copy_number != Some(1),
+                            "X" | "Y" => {
+                                variant.has_uncounted_evidence |=
+                                    is_visible && genotype != "0/0" && copy_number != Some(1)
+                            }
                             _ => call = parse_call(genotype, &[1], is_passing),
                         }
                     }
-                    variant.add_call(sample_number, call);
+                    let hidden_call = SampleCall { is_filtered: call.is_filtered, ..SampleCall::default() };
+                    variant.add_call(sample_number, if is_visible { call } else { hidden_call });
                 }
-            }
-        }
-        called_bases.retain(|(contig, base, _)| uncalled_bases.contains(&(contig, base.position)));
-        for (contig, base, genotypes) in called_bases {
-            let line = self.implied_lines.entry(contig.into()).or_default().entry(base).or_default();
-            for (genotype, &sample_number) in genotypes.iter().zip(sample_numbers) {
-                line.add_call(sample_number, parse_call(genotype, &[], true));
             }
         }
     }
@@ -232,11 +318,6 @@ fn find_certain_end(variant: &Variant, sequence: &dyn ContigSequence) -> u64 {
         next_position += 1;
     }
     (next_position - u64::from(!is_insertion)).max(*end)
-}
-
-fn create_variant(position: u64, reference: &str, alternate: &str) -> Variant {
-    let end = position + reference.len() as u64 - 1;
-    Variant { position, reference: reference.into(), alternate: alternate.into(), end }
 }
 
 /// Returns the GT among a sample's `fields`. One without an ALT is missing if its DP, GQ or MIN_DP is 0.
@@ -298,5 +379,11 @@ fn parse_call(call: &str, allele_indexes: &[usize], is_passing: bool) -> SampleC
     let copy_count = alleles.iter().flatten().filter(|allele| allele_indexes.contains(allele)).count() as u32;
     let called_count = alleles.iter().flatten().count() as u32;
     let is_exclusive = (copy_count == 1 && alleles.len() == 1) || (copy_count > 1 && copy_count == called_count);
-    SampleCall { dosage: (copy_count, is_exclusive), called_count, is_filtered: copy_count > 0 && !is_passing }
+    SampleCall {
+        dosage: (copy_count, is_exclusive),
+        called_count,
+        is_filtered: copy_count > 0 && !is_passing,
+        is_visible: true,
+        is_complete: !alleles.contains(&None) || alleles.iter().max() > Some(&Some(0)),
+    }
 }

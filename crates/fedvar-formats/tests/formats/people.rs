@@ -115,6 +115,11 @@ struct Dataset {
 impl Dataset {
     fn generate(random: &mut ChaCha8Rng) -> Self {
         let mut model = Model::generate(random);
+        for file in &mut model.files {
+            if random.random_bool(0.3) {
+                file.add_lines_without_variants(random);
+            }
+        }
         let withdrawal_rate = *[0.0, 0.0, 0.2].choose(random).unwrap();
         let withdrawn: SampleSet = (0..PERSON_COUNT).filter(|_| random.random_bool(withdrawal_rate)).collect();
         withdrawn.as_members().for_each(|person| model.withdrawn_people.push(person));
@@ -173,6 +178,9 @@ impl Dataset {
                     clamp_evidence(model.count_people(&people, variant, is_match)),
                     "{context}"
                 );
+                if !result.counts.exists() {
+                    assert_eq!(result.has_witness, model.has_witness(&people, variant, is_match), "{context}");
+                }
                 let covered_people = people.iter().filter(|&&person| model.count_person(person, variant, is_match).1);
                 assert_eq!(result.covered_sample_count as usize, covered_people.count(), "{context}");
                 let group_counts = result.details.unwrap_or_default().group_counts.into_iter().map(clamp_evidence);
@@ -225,6 +233,9 @@ impl Dataset {
                     )
                 };
                 assert_eq!(describe(actual.counts), describe(expected[0].counts), "{operation:?}");
+                if actual.counts.exists() {
+                    expected[0].has_witness = actual.has_witness;
+                }
                 (expected[0].counts, expected[0].details) = (actual.counts, actual.details.clone());
             }
             assert_eq!(actual, expected[0], "{operation:?}");
@@ -252,8 +263,11 @@ impl Dataset {
                     "{context}"
                 );
                 if rows.is_empty() && selection.min_position == 0 {
-                    let has_genotypes = model.has_genotypes(&people, selection.interval);
-                    assert_eq!(answer.evidence.witnesses.has_witness, has_genotypes, "{context}");
+                    let has_base = |expected| {
+                        model.list_base_witnesses(&people, selection.interval, false).any(|value| value == expected)
+                    };
+                    assert_eq!(answer.evidence.witnesses.has_witness, has_base(true), "{context}");
+                    assert_eq!(answer.has_missing_base, has_base(false), "{context}");
                 }
                 if let Operation::Rows(_) = operation {
                     check_rows(query.list_rows(selection.interval, &answer), &rows, &context);
@@ -404,7 +418,7 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
         }
     };
     assert_ne!(measure_baseline(1), 0);
-    assert_eq!(measure_baseline(1000), measure_baseline(1));
+    assert_eq!(measure_baseline(10_000), measure_baseline(200));
 }
 
 /// Returns whether the head and every page of `summary` are valid.

@@ -24,14 +24,12 @@ pub struct TestDataset {
     pub files: Vec<(IndexedFile, SampleNumbering)>,
     pub sequence: Option<Vec<u8>>,
     pub pass_only: bool,
-    /// Joins a file's ranges as a worker does, which the rows of overlapping lines need.
-    pub joins_ranges: bool,
     pub expected: NaiveScan,
 }
 
 impl TestDataset {
     pub fn new(sequence: Option<Vec<u8>>, pass_only: bool) -> Self {
-        Self { files: Vec::new(), sequence, pass_only, joins_ranges: false, expected: NaiveScan::default() }
+        Self { files: Vec::new(), sequence, pass_only, expected: NaiveScan::default() }
     }
 
     pub fn generate(random: &mut ChaCha8Rng) -> Self {
@@ -119,11 +117,10 @@ impl TestDataset {
                 let decoder = RecordDecoder { intervals, sequence, last_position, ..file.create_decoder(contig) };
                 let indexed_interval = Interval::new(interval.start.saturating_sub(*left_margin), last_position);
                 for _ in 0..if random.random_bool(0.1) { 2 } else { 1 } {
-                    let mut records = file.read_records(random, &decoder, indexed_interval).unwrap();
-                    if let Some((first, others)) = records.split_first_mut().filter(|_| self.joins_ranges) {
-                        others.iter_mut().for_each(|other| first.append(std::mem::take(other)).unwrap());
-                    }
-                    parts.extend(records.into_iter().map(|records| (records, columns)));
+                    let (mut records, ranges) =
+                        (Records::default(), file.read_records(random, &decoder, indexed_interval));
+                    ranges.unwrap().into_iter().for_each(|range| records.append(range).unwrap());
+                    parts.push((records, columns));
                 }
             }
             if random.random_bool(0.3) {
@@ -134,7 +131,7 @@ impl TestDataset {
         for operation in self.generate_operations(random, contig, query_count) {
             let interval =
                 query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
-            let parts: Vec<(Records, _)> = read_interval(random, interval);
+            let parts: Vec<(Records, _)> = read_interval(random, interval.extend_right(1));
             let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }));
             for layout in [(200, true), (usize::MAX, false)] {
                 self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
@@ -200,14 +197,14 @@ impl TestDataset {
             );
         }
         if let Operation::Rows(_) = operation {
+            for ((variant, counts), (_, calls)) in rows.iter_mut().zip(variants()) {
+                let base_calls = self.expected.find_base_calls(contig, variant);
+                *counts = calls.clone().add_base_calls(&base_calls).compute_counts();
+                *counts -= base_calls.compute_counts();
+            }
             let implied_lines =
                 self.expected.implied_lines[contig].iter().filter(|(key, _)| selection.selects(key.span()));
             rows.extend(implied_lines.map(|(key, value)| (key.clone(), value.compute_counts())));
-            // An answer has the row of an ALT `*` only if nobody is called on it.
-            rows.retain(|(key, counts)| key.alternate != "*" || counts.called_sample_count == 0);
-            let expected_positions = rows.iter().filter(|row| row.0.alternate == "*").map(|row| row.0.position);
-            let actual_keys = answer.rows.iter().map(|row| row.0).filter(|key| key.alternate == "*");
-            assert_eq!(Vec::from_iter(actual_keys.map(|key| key.span.start)), Vec::from_iter(expected_positions));
             rows.sort_by(|left, right| left.0.cmp(&right.0));
             let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
             assert_eq!(actual, list_called_rows(rows), "{selection:?}");
@@ -221,19 +218,8 @@ impl TestDataset {
             || self.expected.contigs[contig].iter().filter(|(key, _)| key.span().overlaps(variant.span()));
         let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
         let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
-        let is_small = is_spelled && variant.reference.len().abs_diff(variant.alternate.len()) < 50;
-        let invariant_lines = self.expected.implied_lines[contig].iter().filter(|(line, _)| {
-            is_small && line.reference == line.alternate && (line.position..=line.end).contains(&variant.position)
-        });
-        let is_snv = variant.reference.len() == 1 && variant.alternate.len() == 1;
-        let (mut invariant_calls, mut trimmed_lines) = (NaiveVariant::default(), Vec::new());
-        for (line, calls) in invariant_lines {
-            invariant_calls = invariant_calls.merge(calls);
-            trimmed_lines.extend(((line.reference.len() == 1) == is_snv).then_some(calls));
-        }
-        let invariant_calls = invariant_calls.keep_missing_calls(&trimmed_lines);
         let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
-        let mut expected = own_calls.add_unlisted_calls(invariant_calls).compute_counts();
+        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant)).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
             let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;

@@ -17,7 +17,8 @@ fn count_variants(file: &IndexedFile) -> Vec<VariantCounts> {
     let (records, query, interval) = (decode_file(file).unwrap(), Query::new("1", strata, false), Interval::new(1, 99));
     let lines = SortedLines::new([FileRecords { records: &records, file: &columns[0] }]);
     let operation = Operation::Rows(Selection::overlapping(interval));
-    let answer = query.answer_from_lines(&lines, Interval::WHOLE_CONTIG, (usize::MAX, false), &operation);
+    let mut answer = query.answer_from_lines(&lines, Interval::WHOLE_CONTIG, (usize::MAX, false), &operation);
+    query.create_evaluator().finish_answer(&operation, &[], &mut answer);
     let TaskAnswer::Region(answer) = answer else { panic!("{answer:?}") };
     query.list_rows(interval, &answer).into_iter().map(|(_, counts)| counts.unwrap()).collect()
 }

@@ -53,11 +53,15 @@ pub(crate) async fn load_block(
     let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
     let start_time = Instant::now();
     let mut answers = fetch_rows(plan, directory, query_id).await;
-    let row_positions = answers.iter().flatten().map(|(answer, _)| answer.rows.iter().map(|(key, _)| key.span.start));
-    let early_positions =
-        row_positions.flat_map(|positions| positions.take_while(|&start| start < locus.interval.start));
-    let early_positions = early_positions.map(|position| (locus.contig_index, position)).sorted().dedup().collect_vec();
-    if !early_positions.is_empty() && answers.iter().flatten().any(|(answer, _)| answer.baseline.has_blocks()) {
+    let early_keys = answers.iter().flatten().flat_map(|(answer, _)| {
+        answer.rows.iter().map(|(key, _)| key).take_while(|key| key.span.start < locus.interval.start)
+    });
+    let early_rows =
+        early_keys.map(|key| (key.span.start, key.classify())).sorted_by_key(|row| row.0).dedup().collect_vec();
+    let lacks_row =
+        |answer: &RegionAnswer| early_rows.iter().any(|&(start, types)| answer.baseline.lacks_variant(start, types));
+    if answers.iter().flatten().any(|(answer, _)| lacks_row(answer)) {
+        let early_positions = early_rows.iter().map(|&(start, _)| (locus.contig_index, start)).dedup().collect_vec();
         plan.add_early_positions(early_positions, answers.iter().positions(Option::is_some));
         // The positions lack those of a dataset without a first answer, so its second one cannot be used.
         for (answer, second_answer) in answers.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Coverage, PartSums, RegionCounts, RowSelection, count_region, may_have_composite_at_edge};
+use fedvar_evaluate::{PartSums, RegionCounts, RowSelection, count_region, may_have_composite_at_edge};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
@@ -198,12 +198,8 @@ impl HotView<'_> {
             };
             answers.extend(count_region(self.interval, parts).filter(is_exact).map(|counts| (dataset_index, counts)));
         }
-        let is_decided = |counts: &RegionCounts| counts.variant_count > 0 || counts.has_genotypes;
-        // Who is called in a dataset that covers nothing matters only if no other dataset decides the verdict.
-        let has_verdict = answers.iter().any(|(_, counts)| is_decided(counts));
         for (dataset_index, counts) in answers {
-            let has_counts = counts.carrier_count.is_some() || self.plan.echo.kind != QueryKind::Count;
-            if has_counts && (is_decided(&counts) || (has_verdict && counts.coverage == Coverage::None)) {
+            if counts.carrier_count.is_some() || self.plan.echo.kind != QueryKind::Count {
                 merger.accept_region_counts(dataset_index, counts);
             }
         }

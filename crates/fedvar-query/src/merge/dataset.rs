@@ -76,6 +76,9 @@ impl DatasetTotals {
         let region = self.region.get_or_insert_default();
         (self.coverage, self.evidence) = (region.coverage, std::mem::take(&mut region.evidence));
         self.has_possible_hit = self.evidence.has_possible_hit();
+        if region.has_missing_base && !self.evidence.counts.has_hit() {
+            self.coverage = self.coverage.min(Some(Coverage::Part));
+        }
         for mut totals in std::mem::take(&mut region.groups) {
             totals.count_people(kind == QueryKind::Exists);
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
@@ -97,7 +100,8 @@ impl DatasetTotals {
             carrier_count: select_count(counts.carrier_count.unwrap_or(0).into()),
             allele_count: select_count(counts.allele_count),
         };
-        (self.coverage, self.sample_count) = (Some(counts.coverage), counts.sample_count);
+        let max_coverage = if counts.has_missing_base { Coverage::Part } else { Coverage::Whole };
+        (self.coverage, self.sample_count) = (Some(counts.coverage.min(max_coverage)), counts.sample_count);
         self.evidence.witnesses = Witnesses::new(counts.has_genotypes);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fedvar_evaluate::RowCursor;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::Selection;
 
 use super::{DatasetMerge, Merger, TaskRows};
@@ -92,23 +92,30 @@ impl Merger<'_> {
 
     /// Returns `None` if the batches of the complete sites can be merged as they are.
     pub fn plan_second_pass(&self) -> Option<SecondPass> {
-        self.list_complete_batches().find(|(.., batch)| batch.baseline.has_blocks())?;
-        let (mut positions, mut dataset_indexes, mut has_summed_rows) = (BTreeSet::new(), BTreeSet::new(), false);
-        for (task, selection, batch) in self.list_complete_batches().filter(|entry| entry.1.has_earlier_variants()) {
-            RowCursor::new(batch.rows.clone()).visit_rows_before(selection.interval.start, |key, counts| {
-                positions.extend(counts.exists().then_some((task.contig_index, key.span.start)));
-            });
+        let list_first_batches = || self.list_complete_batches().filter(|entry| entry.1.has_earlier_variants());
+        let (mut types_by_position, mut dataset_indexes) = (BTreeMap::new(), BTreeSet::new());
+        for (task, selection, batch) in list_first_batches() {
+            let early_rows = batch.rows.iter().take_while(|(key, _)| key.span.start < selection.interval.start);
+            for (key, _) in early_rows.filter(|(_, counts)| counts.exists()) {
+                let types = types_by_position.entry((task.contig_index, key.span.start)).or_insert(TypeSet::NONE);
+                *types = types.union(key.classify());
+            }
         }
-        for (task, selection, batch) in self.list_complete_batches().filter(|entry| entry.1.has_earlier_variants()) {
+        let mut has_summed_rows = false;
+        for (task, selection, batch) in list_first_batches() {
             let bounds = (task.contig_index, selection.min_position)..(task.contig_index, selection.interval.start);
-            if positions.range(bounds).any(|&(_, position)| batch.baseline.lacks_position(position)) {
+            if types_by_position
+                .range(bounds)
+                .any(|(&(_, position), &types)| batch.baseline.lacks_variant(position, types))
+            {
                 dataset_indexes.insert(task.dataset_index as usize);
                 has_summed_rows |= batch.summed.is_some();
             }
         }
-        // A later site can have a carrier of a variant that a dataset with blocks lists without one.
-        for (task, selection, batch) in self.list_complete_batches() {
-            if batch.baseline.has_blocks() && dataset_indexes.contains(&(task.dataset_index as usize)) {
+        // A later site can have a carrier of a variant that one of these datasets lists without one.
+        let mut positions = BTreeSet::from_iter(types_by_position.into_keys());
+        for (task, selection, batch) in list_first_batches() {
+            if dataset_indexes.contains(&(task.dataset_index as usize)) {
                 let starts = batch.rows.iter().map(|(key, _)| key.span.start);
                 positions.extend(
                     starts

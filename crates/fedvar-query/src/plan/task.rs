@@ -177,20 +177,12 @@ impl Plan {
     }
 
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
-        let is_single_position = match &*self.target.loci {
-            [locus] => {
-                let min_position = self.matcher.as_ref().map_or(0, |matcher| *matcher.positions.start());
-                locus.variant.is_none() && locus.interval.start.max(min_position) == locus.interval.end
-            }
-            _ => false,
-        };
         let (filter, excluded_variants) = self.build_task_filter(task_index);
         EvaluationOptions {
             pass_only: self.echo.pass_only,
             filter,
             excluded_variants,
             returns_carriers: self.echo.combine.is_some(),
-            is_single_position,
             is_existence_test: self.get_dataset_kind(self.tasks[task_index].dataset_index as usize)
                 == QueryKind::Exists,
             ..EvaluationOptions::default()

@@ -121,7 +121,8 @@ impl ModelDataset {
         profile.content.has_reference_blocks = self.has_reference_blocks;
         let (strata, options) =
             (&Strata::from_file(profile, self.dataset.sample_count), BlockOptions::undivided(Detail::Calls));
-        let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, Vec::new(), &[options]);
+        let spans = Default::default();
+        let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, &spans, &[options]);
         for record in records {
             for (person, &dosage) in (0..).zip(record.dosages.iter().flatten()) {
                 builder.add_call(PersonNumber(person), Call::new(Genotype::new(dosage, dosage == 2, 2), true));

@@ -213,7 +213,7 @@ impl<'a> Merge<'a> {
         let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {
-            let first_index = parts.partition_point(|part| part.interval.end < entry.chunk.extent.start);
+            let first_index = parts.partition_point(|part| part.get_track_interval().end < entry.chunk.extent.start);
             let parts =
                 parts[first_index..].iter_mut().take_while(|part| part.interval.start <= entry.chunk.extent.end);
             parts.for_each(|part| part.chunks.push(entry));

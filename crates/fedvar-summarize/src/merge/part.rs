@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, Detail, FileColumns, PersonSpan, Row, RowKey, Selection, SitesOnlyEvidence, visit_rows,
+    Block, BlockBuilder, CallSpans, Detail, FileColumns, PersonNumber, Row, RowKey, Selection, SitesOnlyEvidence,
+    visit_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
-use fedvar_formats::{CalledSpan, UncalledSegments};
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::coverage::push_cluster;
 use fedvar_genome::interval::Interval;
@@ -51,21 +51,19 @@ impl Part<'_> {
         let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
         let mut rows: Vec<SourceRow<'_>> =
             previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
-        let mut span_chunks = Vec::new();
         for (entry, content) in self.chunks.iter().zip(&contents) {
             match entry.chunk.has_spans {
-                true => span_chunks.push((entry, content)),
+                true => self.decode_spans(entry, content, &mut spans).context(MALFORMED_RUN)?,
                 false => self.decode_rows(entry, content, &mut rows).context(MALFORMED_RUN)?,
             }
         }
-        for chunks in span_chunks.chunk_by(|left, right| left.0.run_index == right.0.run_index) {
-            self.decode_spans(chunks, &mut spans).context(MALFORMED_RUN)?;
-        }
-        let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
-        order.sort_by_key(|&(position, _)| position);
         let decoder = RefCell::default();
+        spans.add_lines(self.iter_lines(&rows, &decoder)).context(MALFORMED_RUN)?;
+        let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
+        order.retain(|&(position, row)| position <= self.interval.end && !row.0.has_no_variant());
+        order.sort_by_key(|&(position, _)| position);
         let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new() };
-        let part = EncodedPart::build(&self.contig.strata, self.interval, spans, |builder| {
+        let part = EncodedPart::build(&self.contig.strata, self.interval, &spans, |builder| {
             for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
                 rows.sort_by_key(|(_, row)| row.0.sort_key());
                 for rows in rows.chunk_by(|left, right| left.1.0.sort_key() == right.1.0.sort_key()) {
@@ -97,39 +95,56 @@ impl Part<'_> {
 
     fn decode_rows<'c>(&self, entry: &RunChunk, mut input: &'c [u8], rows: &mut Vec<SourceRow<'c>>) -> Option<()> {
         let (mut position, run_index) = (entry.chunk.extent.start, entry.run_index as u32);
-        while !input.is_empty() && position <= self.interval.end {
+        while !input.is_empty() && position <= self.get_track_interval().end {
             position += read_varint(&mut input)?;
             let (key, lines) = (RowKey::decode(&mut input, &mut position)?.0, read_byte_string(&mut input)?);
-            if key.get_certain_interval().overlaps(self.interval) {
+            if key.get_certain_interval().overlaps(self.get_track_interval()) {
                 rows.push((key, RowSource::Run { lines, run_index }));
             }
         }
         Some(())
     }
 
-    /// `chunks` are all chunks of spans of one run, each with its content.
-    fn decode_spans(&self, chunks: &[(&RunChunk, &Bytes)], spans: &mut Vec<PersonSpan>) -> Option<()> {
-        let (files, mut segments) = (&self.contig.files[chunks[0].0.run_index], UncalledSegments::default());
-        self.visit_spans(chunks, |file_number, called| segments.add_span(file_number, called))?;
-        self.visit_spans(chunks, |file_number, called| {
-            if let Some(Some(file)) = files.get(file_number as usize) {
-                segments.append_person_spans(file_number, file, called, spans);
-            }
-        })
-    }
-
-    /// Visits each span of `chunks` that overlaps the interval, after its file number.
-    fn visit_spans(&self, chunks: &[(&RunChunk, &Bytes)], mut visit: impl FnMut(u32, &CalledSpan)) -> Option<()> {
-        for (entry, content) in chunks {
-            let (mut position, mut input) = (entry.chunk.extent.start, &content[..]);
-            while !input.is_empty() && position <= self.interval.end {
-                let (file_number, called) = decode_span(&mut input, &mut position)?;
-                if called.span.overlaps(self.interval) {
-                    visit(file_number, &called);
-                }
+    fn decode_spans(&self, entry: &RunChunk, mut input: &[u8], spans: &mut CallSpans) -> Option<()> {
+        let (mut position, interval) = (entry.chunk.extent.start, self.get_track_interval());
+        while !input.is_empty() && position <= interval.end {
+            let (file_number, called) = decode_span(&mut input, &mut position)?;
+            if let Some(file) = self.find_file(entry.run_index, file_number).filter(|_| called.span.overlaps(interval))
+            {
+                spans.add_column(file, called.column, called.span, called.kind, called.ploidy);
             }
         }
         Some(())
+    }
+
+    /// Returns a number that identifies a file among all runs, and its columns, unless its entries are unused.
+    #[inline]
+    fn find_file(&self, run_index: usize, file_number: u32) -> Option<(u32, &FileColumns)> {
+        let file = self.contig.files[run_index].get(file_number as usize)?.as_ref()?;
+        Some((file_number * self.contig.files.len() as u32 + run_index as u32, file))
+    }
+
+    /// Returns the lines that `rows` have from runs, each after the number from [`Self::find_file`].
+    fn iter_lines<'r>(
+        &'r self,
+        rows: &'r [SourceRow<'r>],
+        decoder: &'r RefCell<SetDecoder>,
+    ) -> impl Iterator<Item = (u32, RunLine<'r>)> + Clone {
+        rows.iter().flat_map(move |&(key, ref source)| {
+            let (mut input, run_index) = match *source {
+                RowSource::Run { lines, run_index } => (lines, run_index as usize),
+                RowSource::Previous(_) => Default::default(),
+            };
+            std::iter::from_fn(move || StoredLine::decode(&mut input)).filter_map(move |line| {
+                let (file_number, file) = self.find_file(run_index, line.file_number)?;
+                Some((file_number, RunLine { key, line, file, decoder }))
+            })
+        })
+    }
+
+    /// Returns the bases whose callability its blocks hold.
+    pub fn get_track_interval(&self) -> Interval {
+        self.interval.extend_right(1)
     }
 
     fn read_previous_blocks(&self) -> Result<Vec<Block>> {
@@ -153,13 +168,12 @@ impl Part<'_> {
         Ok(rows)
     }
 
-    /// Returns the spans of the kept people, in ascending order of their starts.
-    fn list_previous_spans(&self, blocks: &[Block]) -> Result<Vec<PersonSpan>> {
-        let mut spans = Vec::new();
-        let Some((kept, previous)) = self.contig.previous else { return Ok(spans) };
-        for block in blocks {
-            let is_kept = |span: &PersonSpan| kept.people.contains(span.person.0) && span.span.overlaps(self.interval);
-            spans.extend(block.list_spans(previous.strata.number_count())?.into_iter().filter(is_kept));
+    /// Returns the spans of the kept people.
+    fn list_previous_spans(&self, blocks: &[Block]) -> Result<CallSpans> {
+        let mut spans = CallSpans::default();
+        if let Some((kept, previous)) = self.contig.previous {
+            let select_person = |number| kept.people.contains(number).then_some(PersonNumber(number));
+            spans.add_blocks(blocks, self.interval, previous.strata.number_count(), select_person)?;
         }
         Ok(spans)
     }

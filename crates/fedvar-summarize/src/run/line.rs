@@ -48,7 +48,7 @@ impl LineEncoder {
                 self.columns.insert_members(columns);
                 self.columns.encode(&mut self.classes);
             }
-            ClassMembers::Remainder | ClassMembers::Unknown => {}
+            ClassMembers::Remainder | ClassMembers::Unknown(_) => {}
         }
     }
 }
@@ -76,7 +76,7 @@ impl<'a> StoredLine<'a> {
     }
 }
 
-/// A line of a file with several columns.
+/// A line with its key and its file.
 pub struct RunLine<'a> {
     pub key: RowKey<'a>,
     pub line: StoredLine<'a>,
@@ -106,9 +106,12 @@ impl Line for RunLine<'_> {
         let describe_malformed = || EvaluateError::Malformed { position: self.key.span.start };
         while !input.is_empty() {
             let (class, column_count) = CallClass::decode(&mut input, 0).ok_or_else(describe_malformed)?;
-            let members = match input.split_off_first() {
-                Some(0) => Some(ClassMembers::Remainder),
-                _ => decoder.decode_set(&mut input, self.file.column_count).map(ClassMembers::Known),
+            let members = if self.file.column_count == 1 {
+                Some(ClassMembers::Known(Members::List(&[0])))
+            } else if input.split_off_first() == Some(&0) {
+                Some(ClassMembers::Remainder)
+            } else {
+                decoder.decode_set(&mut input, self.file.column_count).map(ClassMembers::Known)
             };
             visit(class.call, column_count, members.ok_or_else(describe_malformed)?)?;
         }

@@ -183,7 +183,7 @@ impl RunWriter {
     ) -> Result<bool, RunWriteError> {
         let buffer = self.buffers.entry(key.clone()).or_default();
         let (old_size, mut has_evidence) = (buffer.size(), false);
-        records.visit_lines(|line| {
+        records.iter_lines().for_each(|line| {
             let (key, key_start) = (line.key(), buffer.content.len());
             let interval = key.get_certain_interval();
             key.encode(0, &mut { key.span.start }, &mut buffer.content);

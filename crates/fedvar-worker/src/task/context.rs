@@ -116,7 +116,7 @@ impl TaskContext {
 
     /// Returns whether the task asks about every person and every variant, so that it can use shared totals.
     pub fn is_unrestricted(&self) -> bool {
-        self.groups.is_none() && self.options.keeps_every_variant() && !self.options.is_single_position
+        self.groups.is_none() && self.options.keeps_every_variant()
     }
 
     /// Returns whether data that derives from the site's files may be kept.
@@ -137,7 +137,7 @@ impl TaskContext {
             }
             Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
                 let interval = self.create_evaluator().list_intervals(operation)[0];
-                interval.extend_left(selection.has_earlier_variants().into()).extend_right(self.right_margin)
+                interval.extend_left(selection.has_earlier_variants().into()).extend_right(self.right_margin + 1)
             }
         }
     }

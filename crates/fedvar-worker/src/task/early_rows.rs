@@ -1,4 +1,4 @@
-//! Lists the rows of a dataset with reference blocks, with the callability at positions before the selection.
+//! Lists the rows of a dataset with the callability at positions before the selection.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

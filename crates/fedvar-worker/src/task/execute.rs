@@ -185,10 +185,7 @@ impl Execution<'_> {
     /// A stored stratum has the gaps of all its people, so genotypes that it shows need no refinement either.
     async fn find_unrefined_hit(&self, context: &TaskContext) -> Result<Option<PartAnswer>, TaskError> {
         let operation = &self.task.operation;
-        if !context.people.strata.is_refined
-            || matches!(operation, Operation::Rows(_))
-            || context.options.is_single_position
-        {
+        if !context.people.strata.is_refined || matches!(operation, Operation::Rows(_)) {
             return Ok(None);
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
@@ -261,7 +258,7 @@ impl Execution<'_> {
         let context = self.open_own_contig().await?;
         let mut answer = match self.find_unrefined_hit(&context).await? {
             Some(answer) => answer,
-            None if early_positions.is_empty() || !context.people.coverage.has_blocks() => {
+            None if early_positions.is_empty() || context.people.strata.person_counts().is_empty() => {
                 answer_operation(&context, operation).await?
             }
             None => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,

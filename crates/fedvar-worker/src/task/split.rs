@@ -1,6 +1,5 @@
 //! Splits an operation along windows or shards, and selects the source of each part.
 
-use fedvar_evaluate::EvaluationOptions;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Lookup, Operation, Selection, TaskAnswer, TaskError};
 use futures::future::try_join_all;
@@ -26,29 +25,7 @@ pub(super) async fn answer_operation(context: &TaskContext, operation: &Operatio
         let ids: Vec<_> = unlisted_files.iter().map(|&number| ObjectKind::Data.identify(number)).collect();
         Box::pin(context.confirm_versions(ids)).await?;
     }
-    let mut answer = answer_from_sources(context, operation).await?;
-    if let TaskAnswer::Region(answer) = &mut answer.value
-        && !answer.has_left_margin
-        && let Some(margin) = context.create_evaluator().select_left_margin(operation)
-        && let TaskAnswer::Region(margin_answer) = Box::pin(answer_left_margin(context, operation, margin)).await?.value
-    {
-        answer.add_left_margin(*margin_answer);
-    }
-    Ok(answer)
-}
-
-async fn answer_left_margin(
-    context: &TaskContext,
-    operation: &Operation,
-    margin: Selection,
-) -> Result<PartAnswer, TaskError> {
-    let options = EvaluationOptions { min_end: margin.interval.end + 1, ..EvaluationOptions::clone(&context.options) };
-    answer_from_sources(&TaskContext { options: options.into(), ..context.clone() }, &operation.with_selection(margin))
-        .await
-}
-
-/// If only some files have summaries, each part of the operation tries them again.
-async fn answer_from_sources(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
+    // If only some files have summaries, each part of the operation tries them again.
     match (answer_from_summaries(context, operation).await?, operation) {
         (Some(answer), _) => Ok(answer),
         (None, Operation::Lookup(lookups)) => Box::pin(look_up_variants(context, lookups)).await,

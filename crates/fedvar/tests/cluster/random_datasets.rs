@@ -184,9 +184,8 @@ async fn check_region(
         ["exists", "count", "records"].map(|kind| create_request(kind, "region", json!(region)));
     let (exists_result, count_result, document) =
         tokio::join!(cluster.fetch_result(exists), cluster.fetch_result(count.clone()), cluster.run_query(records));
-    let lacks_genotypes = variants.iter().any(|(key, variant)| {
-        interval == Interval::new(key.position, key.position) && variant.is_uncalled(dataset.person_count)
-    });
+    let is_uncalled = |position| scan.find_position_calls(contig, position).is_uncalled(dataset.person_count);
+    let lacks_genotypes = (interval.start..=interval.end).all(is_uncalled);
     let target = Target::Region(RegionTarget { interval, filter: None, frequent_variants: &[] });
     let is_inconclusive = lacks_genotypes || has_composite(&count_result, target, scan, contig, interval, dataset);
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);
@@ -199,8 +198,12 @@ async fn check_region(
             [row.carrier_count.unwrap_or(0), row.homozygous_count, row.filtered_carrier_count, row.allele_number];
         (row.position, row.reference.as_str(), row.alternate.as_str(), row.end, counts)
     });
-    let existing_variants =
-        variants.iter().map(|(key, variant)| (key, variant.compute_counts())).filter(|(_, counts)| counts.exists());
+    let existing_variants = variants
+        .iter()
+        .map(|(key, variant)| {
+            (key, (*variant).clone().add_base_calls(&scan.find_base_calls(contig, key)).compute_counts())
+        })
+        .filter(|(_, counts)| counts.exists());
     let expected_rows = existing_variants.map(|(key, counts)| {
         let counts =
             [counts.carrier_count, counts.homozygous_count, counts.filtered_carrier_count, counts.allele_number];
@@ -222,7 +225,7 @@ async fn check_region(
         let is_related = |(other, variant): (&Variant, &NaiveVariant)| {
             matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
         };
-        let is_inconclusive = variant.is_uncalled(dataset.person_count)
+        let is_inconclusive = scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
             || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
             || matcher
                 .get_query_allele()

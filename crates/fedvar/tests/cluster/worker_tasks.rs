@@ -4,6 +4,7 @@ use fedvar_cluster::{ClusterOptions, Role};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::protocol::RunTasks;
 use fedvar_protocol::task::{
     DataFailure, Lookup, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, TaskSpec, UserKey, WorkClass,
@@ -83,6 +84,11 @@ async fn early_positions_of_other_datasets_do_not_hide_a_row() {
         };
         let TaskAnswer::Region(answer) = run_task(&test, dataset, spec).await.unwrap().answer else { unreachable!() };
         assert_eq!(answer.rows.iter().map(|(key, _)| key.span.start).collect::<Vec<_>>(), [45_000, 50_100]);
-        assert!(early_positions.into_iter().chain([45_000]).all(|position| !answer.baseline.lacks_position(position)));
+        assert!(
+            early_positions
+                .into_iter()
+                .chain([45_000])
+                .all(|position| !answer.baseline.lacks_variant(position, TypeSet::ALL))
+        );
     }
 }

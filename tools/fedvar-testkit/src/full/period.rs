@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::sample_set::Members;
 use fedvar_evaluate::{
-    Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line, RowKey, SitesOnlyEvidence, Strata,
+    Call, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line, RowKey, SitesOnlyEvidence,
+    Strata,
 };
 use fedvar_formats::summary::EncodedPart;
 use fedvar_genome::interval::Interval;
@@ -47,6 +48,7 @@ impl Line for ModelLine<'_> {
         for call in &self.record.calls {
             let copy_count = call.genotype.count_copies(self.allele_code) as u8;
             let genotype = Genotype::new(copy_count, copy_count == 2, call.genotype.count_called_alleles() as u8);
+            let genotype = Genotype { is_half_call: call.genotype.is_half_call(), ..genotype };
             if genotype != Genotype::REFERENCE {
                 classes.entry(build_call(genotype)).or_default().push(call.sample_index);
                 reference_count -= 1;
@@ -74,25 +76,28 @@ pub(super) fn encode_part(
     file: &FileColumns,
     interval: Interval,
 ) -> Result<EncodedPart, EvaluateError> {
-    EncodedPart::build(strata, interval, Vec::new(), |builder| {
-        let (loci, mut record) = (model.get_loci(0), Record::default());
-        for locus in loci.iter_spanning(interval.start).chain(loci.iter_within(interval)) {
-            if !model.build_record(&locus, dataset, &mut record) {
-                continue;
-            }
-            for (variant, allele_code) in sort_variants(&locus) {
-                let certain_end = locus.find_certain_end(&variant);
-                if certain_end >= interval.start {
-                    builder.push_row(&[ModelLine {
-                        variant: &variant,
-                        certain_end,
-                        allele_code,
-                        record: &record,
-                        file,
-                    }])?;
-                }
-            }
-        }
-        Ok(())
+    let loci = model.get_loci(0);
+    let build_record = |locus: Locus| {
+        let mut record = Record::default();
+        let variants =
+            sort_variants(&locus).into_iter().map(|(variant, code)| (locus.find_certain_end(&variant), variant, code));
+        model.build_record(&locus, dataset, &mut record).then(|| (record, Vec::from_iter(variants)))
+    };
+    let loci = loci.iter_spanning(interval.start).chain(loci.iter_within(interval.extend_right(1)));
+    let records = Vec::from_iter(loci.filter_map(build_record));
+    let lines = records.iter().flat_map(|(record, variants)| {
+        let variants = variants.iter().filter(|&&(certain_end, ..)| certain_end >= interval.start);
+        variants.map(move |&(certain_end, ref variant, allele_code)| ModelLine {
+            variant,
+            certain_end,
+            allele_code,
+            record,
+            file,
+        })
+    });
+    let mut spans = CallSpans::default();
+    spans.add_lines(lines.clone().map(|line| (0, line)))?;
+    EncodedPart::build(strata, interval, &spans, |builder| {
+        lines.filter(|line| line.variant.position <= interval.end).try_for_each(|line| builder.push_row(&[line]))
     })
 }

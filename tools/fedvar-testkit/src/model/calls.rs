@@ -37,6 +37,10 @@ impl Genotype {
         u32::from(self.0[0] == code) + u32::from(self.0[1] == code)
     }
 
+    pub fn is_half_call(self) -> bool {
+        self.0.contains(&0) && self.0.contains(&Self::MISSING)
+    }
+
     #[inline]
     pub fn count_called_alleles(self) -> u32 {
         u32::from(self.0[0] < Self::MISSING) + u32::from(self.0[1] < Self::MISSING)

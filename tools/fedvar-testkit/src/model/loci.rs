@@ -113,6 +113,18 @@ pub fn shows_structural_caller(variant: &Variant) -> bool {
     variant.alternate == SYMBOLIC_DELETION || variant.reference.len() > 1000
 }
 
+/// Returns the last end among the representations of `variant` on `contig`.
+pub fn find_certain_end(contig: &Contig, variant: &Variant) -> u64 {
+    let Variant { reference, alternate, end, .. } = variant;
+    if *alternate == SYMBOLIC_DELETION || reference.len() == alternate.len() {
+        return *end;
+    }
+    let unit = reference.bytes().skip(1).chain(alternate.bytes().skip(1));
+    let repeated_bases = unit.cycle().zip(end + 1..).take_while(|&(base, position)| contig.get_base(position) == base);
+    // An insertion can also have its anchor after it.
+    end + repeated_bases.count() as u64 + u64::from(alternate.len() > 1)
+}
+
 impl Locus<'_> {
     /// Returns the normalized variant of each ALT.
     pub fn build_variants(&self) -> SmallVec<[Variant; MAX_ALTERNATE_COUNT]> {
@@ -146,15 +158,7 @@ impl Locus<'_> {
 
     /// Returns the last end among the representations of `variant`, one of this locus.
     pub fn find_certain_end(&self, variant: &Variant) -> u64 {
-        let Variant { reference, alternate, end, .. } = variant;
-        if *alternate == SYMBOLIC_DELETION || reference.len() == alternate.len() {
-            return *end;
-        }
-        let unit = reference.bytes().skip(1).chain(alternate.bytes().skip(1));
-        let repeated_bases =
-            unit.cycle().zip(end + 1..).take_while(|&(base, position)| self.contig.get_base(position) == base);
-        // An insertion can also have its anchor after it.
-        end + repeated_bases.count() as u64 + u64::from(alternate.len() > 1)
+        find_certain_end(self.contig, variant)
     }
 
     /// Returns an equivalent spelling of `variant`, one of this locus, at the right end of its repeat.

@@ -2,14 +2,12 @@
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
-use fixedbitset::FixedBitSet;
 
 use super::Oracle;
+use super::bases::BaseVariants;
 use super::coverage::is_structural;
-use crate::model::callability::{DROPOUT_SLOT_LENGTH, visit_dropouts};
 use crate::model::calls::{Genotype, Record};
 use crate::model::cohort::{Dataset, FileLayout};
-use crate::model::loci::{END_MARGIN, Locus};
 
 /// The counts of one variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,15 +72,16 @@ impl Counts {
 pub(super) type Listing<'a> = Option<(&'a Record, u8)>;
 
 impl Oracle<'_> {
-    /// Adds the included people of `dataset` to `counts`.
+    /// Adds the included people of `dataset` to `counts`. `base` is the first affected base of `variant`.
     pub(super) fn add_dataset(
         &self,
         counts: &mut Counts,
-        contig_index: usize,
+        base: &BaseVariants,
         variant: &Variant,
         dataset: &Dataset,
         listing: Listing,
     ) {
+        let contig_index = base.contig_index;
         let people = &self.get_people(contig_index)[dataset.index];
         let is_covered = self.is_covered(contig_index, dataset, variant.span(), is_structural(variant));
         let is_joint = dataset.file_layout != FileLayout::FilePerPerson;
@@ -110,8 +109,11 @@ impl Oracle<'_> {
         let covered_count = if is_covered { people.covered_count } else { 0 };
         let mut unlisted_count =
             if is_joint && listing.is_some() { 0 } else { covered_count.saturating_sub(called_count) };
+        if unlisted_count > 0 && !is_structural(variant) {
+            unlisted_count -= self.find_uncalled_samples(base, dataset).count_ones(..) as u64;
+        }
         if has_blocks && is_covered {
-            let (line_count, block_calls) = self.count_block_calls(contig_index, variant.position, dataset);
+            let (line_count, block_calls) = self.count_block_calls(base, dataset);
             unlisted_count = line_count - called_count;
             called_count += block_calls.0;
             allele_number += block_calls.1;
@@ -122,32 +124,17 @@ impl Oracle<'_> {
         counts.missing_sample_count += covered_count.saturating_sub(called_count + unlisted_count);
     }
 
-    /// Returns how many included people have a variant's line over `position`, and the people and the alleles
+    /// Returns how many included people have a variant's line over `base`, and the people and the alleles
     /// that a reference block calls there.
-    fn count_block_calls(&self, contig_index: usize, position: u64, dataset: &Dataset) -> (u64, (u64, u64)) {
+    fn count_block_calls(&self, base: &BaseVariants, dataset: &Dataset) -> (u64, (u64, u64)) {
+        let &BaseVariants { contig_index, position, .. } = base;
         let (model, contig) = (self.model, &self.model.contigs[contig_index]);
-        let (mut samples, mut record) =
-            (FixedBitSet::with_capacity(dataset.sample_count() as usize), Record::default());
-        let mut add_lines = |locus: Locus| {
-            if model.build_record(&locus, dataset, &mut record) {
-                for (_, code) in locus.build_variants().iter().zip(1..).filter(|(variant, _)| variant.end >= position) {
-                    let calls = self.iter_included_calls(dataset, &record);
-                    let carriers = calls.filter(|call| call.genotype.count_copies(code) > 0);
-                    samples.extend(carriers.map(|call| call.sample_index as usize));
-                }
-            }
-        };
-        model.iter_deletion_loci(contig_index, position, END_MARGIN).for_each(&mut add_lines);
-        model.get_loci(contig_index).find_locus(position).into_iter().for_each(add_lines);
+        let [mut samples, dropouts] = self.find_samples_without_blocks(base, dataset);
         let line_count = samples.count_ones(..) as u64;
         if !model.is_targeted(contig_index, dataset, Interval::new(position, position)) {
             return (line_count, (0, 0));
         }
-        visit_dropouts(contig, dataset, (position - 1) / DROPOUT_SLOT_LENGTH, |sample_index, span| {
-            if (span.start..=span.end).contains(&position) && self.is_included(dataset, sample_index) {
-                samples.insert(sample_index as usize);
-            }
-        });
+        samples.union_with(&dropouts);
         let (mut called_count, mut allele_number) = self.get_people(contig_index)[dataset.index].default_calls;
         for sample_index in samples.ones() {
             let ploidy = dataset.get_default_genotype(contig.inheritance, sample_index as u32).count_called_alleles();

@@ -40,9 +40,12 @@ impl Oracle<'_> {
 
     pub fn list_variant_support(&self, contig_index: usize, variant: &Variant) -> AbsenceSupport {
         let mut support = vec![None; self.model.options.site_count];
+        let (base, bases) =
+            (self.find_counted_base(contig_index, variant), self.list_affected_bases(contig_index, variant));
+        let mut has_complete_call = vec![false; self.model.datasets.len()];
         let has_genotypes = |dataset: &Dataset, listing: super::counts::Listing| {
             let mut counts = Counts::default();
-            self.add_dataset(&mut counts, contig_index, variant, dataset, listing);
+            self.add_dataset(&mut counts, &base, variant, dataset, listing);
             counts.called_sample_count + counts.unlisted_sample_count > 0
         };
         let mut listed_genotypes = vec![None; self.model.datasets.len()];
@@ -50,6 +53,11 @@ impl Oracle<'_> {
         if let Some((locus, index)) = self.find_allele(contig_index, variant).filter(|_| self.model.pool.is_none()) {
             self.visit_listings(&locus, index, |dataset, record| {
                 listed_genotypes[dataset.index] = Some(has_genotypes(dataset, Some((record, index as u8 + 1))));
+                let calls = self.iter_included_calls(dataset, record).map(|call| call.genotype);
+                let incomplete_calls =
+                    calls.filter(|genotype| genotype.count_called_alleles() == 0 || genotype.is_half_call());
+                has_complete_call[dataset.index] = dataset.file_layout != FileLayout::FilePerPerson
+                    && self.get_people(contig_index)[dataset.index].default_calls.0 > incomplete_calls.count() as u64;
             });
         }
         let related_variants: Vec<_> =
@@ -64,6 +72,10 @@ impl Oracle<'_> {
             };
             let is_genotyped =
                 |batch: &&Dataset| listed_genotypes[batch.index].unwrap_or_else(|| has_genotypes(batch, None));
+            let has_witness = |batch: &&Dataset| match is_structural(variant) {
+                true => is_genotyped(batch),
+                false => has_complete_call[batch.index] || self.has_base_witness(&bases, batch),
+            };
             let has_related_variant = |batch: &&Dataset| {
                 related.as_ref().is_some_and(|related| related.carriers.count_ones(batch.get_person_indexes()) > 0)
                     || composites.people.range(batch.people.clone()).next().is_some()
@@ -75,7 +87,7 @@ impl Oracle<'_> {
             }) && !batches.iter().any(is_genotyped);
             if is_uncalled || batches.iter().any(|batch| is_covered(batch) || has_related_variant(batch)) {
                 *support[batches[0].site_index].get_or_insert(true) &=
-                    batches.iter().any(is_genotyped) && !batches.iter().any(has_related_variant);
+                    batches.iter().any(has_witness) && !batches.iter().any(has_related_variant);
             }
         }
         support

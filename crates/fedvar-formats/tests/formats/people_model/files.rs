@@ -38,6 +38,8 @@ pub fn get_symbolic_type(alternate: &str) -> Option<&'static str> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordKind {
     Line,
+    /// A line with the ALT `.`.
+    InvariantLine,
     Block,
     CopyNumberBlock,
 }
@@ -88,6 +90,11 @@ pub struct Call {
 impl Call {
     pub fn count_called_alleles(&self) -> i32 {
         self.alleles.iter().flatten().count() as i32
+    }
+
+    /// Returns whether it has a missing and a called allele, and no ALT.
+    pub fn is_half_call(&self) -> bool {
+        self.alleles.contains(&None) && self.alleles.iter().max() == Some(&Some(0))
     }
 
     fn from_alleles(alleles: &[Option<usize>]) -> Self {
@@ -145,7 +152,7 @@ pub struct Record {
     pub is_uncounted_evidence: bool,
     /// By column.
     pub calls: Vec<Call>,
-    is_structural: bool,
+    pub is_structural: bool,
     text: String,
 }
 
@@ -191,6 +198,25 @@ impl Record {
             is_uncounted_evidence: lacks_genotypes,
             calls: values.iter().map(|values| Call::from_line(values, alternates)).collect(),
             text: format!("{reference}\t{}\t.\t{filter}\t{info}{samples}", alternates.join(",")),
+        }
+    }
+
+    fn generate_line_without_variant(random: &mut ChaCha8Rng, position: u64, column_count: usize) -> Self {
+        let (kind, alternate) =
+            if random.random_bool(0.8) { (RecordKind::InvariantLine, ".") } else { (RecordKind::Line, "*") };
+        let (reference, keys) =
+            (*["A", "A", "A", "ATT"].choose(random).unwrap(), &["GT", "DP"][..random.random_range(1..=2)]);
+        let span = Interval::new(position, position + reference.len() as u64 - 1);
+        let values = Vec::from_iter((0..column_count).map(|_| SampleValues::generate(random, keys, 0)));
+        Self {
+            kind,
+            span,
+            is_structural: false,
+            is_passing: false,
+            variants: Vec::new(),
+            is_uncounted_evidence: false,
+            calls: values.iter().map(|values| Call::from_line(values, &[alternate])).collect(),
+            text: format!("{reference}\t{alternate}\t.\tLow\t.{}", format_samples(keys, &values, span)),
         }
     }
 
@@ -274,6 +300,17 @@ impl File {
             content,
             has_structural_key,
         }
+    }
+
+    /// Adds lines with the ALT `.` or `*` at and after its small variants.
+    pub fn add_lines_without_variants(&mut self, random: &mut ChaCha8Rng) {
+        let lines = self.records.iter().filter(|record| !record.is_structural && record.kind == RecordKind::Line);
+        for start in Vec::from_iter(lines.map(|record| record.span.start)) {
+            for position in start..start + random.random_range(0..4) {
+                self.records.push(Record::generate_line_without_variant(random, position, self.people.len()));
+            }
+        }
+        self.records.sort_by_key(|record| record.span.start);
     }
 
     pub fn is_single_sample(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Random datasets, and the rules of docs/counts.md about their people, person by person.
 
+mod bases;
 mod files;
 
 use std::collections::BTreeSet;
@@ -11,9 +12,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::bases::{BaseState, get_counted_position};
+use self::files::Record;
 #[allow(unused_imports, reason = "shared with the cluster's tests")]
 pub use self::files::{BASE_COUNT, File, get_symbolic_type, is_structural};
-use self::files::{Record, RecordKind};
 
 pub const PERSON_COUNT: u32 = 90;
 const TARGET_SET_COUNT: usize = 14;
@@ -107,6 +109,21 @@ impl Model {
         })
     }
 
+    /// Returns whether a line that fails FILTER shows a variant for which `is_match` holds, among `people`.
+    pub fn has_failing_hit(&self, people: &[u32], is_match: Predicate) -> bool {
+        let lines = self.files.iter().flat_map(|file| file.records.iter().map(move |record| (file, record)));
+        lines.filter(|(_, record)| !record.is_passing).any(|(file, record)| {
+            let has_owner =
+                file.people.is_empty() || file.has_person(people) && !file.has_person(&self.withdrawn_people);
+            record.variants.iter().filter(|(_, variant)| is_match(variant)).any(|&(index, _)| {
+                let mut calls = file.people.iter().zip(&record.calls).filter(|(person, _)| people.contains(person));
+                record.is_uncounted_evidence && has_owner
+                    || calls
+                        .any(|(_, call)| call.alleles.contains(&Some(index)) || call.uncounted_indexes.contains(&index))
+            })
+        })
+    }
+
     /// Returns whether one of `people` is on a line of a variant for which `is_match` holds.
     pub fn is_listed(&self, people: &[u32], is_match: Predicate) -> bool {
         self.list_lines(is_match).any(|(file, _)| file.has_person(people))
@@ -131,9 +148,9 @@ impl Model {
     /// the person is covered.
     pub fn count_person(&self, person: u32, variant: &Variant, is_match: Predicate) -> (VariantCounts, bool) {
         let (is_structural, first_base) = (is_structural(variant), Interval::new(variant.position, variant.position));
-        let (mut dosage, mut line_ploidy, mut block_ploidy) = ((0, false), 0, 0);
-        let [mut is_covered, mut is_missing, mut is_filtered, mut is_on_target] = [false; 4];
-        let [mut requires_call, mut has_line_call, mut has_evidence] = [false; 3];
+        let (mut dosage, mut line_ploidy) = ((0, false), 0);
+        let [mut is_covered, mut is_listed, mut is_filtered, mut is_on_target] = [false; 4];
+        let [mut requires_call, mut has_visible_line, mut has_evidence] = [false; 3];
         for file in &self.files {
             for column in file.list_columns(person) {
                 let covers_type = self.covers_type(file, is_structural);
@@ -144,35 +161,38 @@ impl Model {
                 for record in file.records.iter().filter(|record| record.span.overlaps(first_base)) {
                     let call = &record.calls[column];
                     let called_count = call.count_called_alleles();
-                    match record.kind {
-                        RecordKind::Line => has_line_call |= called_count > 0 && covers_type && has_blocks,
-                        RecordKind::CopyNumberBlock if !is_structural => {}
-                        _ if covers_type => block_ploidy = block_ploidy.max(called_count),
-                        _ => {}
-                    }
                     let matches = record.variants.iter().filter(|(_, other)| is_match(other));
                     let indexes: Vec<_> = matches.map(|(index, _)| *index).collect();
-                    if indexes.is_empty() || (self.pass_only && !record.is_passing) {
+                    if indexes.is_empty() {
                         continue;
                     }
                     let copy_count =
                         call.alleles.iter().flatten().filter(|index| indexes.contains(index)).count() as i32;
+                    is_listed = true;
+                    is_filtered |= copy_count > 0 && !record.is_passing;
+                    if self.pass_only && !record.is_passing {
+                        continue;
+                    }
                     let is_exclusive =
                         if copy_count == 1 { call.alleles.len() == 1 } else { copy_count == called_count };
                     (dosage, line_ploidy) = (dosage.max((copy_count, is_exclusive)), line_ploidy.max(called_count));
-                    is_missing = true;
+                    has_visible_line = true;
                     has_evidence |= record.is_uncounted_evidence && !file.has_person(&self.withdrawn_people)
                         || call.uncounted_indexes.iter().any(|index| indexes.contains(index));
-                    is_filtered |= copy_count > 0 && !record.is_passing;
                     is_on_target |=
                         called_count > 0 && (!file.is_single_sample() || covers_type && (covers || has_blocks));
                 }
             }
         }
+        let state = self.get_base_state(person, get_counted_position(variant), is_structural, is_covered);
+        let has_hidden_call = self.pass_only && is_listed && (is_filtered || !has_visible_line);
+        let block_ploidy = if let BaseState::Called { ploidy } = state { ploidy } else { 0 };
         let ((allele_count, is_exclusive), allele_number) =
-            (dosage, if line_ploidy > 0 { line_ploidy } else { block_ploidy });
-        let (is_missing, is_uncalled) =
-            (is_missing || requires_call && !has_line_call, is_covered && allele_number == 0);
+            (dosage, if line_ploidy > 0 || has_hidden_call { line_ploidy } else { block_ploidy });
+        let (is_missing, is_uncalled) = (
+            is_listed || state == BaseState::Missing || requires_call && state == BaseState::Omitted,
+            is_covered && allele_number == 0,
+        );
         let off_target_count = i32::from(allele_count > 0 && !is_on_target && block_ploidy == 0);
         let counts = VariantCounts {
             carrier_count: (allele_count > 0).into(),
@@ -208,29 +228,5 @@ impl Model {
         let mut counts = VariantCounts { uncounted_evidence_count, ..VariantCounts::default() };
         people.iter().for_each(|&person| counts += self.count_person(person, variant, is_match).0);
         counts
-    }
-
-    /// Returns whether one of `people` is called or assumed to be reference in `interval`, or a sites-only file covers it.
-    pub fn has_genotypes(&self, people: &[u32], interval: Interval) -> bool {
-        self.has_filtered_genotypes(people, interval, &[false], &|variant| !is_structural(variant))
-    }
-
-    /// `types` are the values of [`is_structural`] that the filter `is_kept` allows.
-    pub fn has_filtered_genotypes(
-        &self,
-        people: &[u32],
-        interval: Interval,
-        types: &[bool],
-        is_kept: Predicate,
-    ) -> bool {
-        let has_genotypes_at = |position, is_structural| {
-            let alternate = if is_structural { "<INV>" } else { "T" };
-            let variant = Variant { position, reference: "A".into(), alternate: alternate.into(), end: position };
-            people.iter().any(|&person| self.count_person(person, &variant, &|_| false).0.has_genotypes())
-        };
-        self.list_covering_files(interval, types).any(|file| file.people.is_empty())
-            || self.has_line_call(people, &|variant| is_kept(variant) && variant.span().overlaps(interval))
-            || (interval.start..=interval.end)
-                .any(|position| types.iter().any(|&is_structural| has_genotypes_at(position, is_structural)))
     }
 }

@@ -38,13 +38,14 @@ struct Lookup {
     is_listed: bool,
     has_line_call: bool,
     has_withdrawn_evidence: bool,
-    /// The variant is small, and [`Cohort::is_position_uncalled`] holds for its position.
-    is_position_uncalled: bool,
+    has_witness: bool,
+    /// It exists only without `pass_only`.
+    has_failing_hit: bool,
 }
 
 impl Lookup {
     fn supports_absence(&self) -> bool {
-        self.counts.has_genotypes() && !self.is_position_uncalled || self.has_sites_only_file
+        self.has_witness || self.has_sites_only_file
     }
 
     /// Returns whether a structural variant exists or is uncalled, so that it can be a related variant.
@@ -73,21 +74,6 @@ impl Cohort<'_> {
         files.any(|file| file.people.is_empty() || file.people.iter().any(|person| self.people.contains(person)))
     }
 
-    /// Returns whether the small variants that span `position`, in the dataset's assembly, have lines with GT and no
-    /// call, every covered person is on those lines, and nobody is called in a reference block there.
-    fn is_position_uncalled(&self, position: u64) -> bool {
-        let (model, base) = (&self.dataset.model, Interval::new(position, position));
-        let is_match = &|variant: &Variant| variant.span().overlaps(base) && !is_structural(variant);
-        let lines = model.list_lines(is_match).filter(|(_, record)| !record.is_uncounted_evidence);
-        let is_counted = |person: &&u32| self.people.contains(person);
-        let listed_people = BTreeSet::from_iter(lines.flat_map(|(file, _)| &file.people).filter(is_counted));
-        let files = model.list_covering_files(base, &[false]);
-        let locus = Variant { position, reference: "A".into(), alternate: "T".into(), end: position };
-        !listed_people.is_empty()
-            && model.count_people(&self.people, &locus, is_match).called_sample_count == 0
-            && files.flat_map(|file| &file.people).filter(is_counted).all(|person| listed_people.contains(person))
-    }
-
     /// `variant` and `is_match` are in the query's assembly.
     fn look_up_variant(&self, variant: &Variant, is_match: Predicate) -> Lookup {
         let (model, is_lifted) = (&self.dataset.model, self.dataset.is_lifted);
@@ -103,7 +89,7 @@ impl Cohort<'_> {
             is_listed: model.is_listed(&self.people, is_match),
             has_line_call: model.has_line_call(&self.people, is_match),
             has_withdrawn_evidence: model.has_withdrawn_evidence(&self.people, is_match),
-            is_position_uncalled: !is_structural(&local) && self.is_position_uncalled(local.position),
+            has_witness: model.has_witness(&self.people, &local, is_match),
             ..Lookup::default()
         };
         for &person in &self.people {
@@ -112,6 +98,7 @@ impl Cohort<'_> {
             lookup.person_counts.push(counts);
             lookup.covered_count += usize::from(is_covered);
         }
+        lookup.has_failing_hit = !lookup.counts.exists() && model.has_failing_hit(&self.people, is_match);
         lookup
     }
 }
@@ -356,7 +343,7 @@ impl<'a> Oracle<'a> {
         });
         let evidence = Evidence {
             has_hit,
-            is_filtered,
+            is_filtered: is_filtered || !has_hit && has_lookup(|lookup| lookup.has_failing_hit),
             lacks_genotypes: !is_filtered && !has_lookup(Lookup::supports_absence),
             is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
             has_related_variants: has_composite
@@ -433,8 +420,7 @@ impl<'a> Oracle<'a> {
                     list_counts().filter(is_selected).count() >= required_count
                 };
                 sample_count += usize::from(has_entries(|counts| counts.count_samples() > 0));
-                let has_genotype =
-                    |lookup: &&Lookup| lookup.person_counts[index].has_genotypes() && !lookup.is_position_uncalled;
+                let has_genotype = |lookup: &&Lookup| lookup.person_counts[index].has_genotypes();
                 is_genotyped |= lookups.iter().filter(has_genotype).count() >= required_count;
                 if has_entries(|counts| counts.carrier_count > 0) {
                     carrier_count += 1;
@@ -470,15 +456,9 @@ impl<'a> Oracle<'a> {
 
     fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
         let (kind, types) = (self.question.kind, self.list_types());
-        let has_genotypes = |cohort @ Cohort { dataset, people, .. }: &Cohort| {
-            let can_keep_small = types.contains(&false);
-            let is_one_position = matches!(regions, [region] if region.start == region.end);
-            if can_keep_small && is_one_position && cohort.is_position_uncalled(regions[0].start) {
-                return dataset.model.list_covering_files(regions[0], &[false]).any(|file| file.people.is_empty());
-            }
-            let types = if can_keep_small { &[false] } else { types };
-            let is_kept = &|variant: &Variant| self.is_kept(variant) && !(can_keep_small && is_structural(variant));
-            regions.iter().any(|&region| dataset.model.has_filtered_genotypes(people, region, types, is_kept))
+        let has_genotypes = |Cohort { dataset, people, .. }: &Cohort| {
+            let list_witnesses = |&region| dataset.model.list_base_witnesses(people, region, !types.contains(&false));
+            regions.iter().flat_map(list_witnesses).any(|has_witness| has_witness)
         };
         let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };
         let mut kept_lookups = Vec::new();
@@ -496,8 +476,6 @@ impl<'a> Oracle<'a> {
                 && has_lookup(|lookup| lookup.is_listed)
                 && !has_lookup(|lookup| lookup.has_line_call);
             if !has_other_reading {
-                let is_one_position = regions == [Interval::new(variant.position, variant.position)];
-                evidence.is_uncalled |= is_one_position && is_listed_without_genotypes(&lookups);
                 kept_lookups.push(lookups);
             }
         }

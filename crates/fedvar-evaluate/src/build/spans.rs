@@ -1,0 +1,224 @@
+//! What the records of each file state about the bases of its people. [`super::changes`] resolves it.
+
+use fedvar_genome::coverage::SpanKind;
+use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
+use fedvar_genome::variant_type::TypeSet;
+
+use super::{FileColumns, Line};
+use crate::EvaluateError;
+use crate::block::{Block, ClassMembers, Detail};
+use crate::call::Call;
+use crate::callability::Callability;
+use crate::key::RowKey;
+use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, encode_list};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Call(Callability),
+    /// A missing GT, or no reads, for small variants.
+    NoCall,
+    /// A call such as `0/.`. It is [`Self::NoCall`] outside the person's [`Self::CarriedVariant`]s.
+    HalfCall,
+    CarriedVariant,
+    /// A missing GT on a block for structural variants.
+    UncalledSegment,
+}
+
+impl Effect {
+    /// Returns the effect of `call` on a line of `key`, which is a small variant or has none.
+    pub(crate) fn from_call(key: &RowKey<'_>, call: &Call) -> Option<Self> {
+        let genotype = call.get_genotype(false).filter(|genotype| !genotype.is_uncounted_evidence)?;
+        match genotype.called_count {
+            0 => Some(Self::NoCall),
+            _ if genotype.is_half_call => Some(Self::HalfCall),
+            ploidy => key.is_invariant().then(|| Self::Call(Callability::from_reference_call(ploidy))),
+        }
+    }
+}
+
+/// The file of a span. The default is a stored block, whose spans are already resolved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct SpanSource {
+    file_number: Option<u32>,
+    /// Several columns of one person count like several files. It is 0 in a file without such columns.
+    column: u32,
+    pub has_reference_blocks: bool,
+}
+
+impl SpanSource {
+    pub fn new(file_number: u32, has_reference_blocks: bool) -> Self {
+        Self { file_number: Some(file_number), column: 0, has_reference_blocks }
+    }
+
+    #[inline]
+    fn from_column(file_number: u32, file: &FileColumns, column: u32) -> Self {
+        let column = if file.has_repeated_person { column } else { 0 };
+        Self { column, ..Self::new(file_number, file.profile.content.has_reference_blocks) }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum People {
+    One(u32),
+    /// An offset into [`CallSpans::encoded_sets`].
+    Set(usize),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct CallSpan {
+    pub interval: Interval,
+    pub source: SpanSource,
+    pub effect: Effect,
+    people: People,
+}
+
+/// The spans of a dataset's files, in any order. Each file has its own `file_number`.
+#[derive(Default)]
+pub struct CallSpans {
+    pub(super) spans: Vec<CallSpan>,
+    encoded_sets: Vec<u8>,
+}
+
+impl CallSpans {
+    /// Adds the bases over which records of `kind` call `ploidy` alleles of `column`, in a file with blocks.
+    #[inline]
+    pub fn add_column(
+        &mut self,
+        (file_number, file): (u32, &FileColumns),
+        column: u32,
+        interval: Interval,
+        kind: SpanKind,
+        ploidy: u8,
+    ) {
+        let content = file.profile.content;
+        let effect = match (ploidy, kind) {
+            (0, SpanKind::CopyNumberBlock) => Effect::UncalledSegment,
+            (0, _) if content.has_reference_blocks && !file.has_shared_blocks() => Effect::NoCall,
+            (0, _) => return,
+            _ => Effect::Call(Callability::new(kind, ploidy, content)),
+        };
+        if effect != Effect::Call(Callability::NONE) {
+            let source = SpanSource::from_column(file_number, file, column);
+            self.spans.push(CallSpan {
+                interval,
+                source,
+                effect,
+                people: People::One(file.numbering.get_person(column).0),
+            });
+        }
+    }
+
+    /// Adds the missing calls on `lines`, and the calls on those without an ALT. Each has its file's number.
+    pub fn add_lines<L: Line>(&mut self, lines: impl Iterator<Item = (u32, L)> + Clone) -> Result<(), EvaluateError> {
+        let first_index = self.spans.len();
+        let lines =
+            lines.filter(|(_, line)| line.key().has_no_variant() || TypeSet::SMALL.contains(line.key().classify()));
+        for (file_number, line) in lines.clone().filter(|(_, line)| line.may_have_spans()) {
+            let is_effective = |effect: &Effect| *effect != Effect::NoCall || !line.file().has_shared_blocks();
+            let bases = line.key().get_marked_bases();
+            self.add_classes(file_number, &line, bases, |call| {
+                Effect::from_call(&line.key(), call).filter(is_effective)
+            })?;
+        }
+        let half_calls = self.spans[first_index..].iter().filter(|span| span.effect == Effect::HalfCall);
+        let half_call_intervals = merge_intervals(half_calls.map(|span| span.interval).collect());
+        for (file_number, line) in lines.take_while(|_| !half_call_intervals.is_empty()) {
+            let interval = line.key().get_certain_interval();
+            if overlaps_any(&half_call_intervals, interval) {
+                self.add_classes(file_number, &line, interval, |call| {
+                    call.is_carrier().then_some(Effect::CarriedVariant)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_classes(
+        &mut self,
+        file_number: u32,
+        line: &impl Line,
+        interval: Interval,
+        select_effect: impl Fn(&Call) -> Option<Effect>,
+    ) -> Result<(), EvaluateError> {
+        let (file, mut listed_columns, mut people) = (line.file(), SampleSet::default(), Vec::new());
+        let source = SpanSource::from_column(file_number, file, 0);
+        line.visit_calls(Detail::Calls, |call, column_count, members| {
+            let effect = select_effect(&call).filter(|_| column_count > 0);
+            let mut add_column = |column| {
+                people.push(file.numbering.get_person(column).0);
+                if let Some(effect) = effect.filter(|_| file.has_repeated_person) {
+                    self.add_people(interval, SpanSource::from_column(file_number, file, column), effect, &mut people);
+                }
+            };
+            match members {
+                ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+                _ if effect.is_none() => {}
+                ClassMembers::Known(columns) => columns.for_each(add_column),
+                ClassMembers::Remainder => {
+                    (0..file.column_count).filter(|&column| !listed_columns.contains(column)).for_each(&mut add_column);
+                }
+            }
+            // The remainder of a variant's line is reference, and has no effect.
+            if let (ClassMembers::Known(columns), true) = (members, line.key().is_invariant()) {
+                listed_columns.insert_members(columns);
+            }
+            effect.into_iter().for_each(|effect| self.add_people(interval, source, effect, &mut people));
+            Ok(())
+        })
+    }
+
+    /// Adds the callability in `interval` of consecutive stored `blocks`, whose numbers are below `number_count`.
+    /// `map_number` returns the person of such a number, or `None` to leave it out.
+    pub fn add_blocks(
+        &mut self,
+        blocks: &[Block],
+        interval: Interval,
+        number_count: u32,
+        map_number: impl Fn(u32) -> Option<PersonNumber>,
+    ) -> Result<(), EvaluateError> {
+        let (mut people, mut current_run) = (Vec::new(), (interval, Effect::NoCall));
+        for (block, part) in
+            Block::divide_interval(blocks, interval.extend_right(1)).filter(|entry| entry.0.has_tracks())
+        {
+            block.visit_person_runs(part, number_count, |number, interval, callability| {
+                let Some(person) = map_number(number).filter(|_| callability != Callability::NONE) else { return };
+                let (run_interval, effect) = std::mem::replace(&mut current_run, (interval, Effect::Call(callability)));
+                if (run_interval, effect) != current_run {
+                    self.add_people(run_interval, SpanSource::default(), effect, &mut people);
+                }
+                people.push(person.0);
+            })?;
+        }
+        self.add_people(current_run.0, SpanSource::default(), current_run.1, &mut people);
+        Ok(())
+    }
+
+    /// Adds a span of `people`, if there are any, and clears them.
+    pub(crate) fn add_people(&mut self, interval: Interval, source: SpanSource, effect: Effect, people: &mut Vec<u32>) {
+        people.sort_unstable();
+        people.dedup();
+        let stored_people = match **people {
+            [] => return,
+            [person] => People::One(person),
+            _ => {
+                let offset = self.encoded_sets.len();
+                encode_list(people, &mut self.encoded_sets);
+                People::Set(offset)
+            }
+        };
+        self.spans.push(CallSpan { interval, source, effect, people: stored_people });
+        people.clear();
+    }
+
+    /// Visits the people of `span` in ascending order, each with a number that identifies a set of several.
+    #[inline]
+    pub(super) fn visit_people(&self, span: &CallSpan, decoder: &mut SetDecoder, mut visit: impl FnMut(u32, u32)) {
+        match span.people {
+            People::One(person) => visit(person, 0),
+            People::Set(offset) => {
+                let people = decoder.decode_set(&mut &self.encoded_sets[offset..], u32::MAX);
+                people.expect("`add_people` encoded the set").for_each(|person| visit(person, !(offset as u32)));
+            }
+        }
+    }
+}

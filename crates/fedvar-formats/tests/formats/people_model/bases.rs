@@ -1,0 +1,135 @@
+//! What the files of a person state about one base, and who is a witness, by docs/counts.md and docs/verdicts.md.
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+
+use super::files::{File, RecordKind, get_symbolic_type, is_structural};
+use super::{Model, Predicate};
+
+/// Among a person's files, the highest state applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BaseState {
+    Omitted,
+    Missing,
+    OnCalledLine,
+    Called { ploidy: i32 },
+}
+
+/// The model has no insertions and no repeats, so these are the bases of the span without a deletion's anchor.
+fn get_affected_bases(variant: &Variant) -> Interval {
+    Interval::new(variant.end.min(variant.position + 1), variant.end)
+}
+
+pub fn get_counted_position(variant: &Variant) -> u64 {
+    if is_structural(variant) { variant.position } else { get_affected_bases(variant).start }
+}
+
+fn create_probe(position: u64, is_structural: bool) -> Variant {
+    Variant {
+        position,
+        reference: "A".into(),
+        alternate: if is_structural { "<INV>" } else { "T" }.into(),
+        end: position,
+    }
+}
+
+impl File {
+    /// Several columns of one person count like several files.
+    fn get_base_state(&self, person: u32, position: u64, is_structural: bool) -> BaseState {
+        let states = self.list_columns(person).map(|column| self.get_column_state(column, position, is_structural));
+        states.fold(BaseState::Omitted, BaseState::max)
+    }
+
+    fn get_column_state(&self, column: usize, position: u64, is_structural: bool) -> BaseState {
+        let (base, has_blocks) = (Interval::new(position, position), self.has_blocks_for(is_structural));
+        let (mut state, [mut is_uncalled, mut is_half_called, mut is_carrier]) = (BaseState::Omitted, [false; 3]);
+        for record in self.records.iter().filter(|record| record.span.contains(base) && !record.is_uncounted_evidence) {
+            let (call, ploidy) = (&record.calls[column], record.calls[column].count_called_alleles());
+            state = state.max(match record.kind {
+                _ if ploidy == 0 => BaseState::Omitted,
+                RecordKind::CopyNumberBlock if !is_structural => BaseState::Omitted,
+                RecordKind::Block | RecordKind::CopyNumberBlock => BaseState::Called { ploidy },
+                RecordKind::InvariantLine if !is_structural && !call.is_half_call() => BaseState::Called { ploidy },
+                _ if has_blocks => BaseState::OnCalledLine,
+                _ => BaseState::Omitted,
+            });
+            if is_structural {
+                is_uncalled |= record.kind == RecordKind::CopyNumberBlock && ploidy == 0;
+            } else if !record.is_structural {
+                let is_affected = record.variants.iter().all(|(_, variant)| get_affected_bases(variant).contains(base));
+                let can_continue_block = has_blocks && self.people.len() > 1;
+                is_uncalled |= is_affected && ploidy == 0 && !can_continue_block;
+                is_half_called |= is_affected && call.is_half_call();
+                is_carrier |= call.alleles.iter().any(|&allele| allele > Some(0));
+            }
+        }
+        match is_uncalled || is_half_called && !is_carrier {
+            true if has_blocks => BaseState::Omitted,
+            true => BaseState::Missing,
+            false => state,
+        }
+    }
+}
+
+impl Model {
+    /// Lines in files without blocks apply only if the person `is_covered`.
+    pub fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
+        let files = || self.files.iter().filter(move |file| file.people.contains(&person));
+        let has_gvcf = files().any(|file| file.content.has_reference_blocks);
+        let uses_small_state =
+            is_covered && !is_structural || has_gvcf && self.declares_structural.unwrap_or(false) == is_structural;
+        let small_states =
+            files().filter(|_| uses_small_state).map(|file| file.get_base_state(person, position, false));
+        let structural_files =
+            files().filter(|file| is_structural && file.content.covers_structural && self.covers_type(file, true));
+        let structural_states = structural_files.map(|file| file.get_base_state(person, position, true));
+        small_states.chain(structural_states).fold(BaseState::Omitted, BaseState::max)
+    }
+
+    /// Returns whether one of `people` is a witness of `variant`, whose lines are those for which `is_match` holds.
+    pub fn has_witness(&self, people: &[u32], variant: &Variant, is_match: Predicate) -> bool {
+        people.iter().any(|&person| self.is_witness(person, variant, is_match))
+    }
+
+    fn is_witness(&self, person: u32, variant: &Variant, is_match: Predicate) -> bool {
+        let calls = self
+            .list_lines(is_match)
+            .flat_map(|(file, record)| file.list_columns(person).map(|column| &record.calls[column]));
+        let calls = Vec::from_iter(calls.filter(|call| call.count_called_alleles() > 0));
+        if calls.iter().any(|call| !call.is_half_call()) {
+            return true;
+        }
+        let has_genotype = self.count_person(person, variant, is_match).0.has_genotypes();
+        if is_structural(variant) || !has_genotype {
+            return has_genotype && calls.is_empty();
+        }
+        let bases = get_affected_bases(variant);
+        let deletes_every_copy = |other: &Variant| {
+            let is_deletion = other.reference.len() > 1 || get_symbolic_type(&other.alternate) == Some("DEL");
+            is_deletion && get_affected_bases(other).contains(bases) && {
+                let counts = self.count_person(person, other, &|line| line == other).0;
+                counts.homozygous_count + counts.hemizygous_count > 0
+            }
+        };
+        let has_genotype_at =
+            |position| self.count_person(person, &create_probe(position, false), &|_| false).0.has_genotypes();
+        (bases.start..=bases.end).all(has_genotype_at) && !self.list_variants().iter().any(deletes_every_copy)
+    }
+
+    /// Returns, for each base of `interval` that a file of `people` or a sites-only file covers or calls, whether it
+    /// has a witness.
+    pub fn list_base_witnesses(
+        &self,
+        people: &[u32],
+        interval: Interval,
+        is_structural: bool,
+    ) -> impl Iterator<Item = bool> {
+        (interval.start..=interval.end).filter_map(move |position| {
+            let (probe, types) = (create_probe(position, is_structural), [is_structural]);
+            let files = || self.list_covering_files(probe.span(), &types);
+            let has_witness = files().any(|file| file.people.is_empty())
+                || people.iter().any(|&person| self.count_person(person, &probe, &|_| false).0.has_genotypes());
+            (has_witness || files().any(|file| file.has_person(people))).then_some(has_witness)
+        })
+    }
+}
