@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_evaluate::{
-    BlockBuilder, BlockOptions, Call, ContigCoverage, Declarations, Detail, Evaluator, FileProfile, Genotype,
-    PersonNumber, RowKey, Strata,
+    BlockBuilder, BlockOptions, Call, CallSpans, ContigCoverage, Declarations, Detail, Evaluator, FileProfile,
+    Genotype, PersonNumber, RowKey, Strata,
 };
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
@@ -115,7 +115,8 @@ fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -
         Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => selection.interval,
     };
     let strata = &Strata::from_file(FileProfile::COHORT, sample_count);
-    let mut builder = BlockBuilder::new(strata, interval, Vec::new(), &[BlockOptions::undivided(Detail::Calls)]);
+    let mut builder =
+        BlockBuilder::new(strata, interval, &CallSpans::default(), &[BlockOptions::undivided(Detail::Calls)]);
     for position in interval.start.max(1)..=interval.end.min(CONTIG_LENGTH) {
         let carriers = get_carriers(position);
         if carriers != 0 {
