@@ -8,6 +8,8 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [answer-cost](answer-cost.md): The cost of answers with many datasets, long lists and exports
 - [baseline](baseline.md): The baseline
 - [benchmark-design](benchmark-design.md): The generator, the oracle and the peer
+- [calls-at-a-base](calls-at-a-base.md): Calls at a base, and witnesses
+- [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
 - [cluster-time](cluster-time.md): One node's clock and settings
 - [commit-cost](commit-cost.md): The cost of a commit
@@ -20,6 +22,8 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [distance](distance.md): Distance
 - [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
 - [evaluator](evaluator.md): One block and one evaluator
+- [evidence-type](evidence-type.md): One evidence type and one verdict function
+- [evidence-version](evidence-version.md): Old versions stop at the boundary
 - [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
 - [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
 - [floods](floods.md): Floods: pacing heavy users
@@ -27,6 +31,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [fuzzing](fuzzing.md): Fuzzing the parsers
 - [graceful-reload](graceful-reload.md): Permits after a site's graceful reload
 - [grants](grants.md): Grants, leases and the quarantine
+- [haplotype-comparison](haplotype-comparison.md): Comparing haplotypes
 - [hedging](hedging.md): Hedged reads
 - [history-checker](history-checker.md): The history checker
 - [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses
@@ -37,7 +42,9 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-format](ledger-format.md): The encoding of the ledger
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
+- [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [overload](overload.md): Recovering from an overload
+- [parallel-ci](parallel-ci.md): CI in parallel
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target
 - [placement](placement.md): Which reader gets a task
 - [planning](planning.md): Planning: byte ranges at the worker, ownership by normalized position
@@ -65,6 +72,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [site-server](site-server.md): The site server
 - [summary-format](summary-format.md): The summary format
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
+- [tuning-switches](tuning-switches.md): Which `--tuning` switches stay
 - [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12
 - [verify-2-two-clocks](verify-2-two-clocks.md): One wrong clock set the time of two restarted coordinators
 - [verify-3-incomplete-with-a-healthy-path](verify-3-incomplete-with-a-healthy-path.md): Healthy sites were incomplete in a history run on busy cores
@@ -80,3 +88,4 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [worker-cache](worker-cache.md): The worker's cache
 - [worker-failover](worker-failover.md): Moving tasks away from a dead, paused or slow worker
 - [worker-merge](worker-merge.md): What a worker merges
+- [write-ahead-log](write-ahead-log.md): A write-ahead log in front of Raft

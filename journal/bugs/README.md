@@ -159,6 +159,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-short-symbolic-calls](found-short-symbolic-calls.md): Symbolic calls of under 50 bases, and of unknown types, were related to nothing
 - [found-short-withdrawal-row](found-short-withdrawal-row.md): A short row or another title lost a withdrawal
 - [found-site-absent-beside-invalid-entry](found-site-absent-beside-invalid-entry.md): A site was absent for a list with an invalid entry
+- [found-stale-clock-sample](found-stale-clock-sample.md): Two clocks that were wrong one after the other moved the cluster's time
 - [found-structural-end-in-lists](found-structural-end-in-lists.md): A list lost the END of a symbolic allele
 - [found-summary-group](found-summary-group.md): A summary had its file's mode and the steward's group
 - [found-summary-state-without-links](found-summary-state-without-links.md): `summarize` could not update a summary without links

@@ -1,0 +1,78 @@
+# A write-ahead log in front of Raft
+
+## Problem
+
+A query that ends at once still needs two rounds through the Raft leader (the barrier and the commit) and an append to a segment.
+That costs 4.6 ms of CPU at 400 queries/s and 0.72 ms at 4,000, every voter syncs every batch, and an election stops every coordinator.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Larger batches in today's path | A round costs about 4 ms of CPU, so 1 ms a query at 400/s needs a wait of 30 ms. Elections still stop all queries. |
+| Segments that are valid without Raft, with fences and seals | One write, but the length of a segment is then unknown to the ledger. Repair, rewrites, extra copies, the quota, listings and the index all depend on it. |
+| An owner for each idempotency key | Forwards two thirds of the queries, and waits for an election when the owner dies. |
+| A short log before today's path, as the witnesses of CURP | Chosen. A small result is written twice, but segments, indexes, releases, erasures and the formats of 0.3 do not change. |
+
+## Protocol
+
+**Epoch.** The manifest has at most one epoch: a random ID, its *holders* (the live voters, each with its process incarnation), and
+the write quorum size W, a majority of all voters. A read quorum is `holders - W + 1`. Raft commands open, fence and close it.
+A holder is *intact* while the listed incarnation runs. Only an intact holder accepts records, and it keeps them in memory and in a
+file, so its "I lack this record" is true whatever its disk does. Without an open epoch, every query takes today's path.
+
+**Barrier.** After a submission arrives, its coordinator asks a majority of the voters (of its applied membership) for the index of
+their newest log entry, committed or not, other than a clock update or a change of the manifest. Only a voter that has caught up since
+its start replies. If this node has applied all those indexes, the barrier is passed. Otherwise, or if this node is not ready or its
+ledger time lags, it passes the Raft barrier. The request also lists the idempotency keys, and a voter that knows one causes a
+survey and a Raft barrier, so that a repeated submission does not run again. That is only an optimization.
+
+**Append.** A record is a finished query with a small result, or an audit record. A finished query is appended only after its barrier.
+The writer picks W holders, itself first, and sends each the batch with the epoch, the set of those holders and a sequence number.
+A holder refuses the batch if it is not intact, knows of a fence, or has a checkpoint above the sequence number. It refuses a record
+whose key is locked, is in its manifest, or belongs to another of its records. A record is acknowledged once all W have synced it.
+After a failure the writer tries another set. After a refusal the query takes today's path.
+
+**Checkpoint.** Twice a second, a writer commits its acknowledged records through today's path, in which the first ID wins, and then
+raises its sequence number in the manifest. A holder drops a record when its own manifest has that number, and then deletes the file.
+
+**Survey.** It asks all holders for the records with an ID, a key or an owner, or for all. It ends when a read quorum of intact holders
+has replied, or all holders that are members and not declared lost have; a restarted one replies from its files. The surveyor
+commits what it finds, and passes a Raft barrier. If another epoch has been opened by then, it starts again.
+A 404, a listing and an audit page follow a survey. So does every Raft commit of a new query with a key.
+
+**Keys.** A survey for a key locks it at each holder that replies, in memory, until the manifest has the key or the epoch ends.
+A record is a *candidate* unless each of its sets has a holder that is intact and lacks it, or has another record with the key.
+A writer that gives up a set removes it from its own copy. With no candidate the surveyor proposes its own query, with one it proposes
+that, and with several it waits for more replies. If all have replied, which needs a lost disk, each keeps its ID and the key gives 410.
+Such a proposal names the epoch, and Raft rejects it once a later one has been opened.
+
+**Closing.** The leader fences an epoch when a holder has restarted or is no voter, or a live voter is no holder. So does a holder with a
+record that no checkpoint has removed for 5 s. The leader then surveys all records, which makes each holder that replies refuse further
+batches, commits them, closes the epoch and opens the next. A restarted node is not ready, and a member is not removed, until the epoch
+with its former incarnation is closed.
+
+## Invariants
+
+1. An acknowledged record is in the manifest or synced at W holders. It leaves a holder only after that holder has applied its commit.
+2. A survey finds every record that was acknowledged before it began and is not in the manifest. An intact read quorum meets every
+   write quorum. If all reply, fewer than W have lost their disks.
+3. After the survey of a closing, no record can be acknowledged that it did not find: each write quorum has a holder that replied.
+   A holder that lost its disk during an append cannot hide it, because that holder is not intact, and the others are fenced.
+4. Of the queries with one key, at most one is acknowledged or committed. Two write quorums share a holder, which takes only the first.
+   A proposal follows a lock at a read quorum, so no other record can become acknowledged in that epoch, and it cannot commit in a later one.
+5. Every record was planned on a catalog that passed a barrier after its request arrived. So committing an unacknowledged one is
+   as harmless as a commit after a timeout is today.
+6. The barrier sees each acknowledged change. The first such entry that this node has not applied was committed under this node's
+   membership or the next one, whose quorums intersect, and the restart rule has restored it to a voter that lost it.
+7. A holder whose replica was reloaded from an older state accepts nothing until it has applied as much as before.
+
+No step compares clocks. Timeouts only select holders, start a closing or fall back to Raft.
+
+## What it does not change
+
+Running and waiting queries, their endings, cancellations, takeovers, releases and erasures stay in Raft, as do large results. A release
+reads its query first, which commits it. The quota lags by one checkpoint, so a user near it takes today's path. An erasure is pending
+while a log file has a record of the site.
+
+Writes continue during an election, but for at most the 3 s after which a node without a leader stops being ready.
