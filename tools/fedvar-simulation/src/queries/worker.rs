@@ -115,8 +115,8 @@ fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -
         Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => selection.interval,
     };
     let strata = &Strata::from_file(FileProfile::COHORT, sample_count);
-    let mut builder =
-        BlockBuilder::new(strata, interval, &CallSpans::default(), &[BlockOptions::undivided(Detail::Calls)]);
+    let spans = CallSpans::default();
+    let mut builder = BlockBuilder::new(strata, interval, &spans, &[BlockOptions::undivided(Detail::Calls)]);
     for position in interval.start.max(1)..=interval.end.min(CONTIG_LENGTH) {
         let carriers = get_carriers(position);
         if carriers != 0 {
