@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::query::{GeneFeature, GroupResult, QueryRequest, RelatedVariant, UnconsultedDataset, Verdict};
+use crate::query::{GeneFeature, GroupResult, QueryRequest, RelatedVariant, SiteDetail, UnconsultedDataset, Verdict};
 
 impl Verdict {
     pub fn name(self) -> &'static str {
@@ -64,6 +64,11 @@ impl QueryRequest {
         self.variants.is_none() || self.combine.is_some()
     }
 
+    /// Returns false if the document has numbers of datasets in place of their IDs.
+    pub fn names_datasets(&self) -> bool {
+        self.site_detail.unwrap_or_default() == SiteDetail::All
+    }
+
     /// Returns the single target of an echoed request, or the name of its list.
     pub fn get_target_name(&self) -> &str {
         let list_name = if self.variants.is_some() { "variants" } else { "regions" };
@@ -80,6 +85,7 @@ impl QueryRequest {
             ("group_by", format_field(&self.group_by)),
             ("combine", format_field(&self.combine)),
             ("sites", format_field(&self.sites)),
+            ("exclude_sites", format_field(&self.exclude_sites)),
             ("datasets", format_field(&self.datasets)),
         ];
         fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()

@@ -51,6 +51,18 @@ pub enum Combine {
     All,
 }
 
+/// Which sites and datasets a document names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteDetail {
+    #[default]
+    All,
+    /// `sites` has only the sites with a hit, and each `X_datasets` becomes `X_dataset_count`.
+    Hits,
+    /// As `hits`, and `sites` is empty.
+    None,
+}
+
 /// A query. It has exactly one of `variant`, `region`, `regions`, `gene`, `variants` and `target`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -83,6 +95,12 @@ pub struct QueryRequest {
     /// Consults only the datasets of these sites.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sites: Option<Vec<String>>,
+    /// Does not consult the datasets of these sites.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exclude_sites: Option<Vec<String>>,
+    /// The default is `all`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_detail: Option<SiteDetail>,
     /// Reports these sites as incomplete without reading them, so that the parts of a long list count the same sites.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub skipped_sites: Option<Vec<String>>,
@@ -160,8 +178,15 @@ pub struct QueryDocument {
     pub result: Option<QueryResult>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<QueryFailure>,
+    /// The consulted sites that `site_detail` selects.
     pub sites: Vec<SiteResult>,
+    /// The number of consulted sites, unless `site_detail` is `all`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_count: Option<u32>,
     pub incomplete_sites: Vec<String>,
+    /// Why each of `incomplete_sites` is incomplete.
+    #[serde(default)]
+    pub incomplete_reasons: BTreeMap<String, String>,
     /// False if the workers answered from memory alone.
     #[serde(default)]
     pub has_read_site: bool,
@@ -205,7 +230,7 @@ pub struct RelatedVariant {
 #[serde(rename_all = "snake_case")]
 pub enum UnconsultedReason {
     OtherAssembly,
-    /// Left out by the query's `sites` or `datasets`.
+    /// Left out by the query's `sites`, `exclude_sites` or `datasets`.
     NotSelected,
     /// Limited to groups that the user is not in.
     AccessDenied,
@@ -287,26 +312,39 @@ pub struct QueryResult {
     /// People whom a file covers in some part of the target, and its carriers.
     pub sample_count: u64,
     /// Datasets with evidence in records without genotypes, which adds nothing to any count.
-    pub uncounted_datasets: Vec<String>,
+    ///
+    /// Unless `site_detail` is `all`, each `X_datasets` is omitted, and `X_dataset_count` has its length.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncounted_datasets: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncounted_dataset_count: Option<u32>,
     /// Consulted datasets that cover no part of the target.
-    pub uncovered_datasets: Vec<String>,
-    /// Only in an entry of a long list whose `uncovered_datasets` names just the first of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncovered_datasets: Option<Vec<String>>,
+    /// Also in an entry of a long list whose `uncovered_datasets` names just the first of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uncovered_dataset_count: Option<u32>,
     /// Consulted datasets that cover only a part of the target. They are in `sample_count`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partly_covered_datasets: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partly_covered_dataset_count: Option<u32>,
     /// In an entry of `variants`: only those that the list as a whole does not name.
-    pub unconsulted_datasets: Vec<UnconsultedDataset>,
-    /// Only in an entry of a long list whose `unconsulted_datasets` names just the first of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconsulted_datasets: Option<Vec<UnconsultedDataset>>,
+    /// Also in an entry of a long list whose `unconsulted_datasets` names just the first of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unconsulted_dataset_count: Option<u32>,
     /// Consulted datasets whose indexes were not checked against every record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_datasets: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unverified_dataset_count: Option<u32>,
     /// Datasets of another assembly that were consulted through a chain file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lifted_datasets: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lifted_dataset_count: Option<u32>,
     /// The counts for each combination of values of the `group_by` columns. They add up to the totals.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<GroupResult>>,

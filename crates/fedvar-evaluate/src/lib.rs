@@ -24,6 +24,7 @@ mod operation;
 mod row_batch;
 mod row_table;
 pub mod sample_set;
+mod shortcuts;
 mod strata;
 mod summed_rows;
 mod track;
@@ -51,6 +52,7 @@ pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
 pub use row_batch::{RowBatch, RowCursor};
 pub use row_table::{ROW_TABLE_LENGTH, RowTable};
 pub use sample_set::{PersonNumber, SampleSet};
+pub use shortcuts::{TotalsKey, Unsupported};
 pub use strata::{FileProfile, Group, Strata, StrataBuilder, StrataGaps};
 pub use summed_rows::SummedRows;
 

@@ -167,9 +167,11 @@ pub struct EvaluationOptions {
 }
 
 impl EvaluationOptions {
-    /// Returns whether stored totals, which include every variant, apply.
-    pub fn keeps_every_variant(&self) -> bool {
-        self.filter.is_none() && self.excluded_variants.is_empty() && self.min_end == 0
+    /// Returns whether no option is a condition on variants. [`Self::select_totals`] tells whether totals apply.
+    #[inline]
+    pub(crate) fn keeps_every_variant(&self) -> bool {
+        let Self { filter, excluded_variants, min_end, pass_only: _, returns_carriers: _, is_existence_test: _ } = self;
+        filter.is_none() && excluded_variants.is_empty() && *min_end == 0
     }
 
     #[inline]

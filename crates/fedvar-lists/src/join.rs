@@ -33,7 +33,9 @@ pub fn order_records(keys: impl IntoIterator<Item = RecordKey>) -> Vec<usize> {
 pub fn join_documents(parts: &[Value]) -> Result<Value, JoinError> {
     let id = parts.iter().map(|part| get_text(&part["id"])).join(",");
     let is_list = |part: &Value| part["query"]["variants"].is_array() && part["query"]["combine"].is_null();
-    let has_answers = !parts.is_empty() && parts.iter().all(|part| is_list(part) && part["result"].is_object());
+    // With a `site_detail` other than `all`, a result lacks the IDs by which its datasets are joined.
+    let names_datasets = |part: &Value| part["result"].is_object() && part["site_count"].is_null();
+    let has_answers = !parts.is_empty() && parts.iter().all(|part| is_list(part) && names_datasets(part));
     if !has_answers || !parts.iter().map(list_question_fields).all_equal() {
         return Err(JoinError(id));
     }
@@ -66,6 +68,8 @@ pub fn join_documents(parts: &[Value]) -> Result<Value, JoinError> {
     remove_field(&mut whole["query"], "skipped_sites");
     whole["state"] = if incomplete_sites.is_empty() { "complete" } else { "partial" }.into();
     whole["incomplete_sites"] = incomplete_sites.into();
+    let failures = sites.iter().filter(|site| site["state"] == "incomplete");
+    whole["incomplete_reasons"] = failures.map(|site| (get_text(&site["id"]), site["reason"].clone())).collect();
     whole["has_read_site"] = parts.iter().any(|part| part["has_read_site"] == true).into();
     whole["duration_ms"] = parts.iter().map(|part| get_count(&part["duration_ms"])).sum::<u64>().into();
     (whole["id"], whole["sites"], whole["result"]) = (id.into(), sites.into(), result);

@@ -47,11 +47,14 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
         ("variants", &request.variants),
         ("regions", &request.regions),
         ("sites", &request.sites),
+        ("exclude_sites", &request.exclude_sites),
         ("skipped_sites", &request.skipped_sites),
         ("datasets", &request.datasets),
     ] {
         match list.as_ref().map(Vec::len) {
-            Some(0) => return Err(QueryError::malformed(format!("{field} is an empty list"))),
+            Some(0) if field != "exclude_sites" => {
+                return Err(QueryError::malformed(format!("{field} is an empty list")));
+            }
             Some(length) if length > MAX_LIST_LENGTH => {
                 return Err(QueryError::too_large(format!(
                     "{field} has {length} entries, and the limit is {MAX_LIST_LENGTH}"

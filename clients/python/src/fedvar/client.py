@@ -38,6 +38,8 @@ class QueryOptions(TypedDict, total=False):
     gene: str
     feature: Literal["gene", "exon", "cds"]
     sites: Sequence[str]
+    exclude_sites: Sequence[str]
+    site_detail: Literal["all", "hits", "none"]
     datasets: Sequence[str]
     pass_only: bool
     filter: dict[str, Any]
@@ -162,8 +164,10 @@ class Client:
         while True:
             if on_progress:
                 finished_count = sum(site["state"] != "running" for site in document["sites"])
+                site_count = document.get("site_count", len(document["sites"]))
+                finished_count = finished_count if document["state"] == "running" else site_count
                 interim = Answer(document["interim"]) if "interim" in document else None
-                on_progress(Progress(document["id"], finished_count, len(document["sites"]), interim))
+                on_progress(Progress(document["id"], finished_count, site_count, interim))
             if document["state"] != "running":
                 break
             path = f"{build_query_path(document['id'])}?wait={PROGRESS_WAIT_S if on_progress else WAIT_S}"
@@ -182,6 +186,9 @@ def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
     part_length = MAX_GROUPED_LIST_LENGTH if request.get("group_by") else MAX_LIST_LENGTH
     # The coordinator refuses an entry that is no string, such as the NaN of an empty cell.
     ranges = split_list([len(str(variant)) for variant in variants], part_length, MAX_PART_SIZE)
+    if len(ranges) > 1:
+        # The parts are joined by the IDs of their sites and datasets.
+        request = {name: value for name, value in request.items() if name != "site_detail"}
     return [request | {"variants": variants[start:end]} for start, end in ranges]
 
 

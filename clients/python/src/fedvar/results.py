@@ -24,7 +24,18 @@ Value = TypeVar("Value")
 
 PAGE_ROW_COUNT = 20_000
 # The request's fields that change what the answer for a target means.
-SCOPE_FIELDS = ("assembly", "feature", "pass_only", "filter", "people", "group_by", "combine", "sites", "datasets")
+SCOPE_FIELDS = (
+    "assembly",
+    "feature",
+    "pass_only",
+    "filter",
+    "people",
+    "group_by",
+    "combine",
+    "sites",
+    "exclude_sites",
+    "datasets",
+)
 
 
 def build_query_path(query_id: str) -> str:
@@ -81,6 +92,25 @@ class Field(Generic[Value]):
         return cast(Value, self if answer is None else answer._fields.get(self._name, self._create_default()))
 
 
+class DatasetList(Field[Value]):
+    """An `X_datasets` field. It raises if `site_detail` has omitted the IDs, because an empty list would be wrong."""
+
+    def __get__(self, answer: Answer | None, owner: type) -> Value:
+        count_name = self._name.removesuffix("s") + "_count"
+        if answer is not None and self._name not in answer._fields and answer._fields.get(count_name):
+            raise AttributeError(f'{self._name} needs site_detail="all"; this answer has {count_name}')
+        return super().__get__(answer, owner)
+
+
+class DatasetCount(Field[int]):
+    """An `X_dataset_count` field, which follows from the IDs if the answer has those."""
+
+    def __get__(self, answer: Answer | None, owner: type) -> int:
+        if answer is None or self._name in answer._fields:
+            return super().__get__(answer, owner)
+        return len(answer._fields.get(self._name.removesuffix("_count") + "s", []))
+
+
 class Answer:
     """The answer for one target. A count is `None` if it is unknown or the query's kind omits it.
 
@@ -107,12 +137,18 @@ class Answer:
     overlapping_variant_count = Field[int | None]()
     variant_count = Field[int | None]()
     sample_count = Field[int | None]()
-    uncounted_datasets = Field[list[str]](list)
-    uncovered_datasets = Field[list[str]](list)
-    partly_covered_datasets = Field[list[str]](list)
-    unconsulted_datasets = Field[list[dict[str, str]]](list)
-    unverified_datasets = Field[list[str]](list)
-    lifted_datasets = Field[list[str]](list)
+    uncounted_datasets = DatasetList[list[str]](list)
+    uncounted_dataset_count = DatasetCount()
+    uncovered_datasets = DatasetList[list[str]](list)
+    uncovered_dataset_count = DatasetCount()
+    partly_covered_datasets = DatasetList[list[str]](list)
+    partly_covered_dataset_count = DatasetCount()
+    unconsulted_datasets = DatasetList[list[dict[str, str]]](list)
+    unconsulted_dataset_count = DatasetCount()
+    unverified_datasets = DatasetList[list[str]](list)
+    unverified_dataset_count = DatasetCount()
+    lifted_datasets = DatasetList[list[str]](list)
+    lifted_dataset_count = DatasetCount()
     # The remaining fields belong to an entry of a variant list.
     input = Field[str | None]()
     variant = Field[str | None]()
@@ -157,6 +193,7 @@ class Result(Answer):
         self.query: dict[str, Any] = document["query"]
         self.sites: list[dict[str, Any]] = document["sites"]
         self.incomplete_sites: list[str] = document["incomplete_sites"]
+        self.incomplete_reasons: dict[str, str] = document.get("incomplete_reasons", {})
         self.duration_ms: int | None = document.get("duration_ms")
         self.slowest_sites: list[dict[str, Any]] = document.get("slowest_sites", [])
 

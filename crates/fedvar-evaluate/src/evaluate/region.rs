@@ -48,9 +48,9 @@ impl Evaluator<'_> {
         Ok(())
     }
 
-    /// Adds stored totals, which apply without groups if [`crate::EvaluationOptions::keeps_every_variant`].
+    /// Adds stored totals, which [`Self::select_shared_totals`] has selected.
     pub fn add_totals(&self, totals: &Totals, answer: &mut RegionAnswer) {
-        assert!(self.groups.is_none() && self.options.keeps_every_variant(), "the totals are those of everybody");
+        assert!(self.select_shared_totals().is_ok(), "the totals are those of everybody");
         let group = &mut answer.groups[0];
         group.carriers.insert_all(&totals.carriers);
         group.allele_count = group.allele_count.saturating_add(totals.allele_count);
@@ -177,7 +177,7 @@ impl Evaluator<'_> {
         has_all_carriers: bool,
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
-        let uses_totals = self.groups.is_none() && self.options.keeps_every_variant();
+        let uses_totals = self.select_shared_totals().is_ok();
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
         for block in blocks {
             let is_whole =

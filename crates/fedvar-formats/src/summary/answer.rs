@@ -78,12 +78,11 @@ impl<'a> LoadedPlan<'a> {
         }
         if !self.plan.has_totals() {
             let mut answer = evaluator.evaluate(operation, &blocks)?;
-            if let (Operation::Rows(selection), TaskAnswer::Region(answer), None) =
-                (operation, &mut answer, evaluator.groups)
+            if let (Operation::Rows(selection), TaskAnswer::Region(answer), Ok(totals)) =
+                (operation, &mut answer, evaluator.select_shared_totals())
                 && let [PageSource { contig, file: None }] = self.sources
             {
-                answer.saturated_intervals =
-                    contig.list_saturated_intervals(selection.interval, evaluator.options.pass_only);
+                answer.saturated_intervals = contig.list_saturated_intervals(selection.interval, totals.pass_only);
             }
             return Ok(Some(answer));
         }

@@ -22,7 +22,7 @@ impl Precision {
         if evaluator.strata.is_refined {
             return Self { detail: Detail::Calls, uses_totals: false };
         }
-        let uses_totals = has_totals && evaluator.options.keeps_every_variant();
+        let uses_totals = has_totals && evaluator.options.select_totals().is_ok();
         Self { detail: evaluator.predict_detail(operation), uses_totals }
     }
 

@@ -10,6 +10,7 @@ use crate::merge::VariantAnswer;
 pub(super) struct ListDatasets<'a> {
     all: Vec<&'a DatasetAnswer>,
     unverified_ids: Vec<String>,
+    unverified_count: u32,
     ids_by_lift_index: BTreeMap<usize, Vec<&'a str>>,
     /// The most datasets that one field of one entry names.
     max_name_count: usize,
@@ -20,21 +21,22 @@ impl<'a> ListDatasets<'a> {
         let all: Vec<_> = sites.iter().flat_map(|site| &site.datasets).collect();
         let unverified = all.iter().filter(|dataset| dataset.is_unverified).take(max_name_count);
         let unverified_ids = unverified.map(|dataset| dataset.id.to_string()).collect();
+        let unverified_count = all.iter().filter(|dataset| dataset.is_unverified).count() as u32;
         let mut ids_by_lift_index = BTreeMap::<_, Vec<_>>::new();
         for dataset in &all {
             if let Some(lift_index) = dataset.lift_index {
                 ids_by_lift_index.entry(lift_index).or_default().push(dataset.id.as_str());
             }
         }
-        Self { all, unverified_ids, ids_by_lift_index, max_name_count }
+        Self { all, unverified_ids, unverified_count, ids_by_lift_index, max_name_count }
     }
 
     pub fn render_coverage(&self, variant: &VariantAnswer) -> QueryResult {
         let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| self.all[index as usize].id.to_string()).collect();
         let mut result = QueryResult {
             sample_count: variant.sample_count,
-            uncounted_datasets: list_ids(&variant.uncounted_datasets),
-            uncovered_datasets: list_ids(&variant.uncovered_datasets),
+            uncounted_datasets: Some(list_ids(&variant.uncounted_datasets)),
+            uncovered_datasets: Some(list_ids(&variant.uncovered_datasets)),
             uncovered_dataset_count: Some(variant.uncovered_dataset_count)
                 .filter(|&count| count as usize > variant.uncovered_datasets.len()),
             unverified_datasets: self.unverified_ids.clone(),
@@ -44,8 +46,26 @@ impl<'a> ListDatasets<'a> {
         result
     }
 
+    /// As [`Self::render_coverage`], with numbers in place of IDs.
+    pub fn count_coverage(&self, variant: &VariantAnswer) -> QueryResult {
+        let (mut lifted_count, mut unconsulted_count) = (0, 0);
+        for (lift_index, ids) in &self.ids_by_lift_index {
+            let has_failed = variant.lift_failures.iter().any(|(index, _)| index == lift_index);
+            *(if has_failed { &mut unconsulted_count } else { &mut lifted_count }) += ids.len() as u32;
+        }
+        QueryResult {
+            sample_count: variant.sample_count,
+            uncounted_dataset_count: Some(variant.uncounted_dataset_count),
+            uncovered_dataset_count: Some(variant.uncovered_dataset_count),
+            unconsulted_dataset_count: Some(unconsulted_count),
+            unverified_dataset_count: Some(self.unverified_count).filter(|&count| count > 0),
+            lifted_dataset_count: Some(lifted_count).filter(|&count| count > 0),
+            ..QueryResult::default()
+        }
+    }
+
     fn add_lifted_datasets(&self, result: &mut QueryResult, variant: &VariantAnswer) {
-        let mut unconsulted_count = 0;
+        let (mut unconsulted_count, unconsulted_datasets) = (0, result.unconsulted_datasets.insert(Vec::new()));
         for (lift_index, ids) in &self.ids_by_lift_index {
             let owned_ids = ids.iter().map(|&id| id.to_owned());
             let Some((_, cause)) = variant.lift_failures.iter().find(|(index, _)| index == lift_index) else {
@@ -53,13 +73,13 @@ impl<'a> ListDatasets<'a> {
                 continue;
             };
             unconsulted_count += ids.len();
-            for id in owned_ids.take(self.max_name_count - result.unconsulted_datasets.len()) {
+            for id in owned_ids.take(self.max_name_count - unconsulted_datasets.len()) {
                 let (reason, detail) = (UnconsultedReason::OtherAssembly, Some(cause.clone()));
-                result.unconsulted_datasets.push(UnconsultedDataset { id, reason, detail });
+                unconsulted_datasets.push(UnconsultedDataset { id, reason, detail });
             }
         }
         result.unconsulted_dataset_count =
-            (unconsulted_count > result.unconsulted_datasets.len()).then_some(unconsulted_count as u32);
+            (unconsulted_count > unconsulted_datasets.len()).then_some(unconsulted_count as u32);
     }
 }
 
@@ -81,7 +101,7 @@ mod tests {
             let result = ListDatasets::new(&sites, max_name_count).render_coverage(&variant);
             assert_eq!(result.lifted_datasets, ["0", "1", "2"][..max_name_count]);
             assert_eq!(
-                (result.unconsulted_datasets.len(), result.unconsulted_dataset_count),
+                (result.unconsulted_datasets.unwrap().len(), result.unconsulted_dataset_count),
                 (max_name_count, expected_count)
             );
         }

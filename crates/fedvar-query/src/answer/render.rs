@@ -1,8 +1,10 @@
 //! Builds the public document from a stored one, or from the progress of a running query.
 
+use std::collections::BTreeMap;
+
 use fedvar_api::query::{
     DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage,
-    RelatedVariant, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+    RelatedVariant, SiteDetail, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
 };
 use fedvar_evaluate::{Coverage, Decision, Evidence, HitCounts, Reason, Reasons};
 use fedvar_protocol::Name;
@@ -24,7 +26,9 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
         result: None,
         error: None,
         sites: Vec::new(),
+        site_count: None,
         incomplete_sites: Vec::new(),
+        incomplete_reasons: BTreeMap::new(),
         has_read_site: false,
         interim: None,
         duration_ms: stored.timing.as_ref().map(|timing| timing.duration_ms),
@@ -38,10 +42,16 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             document.incomplete_sites = incomplete_sites.map(|site| site.id.to_string()).collect();
             document.state =
                 if document.incomplete_sites.is_empty() { QueryState::Complete } else { QueryState::Partial };
-            document.sites = answer.sites.iter().map(|site| render_site(site, renderer.has_counts)).collect();
+            let failures = answer.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
+            document.incomplete_reasons = failures.collect();
+            let has_hit =
+                |site: &SiteAnswer| site.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present));
+            let shown_sites = answer.sites.iter().filter(|site| is_site_shown(renderer.request, || has_hit(site)));
+            document.sites = shown_sites.clone().map(|site| render_site(site, renderer.has_counts)).collect();
+            document.site_count = (!renderer.request.names_datasets()).then_some(answer.sites.len() as u32);
             if !renderer.request.has_single_verdict() {
                 for (result, site) in
-                    document.sites.iter_mut().zip(&answer.sites).filter(|(_, site)| site.datasets.len() > 1)
+                    document.sites.iter_mut().zip(shown_sites).filter(|(_, site)| site.datasets.len() > 1)
                 {
                     result.dataset_sample_counts =
                         site.datasets.iter().map(|dataset| dataset.sample_count.into()).collect();
@@ -63,11 +73,23 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
     document
 }
 
+fn is_site_shown(request: &QueryRequest, has_hit: impl FnOnce() -> bool) -> bool {
+    match request.site_detail.unwrap_or_default() {
+        SiteDetail::All => true,
+        SiteDetail::Hits => has_hit(),
+        SiteDetail::None => false,
+    }
+}
+
 pub(crate) async fn render_running_document(id: String, progress: &Progress) -> QueryDocument {
     let (plan, snapshot) = (&progress.plan, progress.take_snapshot().await);
     let site_answers = list_sites(plan);
-    let mut result =
-        render_coverage(&site_answers, &plan.unconsulted_datasets.reasons, &plan.unconsulted_datasets.details);
+    let mut result = render_coverage(
+        &plan.echo,
+        &site_answers,
+        &plan.unconsulted_datasets.reasons,
+        &plan.unconsulted_datasets.details,
+    );
     let render_running_site = |(site, status): (&SiteAnswer, SiteStatus)| SiteResult {
         state: match status.failure {
             Some(_) => SiteState::Incomplete,
@@ -92,8 +114,10 @@ pub(crate) async fn render_running_document(id: String, progress: &Progress) -> 
         query: plan.echo.clone(),
         result: Some(result),
         error: None,
-        incomplete_sites: incomplete_sites.map(|site| site.id.clone()).collect(),
-        sites,
+        incomplete_sites: incomplete_sites.clone().map(|site| site.id.clone()).collect(),
+        incomplete_reasons: incomplete_sites.filter_map(|site| Some((site.id.clone(), site.reason.clone()?))).collect(),
+        site_count: (!plan.echo.names_datasets()).then_some(sites.len() as u32),
+        sites: sites.into_iter().filter(|site| is_site_shown(&plan.echo, || site.exists == Some(true))).collect(),
         has_read_site: false,
         interim: Some(render_interim(&plan.echo, &snapshot.answer)),
         duration_ms: None,
@@ -147,28 +171,50 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
 }
 
 fn render_coverage(
+    request: &QueryRequest,
     sites: &[SiteAnswer],
     unconsulted_datasets: &[(Name, UnconsultedReason)],
     details: &[Option<String>],
 ) -> QueryResult {
-    let list_ids = |is_selected: fn(&DatasetAnswer) -> bool| {
-        let datasets = sites.iter().flat_map(|site| &site.datasets).filter(|dataset| is_selected(dataset));
-        datasets.map(|dataset| dataset.id.to_string()).collect()
+    let select_datasets = |is_selected: fn(&DatasetAnswer) -> bool| {
+        sites.iter().flat_map(|site| &site.datasets).filter(move |dataset| is_selected(dataset))
     };
+    let [uncounted, uncovered, partly_covered, lifted, unverified] = [
+        select_datasets(|dataset| dataset.hits.is_some_and(|hits| hits.counts.has_uncounted_evidence)),
+        select_datasets(|dataset| dataset.coverage == Coverage::None),
+        select_datasets(|dataset| dataset.coverage == Coverage::Part),
+        select_datasets(|dataset| dataset.lift_index.is_some()),
+        select_datasets(|dataset| dataset.is_unverified),
+    ];
     let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
+    let sample_count = complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum();
+    if !request.names_datasets() {
+        let omit_zero = |count: usize| (count > 0).then_some(count as u32);
+        return QueryResult {
+            sample_count,
+            uncounted_dataset_count: Some(uncounted.count() as u32),
+            uncovered_dataset_count: Some(uncovered.count() as u32),
+            partly_covered_dataset_count: omit_zero(partly_covered.count()),
+            lifted_dataset_count: omit_zero(lifted.count()),
+            unverified_dataset_count: omit_zero(unverified.count()),
+            unconsulted_dataset_count: Some(unconsulted_datasets.len() as u32),
+            ..QueryResult::default()
+        };
+    }
     let render_unconsulted = |(index, (id, reason)): (usize, &(Name, _))| UnconsultedDataset {
         id: id.to_string(),
         reason: *reason,
         detail: details.get(index).cloned().flatten(),
     };
+    let format_id = |dataset: &DatasetAnswer| dataset.id.to_string();
     QueryResult {
-        sample_count: complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum(),
-        uncounted_datasets: list_ids(|dataset| dataset.hits.is_some_and(|hits| hits.counts.has_uncounted_evidence)),
-        uncovered_datasets: list_ids(|dataset| dataset.coverage == Coverage::None),
-        partly_covered_datasets: list_ids(|dataset| dataset.coverage == Coverage::Part),
-        lifted_datasets: list_ids(|dataset| dataset.lift_index.is_some()),
-        unverified_datasets: list_ids(|dataset| dataset.is_unverified),
-        unconsulted_datasets: unconsulted_datasets.iter().enumerate().map(render_unconsulted).collect(),
+        sample_count,
+        uncounted_datasets: Some(uncounted.map(format_id).collect()),
+        uncovered_datasets: Some(uncovered.map(format_id).collect()),
+        partly_covered_datasets: partly_covered.map(format_id).collect(),
+        lifted_datasets: lifted.map(format_id).collect(),
+        unverified_datasets: unverified.map(format_id).collect(),
+        unconsulted_datasets: Some(unconsulted_datasets.iter().enumerate().map(render_unconsulted).collect()),
         ..QueryResult::default()
     }
 }
@@ -200,7 +246,8 @@ impl<'a> Renderer<'a> {
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
-        let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
+        let mut result =
+            render_coverage(self.request, &answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
         let counts = sum_hits(answer.sites.iter().flat_map(|site| &site.datasets));
         self.set_decision(&mut result, answer.decision);
         (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);
@@ -266,7 +313,10 @@ impl<'a> Renderer<'a> {
     }
 
     fn render_list_entry(&self, variant: &VariantAnswer, variant_text: &str, datasets: &ListDatasets) -> QueryResult {
-        let mut result = datasets.render_coverage(variant);
+        let mut result = match self.request.names_datasets() {
+            true => datasets.render_coverage(variant),
+            false => datasets.count_coverage(variant),
+        };
         self.add_variant_fields(&mut result, variant, variant_text);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {

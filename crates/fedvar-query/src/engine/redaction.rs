@@ -5,12 +5,13 @@ use fedvar_protocol::catalog::Role;
 
 /// Removes the quoted values from the `reason` of each site that a user with `role` does not manage.
 pub(super) fn redact_reasons(mut document: QueryDocument, role: &Role) -> QueryDocument {
-    for site in &mut document.sites {
+    let site_reasons = document.sites.iter_mut().filter_map(|site| Some((&site.id, site.reason.as_mut()?)));
+    for (site_id, reason) in site_reasons.chain(&mut document.incomplete_reasons) {
         let is_manager = match role {
-            Role::Steward { site: id } => *id == site.id,
+            Role::Steward { site: id } => id == site_id,
             role => *role == Role::Admin,
         };
-        if let Some(reason) = site.reason.as_mut().filter(|_| !is_manager) {
+        if !is_manager {
             *reason = redact_quoted_values(reason);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryKind, QueryRequest};
-use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer};
+use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer, TotalsKey};
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
 use fedvar_reference::Reference;
@@ -31,12 +31,13 @@ pub(crate) fn build_load_request(load: &LoadRequest, catalog: &Catalog) -> Optio
         interval.end = interval.end.min(contig.base_count);
     }
     let datasets = load.dataset_ids.iter().filter_map(|id| catalog.datasets.get(id));
+    let TotalsKey { pass_only } = key.totals;
     let request = QueryRequest {
         kind: QueryKind::Records,
         assembly: key.assembly.to_string(),
         region: Some(format!("{}:{}-{}", key.contig, interval.start, interval.end)),
         datasets: Some(datasets.clone().map(|dataset| dataset.id.to_string()).collect()),
-        pass_only: key.pass_only,
+        pass_only,
         ..QueryRequest::default()
     };
     let groups = datasets.flat_map(|dataset| &dataset.groups).cloned().sorted().dedup().collect();

@@ -10,7 +10,7 @@ mod view;
 
 use std::sync::Arc;
 
-use fedvar_evaluate::MergedBlock;
+use fedvar_evaluate::{MergedBlock, TotalsKey};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::Name;
@@ -30,7 +30,7 @@ pub(crate) struct BlockKey {
     assembly: Name,
     contig: ContigKey,
     block_index: u64,
-    pass_only: bool,
+    totals: TotalsKey,
 }
 
 impl BlockKey {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{PartSums, RegionCounts, RowSelection, count_region, may_have_composite_at_edge};
+use fedvar_evaluate::{PartSums, RegionCounts, RowSelection, Unsupported, count_region, may_have_composite_at_edge};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{BLOCK_SHIFT, BlockKey, HotBlock, HotBlocks};
 use crate::merge::{Merger, VariantTotals};
-use crate::plan::{Plan, PlannedDataset};
+use crate::plan::{Plan, PlannedDataset, select_hot_totals};
 
 /// A longer region neither uses hot blocks nor makes any block hot.
 const MAX_BLOCK_COUNT: u64 = 12;
@@ -42,22 +42,22 @@ pub(crate) struct HotView<'a> {
     blocks: Vec<UsableBlock>,
 }
 
-/// Returns the interval of the plan's only locus, if its answer follows from unfiltered counts of everybody.
-fn find_interval(plan: &Plan) -> Option<Interval> {
-    let ([locus], echo) = (&plan.target.loci[..], &plan.echo) else { return None };
-    let needs_people = echo.people.is_some() || echo.group_by.is_some() || echo.combine.is_some();
-    if needs_people || plan.matcher.is_some() || echo.dataset_limit.is_some() || locus.other_reading.is_some() {
-        return None;
+/// Returns the interval of the plan's only locus.
+fn find_interval(plan: &Plan) -> Result<Interval, Unsupported> {
+    let [locus] = &plan.target.loci[..] else { return Err(Unsupported) };
+    if plan.matcher.is_some() || locus.other_reading.is_some() {
+        return Err(Unsupported);
     }
     match &locus.variant {
-        Some(variant) => Some(locus.interval.enclose(variant.span())),
+        Some(variant) => Ok(locus.interval.enclose(variant.span())),
+        None if locus.interval.base_count() > 1 => Ok(locus.interval),
         // The verdict for a single position depends on the calls of each variant there.
-        None => (locus.interval.base_count() > 1).then_some(locus.interval),
+        None => Err(Unsupported),
     }
 }
 
 /// Returns whether the coordinator may hold the rows of `planned`.
-fn may_hold(plan: &Plan, planned: &PlannedDataset) -> bool {
+fn can_cache_rows(plan: &Plan, planned: &PlannedDataset) -> bool {
     let site = &plan.sites[planned.site_index].site;
     !planned.tasks.is_empty()
         && planned.lift_index.is_none()
@@ -72,7 +72,8 @@ impl HotBlocks {
     /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
     /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
     pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
-        let interval = find_interval(plan).filter(|interval| self.is_enabled() && interval.start > 0)?;
+        let totals = select_hot_totals(&plan.echo).ok()?;
+        let interval = find_interval(plan).ok().filter(|interval| self.is_enabled() && interval.start > 0)?;
         let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
         if last_index - first_index >= MAX_BLOCK_COUNT {
             return None;
@@ -81,7 +82,7 @@ impl HotBlocks {
             assembly: plan.echo.assembly.as_str().into(),
             contig: plan.target.contigs[plan.target.loci[0].contig_index as usize].key.clone(),
             block_index,
-            pass_only: plan.echo.pass_only,
+            totals,
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
@@ -112,17 +113,17 @@ impl HotBlocks {
             let (age_ms, mut next_index) = ((now - block.load_time).as_millis() as u64, 0);
             for planned in &plan.datasets {
                 let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site, &mut next_index);
-                needs_load |= source.is_none() && may_hold(plan, planned);
+                needs_load |= source.is_none() && can_cache_rows(plan, planned);
                 let part = source.and_then(|source| source.part).filter(|part| age_ms < part.lifetime_ms.into());
                 data_ages_ms.push(part.map_or(0, |part| part.data_age_ms + age_ms));
                 part_indexes.push(part.map(|part| part.index as usize));
             }
         }
-        if may_load && needs_load && plan.datasets.iter().any(|planned| may_hold(plan, planned)) {
+        if may_load && needs_load && plan.datasets.iter().any(|planned| can_cache_rows(plan, planned)) {
             // The block keeps the datasets that users of other groups have asked for.
             let sources = block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
             let datasets =
-                plan.datasets.iter().filter(|planned| may_hold(plan, planned)).map(|planned| &*planned.dataset);
+                plan.datasets.iter().filter(|planned| can_cache_rows(plan, planned)).map(|planned| &*planned.dataset);
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
         }
         let block = block.filter(|block| block.interval.contains(needed_interval))?;

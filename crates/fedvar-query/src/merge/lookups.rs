@@ -42,6 +42,8 @@ pub(crate) struct VariantAnswer {
     pub groups: Vec<GroupAnswer>,
     /// It exceeds the length of `uncovered_datasets` if that was truncated.
     pub uncovered_dataset_count: u32,
+    /// As `uncovered_dataset_count`. Both are 0 in format 1.
+    pub uncounted_dataset_count: u32,
     /// The index of each lift that does not map the variant, and the cause.
     pub lift_failures: Vec<(usize, String)>,
 }
@@ -59,6 +61,7 @@ struct VariantBuilder {
     sample_count: u64,
     max_name_count: usize,
     uncounted_datasets: Vec<u32>,
+    uncounted_dataset_count: u32,
     totals: TotalsBuilder,
     /// The matching variants of an ALT that is not spelled out, without `baseline`.
     rows: BTreeMap<Variant, TotalsBuilder>,
@@ -79,7 +82,8 @@ pub(crate) fn compute_max_name_count(entry_count: usize) -> usize {
 /// Returns one answer for each locus.
 pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let plan = merger.plan;
-    let max_name_count = compute_max_name_count(plan.echo.variants.as_ref().map_or(plan.target.loci.len(), Vec::len));
+    let entry_count = plan.echo.variants.as_ref().map_or(plan.target.loci.len(), Vec::len);
+    let max_name_count = if plan.echo.names_datasets() { compute_max_name_count(entry_count) } else { 0 };
     let evidence = Evidence { reasons: merger.list_query_reasons(), ..Evidence::default() };
     let create_builder = |_| VariantBuilder { max_name_count, evidence: evidence.clone(), ..VariantBuilder::default() };
     let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
@@ -163,6 +167,7 @@ impl VariantBuilder {
         let is_structural = result.is_listed && merger.plan.target.loci[locus_index].is_structural();
         self.evidence.merge(&result.to_evidence(is_structural));
         let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
+        self.uncounted_dataset_count += u32::from(is_uncounted);
         if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
             self.uncounted_datasets.push(dataset_index as u32);
         }
@@ -264,6 +269,7 @@ impl VariantBuilder {
             sample_count: self.sample_count,
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
             uncounted_datasets: self.uncounted_datasets,
+            uncounted_dataset_count: self.uncounted_dataset_count,
             rows,
             related_variants,
             groups,

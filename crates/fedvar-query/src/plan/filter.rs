@@ -3,7 +3,7 @@
 //! A frequency is known only once every site has answered. A query with `max_carrier_frequency` therefore has a
 //! frequency plan, which lists the target's variants for all people. Its own tasks then leave out the common ones.
 
-use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_api::query::QueryRequest;
 use fedvar_genome::filter::{ReciprocalOverlap, VariantFilter};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -52,17 +52,6 @@ fn bound_by_regions(matcher: &mut VariantFilter, target: &Target) {
     let max_position = extent.end + u64::from(matcher.has_pattern());
     matcher.positions = *matcher.positions.start()..=max_position.min(*matcher.positions.end());
     matcher.region_start = extent.start;
-}
-
-/// Returns the request of the frequency plan of `echo`, and the highest frequency that is not common.
-pub(super) fn build_frequency_request(echo: &QueryRequest) -> Option<(QueryRequest, f64)> {
-    let max_frequency = echo.filter.as_ref()?.max_carrier_frequency?;
-    let (kind, assembly) = (QueryKind::Records, echo.assembly.clone());
-    let (pass_only, timeout_s, skipped_sites) = (echo.pass_only, echo.timeout_s, echo.skipped_sites.clone());
-    Some((
-        QueryRequest { kind, assembly, pass_only, timeout_s, skipped_sites, ..QueryRequest::default() },
-        max_frequency,
-    ))
 }
 
 impl Plan {

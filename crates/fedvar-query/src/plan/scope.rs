@@ -24,6 +24,7 @@ struct ScopeKey {
     assembly: Name,
     groups: Vec<Name>,
     sites: Option<BTreeSet<Name>>,
+    excluded_sites: BTreeSet<Name>,
     datasets: Option<BTreeSet<Name>>,
     /// The columns of `people`, which a dataset must have.
     required_columns: Vec<String>,
@@ -140,6 +141,10 @@ impl ScopeKey {
             assembly: find_assembly(catalog, &request.assembly)?.id.clone(),
             groups: principal.groups.clone(),
             sites: resolve_ids("sites", "unknown_site", &request.sites, |id| catalog.sites.contains_key(id))?,
+            excluded_sites: resolve_ids("exclude_sites", "unknown_site", &request.exclude_sites, |id| {
+                catalog.sites.contains_key(id)
+            })?
+            .unwrap_or_default(),
             datasets: resolve_ids("datasets", "unknown_dataset", &request.datasets, |id| {
                 catalog.datasets.contains_key(id)
             })?,
@@ -210,7 +215,8 @@ impl ScopeKey {
 
     fn check_dataset(&self, dataset: &Dataset) -> Result<(), Exclusion> {
         let is_selected = |ids: &Option<BTreeSet<Name>>, id| ids.as_ref().is_none_or(|ids| ids.contains::<Name>(id));
-        if !is_selected(&self.sites, &dataset.site) || !is_selected(&self.datasets, &dataset.id) {
+        let is_site_selected = is_selected(&self.sites, &dataset.site) && !self.excluded_sites.contains(&dataset.site);
+        if !is_site_selected || !is_selected(&self.datasets, &dataset.id) {
             return Err((UnconsultedReason::NotSelected, None));
         }
         if !self.has_access(dataset) {

@@ -185,7 +185,7 @@ impl Plan {
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test: self.get_dataset_kind(self.tasks[task_index].dataset_index as usize)
                 == QueryKind::Exists,
-            ..EvaluationOptions::default()
+            min_end: 0,
         }
     }
 }

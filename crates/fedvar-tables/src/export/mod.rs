@@ -1,5 +1,6 @@
 //! Exports of a complete or partial answer. Every format states the verdict, the scope and the coverage.
 
+mod columns;
 mod json;
 mod parquet;
 mod table;
@@ -13,7 +14,7 @@ use fedvar_api::query::{GeneFeature, GroupResult, Matching, QueryDocument, Query
 
 use itertools::Itertools;
 
-use table::{NamedCell, list_answers, list_row_cells};
+use table::{AnswerTable, NamedCell, list_answers, list_row_cells, list_row_columns};
 
 /// Encodes an answer in pieces, so that a record list of any length needs bounded memory.
 pub trait Exporter: Send {
@@ -40,7 +41,12 @@ struct TableExporter(Box<dyn TableWriter>);
 
 impl Exporter for TableExporter {
     fn encode_rows(&mut self, rows: &[Row]) -> io::Result<Vec<u8>> {
-        rows.iter().try_for_each(|row| self.0.write_row(&list_row_cells(row)))?;
+        let mut cells = Vec::new();
+        for row in rows {
+            cells.clear();
+            cells.extend(list_row_cells(row));
+            self.0.write_row(&cells)?;
+        }
         self.0.take_bytes()
     }
 
@@ -58,16 +64,15 @@ pub fn needs_pages(format: ExportFormat, query: &QueryRequest) -> bool {
 pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Result<Box<dyn Exporter>> {
     let result = document.result.as_ref().ok_or_else(|| io::Error::other("the query has no result"))?;
     let (query, metadata) = (&document.query, list_metadata(&document, result));
-    let (answers, empty_row) = (list_answers(query, result), Row::default());
-    let columns =
-        answers.first().map_or_else(|| list_row_cells(&empty_row).into(), |answer| answer.list_rows(query).remove(0));
+    let (answers, table) = (list_answers(query, result), AnswerTable::new(query));
+    let columns = if answers.is_empty() { list_row_columns() } else { table.list_columns() };
     let mut writer: Box<dyn TableWriter> = match format {
         ExportFormat::Json => return Ok(Box::new(json::JsonExporter::new(document)?)),
         ExportFormat::Vcf => return Ok(Box::new(vcf::VcfExporter::new(query, result, &metadata)?)),
         ExportFormat::Tsv => Box::new(tsv::TsvWriter::new(&columns, &metadata)?),
         ExportFormat::Parquet => Box::new(parquet::ParquetWriter::new(&columns, &metadata)?),
     };
-    answers.iter().flat_map(|answer| answer.list_rows(query)).try_for_each(|cells| writer.write_row(&cells))?;
+    answers.iter().try_for_each(|answer| table.visit_rows(answer, |cells| writer.write_row(cells)))?;
     Ok(Box::new(TableExporter(writer)))
 }
 
@@ -94,7 +99,8 @@ type Metadata = [(&'static str, String)];
 fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'static str, String)> {
     let is_partial = !document.incomplete_sites.is_empty();
     let query = &document.query;
-    let unconsulted: Vec<_> = result.unconsulted_datasets.iter().map(|dataset| dataset.id.as_str()).collect();
+    let unconsulted = result.unconsulted_datasets.as_deref().unwrap_or_default();
+    let format_count = |count: Option<u32>| count.filter(|&count| count > 0).iter().join("");
     let warning = "PARTIAL RESULT. The incomplete sites are not counted. A variant without a hit is not absent.";
     let entries = [
         ("state", if is_partial { "partial" } else { "complete" }.to_owned()),
@@ -121,13 +127,19 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         ),
         ("combined_groups", combined_groups.map(format_group).join("; ")),
         ("sample_count", result.sample_count.to_string()),
-        ("uncovered_datasets", result.uncovered_datasets.join(" ")),
+        ("uncovered_datasets", result.uncovered_datasets.iter().flatten().join(" ")),
         ("partly_covered_datasets", result.partly_covered_datasets.join(" ")),
-        ("uncounted_datasets", result.uncounted_datasets.join(" ")),
-        ("unconsulted_datasets", unconsulted.join(" ")),
-        ("unconsulted_reasons", result.unconsulted_datasets.iter().join(", ")),
+        ("uncounted_datasets", result.uncounted_datasets.iter().flatten().join(" ")),
+        ("unconsulted_datasets", unconsulted.iter().map(|dataset| &dataset.id).join(" ")),
+        ("unconsulted_reasons", unconsulted.iter().join(", ")),
         ("unverified_datasets", result.unverified_datasets.join(" ")),
         ("lifted_datasets", result.lifted_datasets.join(" ")),
+        ("uncovered_dataset_count", format_count(result.uncovered_dataset_count)),
+        ("partly_covered_dataset_count", format_count(result.partly_covered_dataset_count)),
+        ("uncounted_dataset_count", format_count(result.uncounted_dataset_count)),
+        ("unconsulted_dataset_count", format_count(result.unconsulted_dataset_count)),
+        ("unverified_dataset_count", format_count(result.unverified_dataset_count)),
+        ("lifted_dataset_count", format_count(result.lifted_dataset_count)),
     ];
     entries
         .into_iter()

@@ -12,7 +12,8 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use super::table::{Cell, NamedCell};
+use super::columns::Cell;
+use super::table::NamedCell;
 use super::{Metadata, TableWriter};
 
 /// The values of one column of the next row group.

@@ -4,7 +4,8 @@ use std::io::{self, Write};
 
 use itertools::Itertools;
 
-use super::table::{Cell, NamedCell};
+use super::columns::Cell;
+use super::table::NamedCell;
 use super::{Metadata, TableWriter, remove_controls};
 
 pub struct TsvWriter(Vec<u8>);

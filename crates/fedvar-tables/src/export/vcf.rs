@@ -105,7 +105,7 @@ impl<'a> Record<'a> {
             None,
             parse_normalized_end(answer.variant?),
         ];
-        let unconsulted_datasets = result.unconsulted_datasets.iter().filter(|_| is_list_entry);
+        let unconsulted_datasets = result.unconsulted_datasets.iter().flatten().filter(|_| is_list_entry);
         Some(Self {
             variant: split_normalized_variant(answer.variant?)?,
             verdict: answer.get_verdict(),

@@ -9,7 +9,7 @@ pub(crate) mod single_flight;
 use std::any::Any;
 use std::sync::Arc;
 
-use fedvar_evaluate::Detail;
+use fedvar_evaluate::{Detail, TotalsKey};
 use fedvar_protocol::task::WorkClass;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
@@ -51,7 +51,7 @@ pub(crate) enum CacheKey {
     },
     SliceTotals {
         offset: u64,
-        pass_only: bool,
+        totals: TotalsKey,
     },
     /// Identifies only a load, whose result the dataset keeps.
     RemainingStrata {

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use fedvar_evaluate::{EvaluationOptions, Evaluator, Group};
+use fedvar_evaluate::{EvaluationOptions, Evaluator, Group, TotalsKey, Unsupported};
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::TypeSet;
@@ -91,7 +91,7 @@ impl TaskContext {
         }
     }
 
-    /// Replaces all options but `pass_only` by a filter with the given conditions.
+    /// Replaces the conditions on variants by a filter with the given ones, and keeps the conditions on calls.
     pub fn replace_filter(
         self,
         variant_types: TypeSet,
@@ -109,14 +109,20 @@ impl TaskContext {
             alternate: None,
             overlap: None,
         };
-        let pass_only = self.options.pass_only;
-        let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
+        let options = EvaluationOptions {
+            pass_only: self.options.pass_only,
+            filter: Some(filter.into()),
+            excluded_variants: Vec::new(),
+            min_end: 0,
+            returns_carriers: false,
+            is_existence_test: false,
+        };
         Self { options: options.into(), right_margin: 0, ..self }
     }
 
-    /// Returns whether the task asks about every person and every variant, so that it can use shared totals.
-    pub fn is_unrestricted(&self) -> bool {
-        self.groups.is_none() && self.options.keeps_every_variant()
+    /// Selects the totals that tasks share, if this one asks about every person and every variant.
+    pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
+        self.create_evaluator().select_shared_totals()
     }
 
     /// Returns whether data that derives from the site's files may be kept.

@@ -267,7 +267,7 @@ impl Execution<'_> {
             check_allele_sizes(&answer.rows)?;
             Box::pin(add_related_composites(&context, selection, answer)).await?;
             // Also beside a hit, so that the rows do not become a hot block.
-            let is_unfiltered = self.groups.is_none() && context.options.keeps_every_variant();
+            let is_unfiltered = self.groups.is_none() && context.options.select_totals().is_ok();
             let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;
             if needs_junctions
                 && !answer.evidence.reasons.contains(Reason::RelatedVariants)

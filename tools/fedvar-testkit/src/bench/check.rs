@@ -227,7 +227,10 @@ fn check_verdict(oracle: &Oracle, result: &QueryResult, evidence: Evidence) -> R
     };
     check_field!((result.verdict, result.exists), expected);
     check_field!(result.verdict_reasons, reasons);
-    check_field!(result.uncounted_datasets.len(), 0);
+    check_field!(
+        result.uncounted_datasets.as_ref().map(Vec::len).or(result.uncounted_dataset_count.map(|count| count as usize)),
+        Some(0)
+    );
     Ok(())
 }
 

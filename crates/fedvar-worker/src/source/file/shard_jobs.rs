@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock, Weak};
 
-use fedvar_evaluate::{Block, BlockOptions, Detail};
+use fedvar_evaluate::{Block, BlockOptions, Detail, Unsupported};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, Selection, TaskError, WorkClass};
 use foldhash::HashMap;
@@ -155,12 +155,9 @@ fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellB
     let mut shared_answers = HashMap::default();
     for Waiter { context, operation, sender } in waiters.into_iter().filter(|waiter| !waiter.sender.is_closed()) {
         let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
-        let answer = match context.is_unrestricted() {
-            true => shared_answers
-                .entry((operation.clone(), context.options.pass_only))
-                .or_insert_with(compute_answer)
-                .clone(),
-            false => compute_answer(),
+        let answer = match context.select_shared_totals() {
+            Ok(totals) => shared_answers.entry((operation.clone(), totals)).or_insert_with(compute_answer).clone(),
+            Err(Unsupported) => compute_answer(),
         };
         let _ = sender.send(Ok(answer));
     }

@@ -90,7 +90,9 @@ pub(crate) async fn count_from_totals(
     shard: u64,
     selection: Selection,
 ) -> Result<Option<PartAnswer>, TaskError> {
-    let Some(totals) = ShardTotals::find(context, shard).filter(|_| context.is_unrestricted()) else { return Ok(None) };
+    let Some(totals) = ShardTotals::find(context, shard).filter(|_| context.select_shared_totals().is_ok()) else {
+        return Ok(None);
+    };
     let shards = context.get_contig().shards;
     let (slices, interval) = (create_slice_grid(shards), shards.get_interval(shard));
     let parts = slices.split_selection(slices.widen_selection(selection));

@@ -28,7 +28,8 @@ pub(super) fn look_up_in_keys(
     summary: &PagedSummary,
     lookups: &[Lookup],
 ) -> Vec<(usize, Option<LookupResult>)> {
-    let Some(contig) = summary.contigs.get(&context.get_contig().key) else {
+    let Some(contig) = summary.contigs.get(&context.get_contig().key).filter(|_| context.options.check_keys().is_ok())
+    else {
         return vec![(lookups.len(), None)];
     };
     let get_page = |page: &Page| {

@@ -166,9 +166,11 @@ fn answer_from_pages<'a>(
             // A scan that reads all its rows would evict the totals that other scans use.
             let is_row_scan = context.access.site.context.class == WorkClass::Scan && !precision.uses_totals();
             let is_cached = context.may_cache() && context.get_worker().tuning.caches_windows && !is_row_scan;
-            let is_plain_count = matches!(operation, Operation::Count(_)) && context.is_unrestricted();
-            if is_cached && is_plain_count && context.access.dataset.has_dataset_summary() {
-                plan.attach_slice_totals(|range| find_slice_totals(context, range));
+            if let (Operation::Count(_), Ok(totals)) = (operation, evaluator.select_shared_totals())
+                && is_cached
+                && context.access.dataset.has_dataset_summary()
+            {
+                plan.attach_slice_totals(|range| find_slice_totals(context, range, totals));
             }
             let reader = PageReader { access: &context.access, reads: &plan.reads, file_numbers: &file_numbers };
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;

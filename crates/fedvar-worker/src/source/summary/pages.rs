@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
-use fedvar_evaluate::SliceTotals;
+use fedvar_evaluate::{SliceTotals, TotalsKey};
 use fedvar_formats::summary::PageRead;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
@@ -76,10 +76,14 @@ pub(super) async fn load_pages(
 }
 
 /// Returns the totals of the Calls page at `range` of the dataset's summary, if an earlier query has cached that page.
-pub(super) fn find_slice_totals(context: &TaskContext, range: &Range<u64>) -> Option<Arc<SliceTotals>> {
+pub(super) fn find_slice_totals(
+    context: &TaskContext,
+    range: &Range<u64>,
+    totals: TotalsKey,
+) -> Option<Arc<SliceTotals>> {
     let (cache, dataset, offset) = (&context.get_worker().cache, &context.access.dataset, range.start);
     let page = cache.get_value::<Bytes>(dataset, CacheKey::SummaryPage { file_number: 0, offset })?;
-    let key = CacheKey::SliceTotals { offset, pass_only: context.options.pass_only };
+    let key = CacheKey::SliceTotals { offset, totals };
     cache.get_value(dataset, key).or_else(|| {
         let size = SliceTotals::compute_max_size(page.len(), context.people.strata.number_count());
         let totals = Arc::new(SliceTotals::default());

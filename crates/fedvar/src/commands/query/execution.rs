@@ -21,6 +21,8 @@ pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<Q
     let Some(variants) = request.variants.take_if(|_| request.combine.is_none() && ranges.len() > 1) else {
         return run_query(client, &request).await;
     };
+    // The parts are joined by the IDs of their sites and datasets.
+    request.site_detail = None;
     let (mut schedule, mut parts) = (PartSchedule::new(ranges.len()), BTreeMap::new());
     while let Some((index, skipped_sites)) = schedule.get_next_part() {
         request.variants = Some(variants[ranges[index].clone()].to_vec());
@@ -72,6 +74,9 @@ fn describe_interim(document: &QueryDocument) -> Option<String> {
         (Some(true), None) => "present".into(),
         _ => "no hit".into(),
     };
+    if !document.query.names_datasets() {
+        return Some(format!("So far: {finding}"));
+    }
     let complete_count = document.sites.iter().filter(|site| site.state == SiteState::Complete).count();
     Some(format!("So far, at {complete_count} of {} sites: {finding}", document.sites.len()))
 }

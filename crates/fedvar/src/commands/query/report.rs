@@ -22,7 +22,13 @@ pub fn format_document(document: &QueryDocument, include_sites: bool) -> String 
         }
     };
     let sites = document.sites.iter().filter(|site| include_sites || site.state == SiteState::Incomplete);
-    append_table(&["SITE", "ANSWER", "CARRIERS", "PEOPLE", "REASON"], sites.map(list_site_cells).collect());
+    let unlisted_failures = document.incomplete_reasons.iter().filter(|_| !document.query.names_datasets());
+    let failure_rows =
+        unlisted_failures.map(|(id, reason)| [id, "incomplete", "", "", reason].map(str::to_owned).into());
+    append_table(
+        &["SITE", "ANSWER", "CARRIERS", "PEOPLE", "REASON"],
+        sites.map(list_site_cells).chain(failure_rows).collect(),
+    );
     let Some(result) = &document.result else { return text };
     let groups = result.groups.iter().flatten().filter(|_| result.exists.is_some());
     append_table(&["GROUP", "CARRIERS", "PEOPLE", "FREQUENCY", "ALLELES"], groups.map(list_group_cells).collect());
@@ -89,7 +95,8 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
         lines.push(("Failed", format!("{} ({})", error.message, error.code)));
     }
     if let Some(result) = &document.result {
-        let (site_count, incomplete_count) = (document.sites.len(), document.incomplete_sites.len());
+        let site_count = document.site_count.unwrap_or(document.sites.len() as u32);
+        let incomplete_count = document.incomplete_sites.len();
         if query.has_single_verdict() {
             lines.push(("Answer", result.verdict.name().into()));
             lines.extend(result.verdict_reasons.iter().map(|reason| ("Reason", reason.to_string())));
@@ -112,17 +119,23 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
 }
 
 fn list_dataset_notes(result: &QueryResult) -> Vec<SummaryLine> {
-    let lists = [
-        ("Not covered by", &result.uncovered_datasets),
-        ("Partly covered by", &result.partly_covered_datasets),
-        ("Uncounted hit in", &result.uncounted_datasets),
-        ("Index not verified in", &result.unverified_datasets),
-        ("Lifted for", &result.lifted_datasets),
+    let lists: [(_, &[String], _); 6] = [
+        ("Not covered by", result.uncovered_datasets.as_deref().unwrap_or_default(), result.uncovered_dataset_count),
+        ("Partly covered by", &result.partly_covered_datasets, result.partly_covered_dataset_count),
+        ("Uncounted hit in", result.uncounted_datasets.as_deref().unwrap_or_default(), result.uncounted_dataset_count),
+        ("Index not verified in", &result.unverified_datasets, result.unverified_dataset_count),
+        ("Lifted for", &result.lifted_datasets, result.lifted_dataset_count),
+        ("Not consulted", &[], result.unconsulted_dataset_count.filter(|_| result.unconsulted_datasets.is_none())),
     ];
-    let mut lines: Vec<_> =
-        lists.iter().filter(|(_, ids)| !ids.is_empty()).map(|(name, ids)| (*name, ids.join(" "))).collect();
+    let format_list = |(name, ids, count): (_, &[String], _)| match (ids, count) {
+        ([], None | Some(0)) => None,
+        ([], Some(1)) => Some((name, "1 dataset".to_owned())),
+        ([], Some(count)) => Some((name, format!("{count} datasets"))),
+        (ids, _) => Some((name, ids.join(" "))),
+    };
+    let mut lines: Vec<_> = lists.into_iter().filter_map(format_list).collect();
     let mut ids_by_reason = BTreeMap::<_, Vec<_>>::new();
-    for dataset in &result.unconsulted_datasets {
+    for dataset in result.unconsulted_datasets.iter().flatten() {
         ids_by_reason.entry(dataset.format_reason()).or_default().push(dataset.id.as_str());
     }
     lines.extend(ids_by_reason.iter().map(|(reason, ids)| ("Not consulted", format!("{} ({reason})", ids.join(" ")))));

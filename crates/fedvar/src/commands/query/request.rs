@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_api::filter::RowFilter;
-use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest};
+use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest, SiteDetail};
 use fedvar_client::Client;
 use fedvar_lists::{ColumnRoles, ListParser};
 use serde_json::{Map, Value};
@@ -39,6 +39,13 @@ pub struct RequestArguments {
     /// Consults only these sites, separated by commas.
     #[arg(long, value_delimiter = ',')]
     sites: Option<Vec<String>>,
+    /// Does not consult these sites, such as your own, separated by commas.
+    #[arg(long, value_delimiter = ',', value_name = "SITES")]
+    exclude_sites: Option<Vec<String>>,
+    /// The sites that the answer lists. With hits or none, it has numbers of datasets in place of their IDs
+    /// [default: all].
+    #[arg(long, value_name = "all|hits|none", value_parser = parse_api_name::<SiteDetail>)]
+    site_detail: Option<SiteDetail>,
     /// Consults only these datasets, separated by commas.
     #[arg(long, value_delimiter = ',')]
     datasets: Option<Vec<String>>,
@@ -97,6 +104,8 @@ impl RequestArguments {
             regions: regions.map(|list| list.entries),
             feature: self.feature,
             sites: self.sites,
+            exclude_sites: self.exclude_sites,
+            site_detail: self.site_detail,
             datasets: self.datasets,
             pass_only: self.pass_only,
             filter,

@@ -1,0 +1,56 @@
+//! Which precomputed data answers a query exactly.
+//!
+//! Each function destructures the options without `..`, so a new option does not compile until it is decided here.
+//! An option that changes a count must give [`Unsupported`], or become a part of [`TotalsKey`].
+
+use crate::evaluate::Evaluator;
+use crate::operation::EvaluationOptions;
+
+/// A source has no exact answer for the query's options, so a source with more detail must answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unsupported;
+
+/// All options on which precomputed totals depend. A cache of totals has it in its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TotalsKey {
+    pub pass_only: bool,
+}
+
+impl EvaluationOptions {
+    /// Selects the sums over all variants of an interval: those of a page index, of a block or of a shard, the
+    /// dosages of each person, the saturated intervals, and the rows of a hot block.
+    pub fn select_totals(&self) -> Result<TotalsKey, Unsupported> {
+        // The last two apply only to lookups, which use no totals.
+        let Self { pass_only, filter, excluded_variants, min_end, returns_carriers: _, is_existence_test: _ } = self;
+        if filter.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
+            return Err(Unsupported);
+        }
+        Ok(TotalsKey { pass_only: *pass_only })
+    }
+
+    /// Checks that [`crate::KeyBits`] describe the calls that the query counts.
+    pub fn check_keys(&self) -> Result<(), Unsupported> {
+        // The bits exist for both values of `pass_only`, and a key has its whole variant for the conditions on it.
+        // Keys answer a count only if nobody is listed, so there are no carriers to return.
+        let Self {
+            pass_only: _,
+            filter: _,
+            excluded_variants: _,
+            min_end: _,
+            returns_carriers: _,
+            is_existence_test: _,
+        } = self;
+        Ok(())
+    }
+}
+
+impl Evaluator<'_> {
+    /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
+    pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
+        let Self { contig: _, sequence: _, strata: _, coverage: _, groups, options } = self;
+        match groups {
+            Some(_) => Err(Unsupported),
+            None => options.select_totals(),
+        }
+    }
+}
