@@ -31,7 +31,6 @@ def test_haplotype_with_another_alignment(federation, alleles, variant):
     assert federation.get_result(variant=variant)["verdict_reasons"] == ["related_variants"]
 
 
-@pytest.mark.known_bug("absent-34", "a region lacks an indel that is written inside it and left-aligns before it")
 def test_indel_in_a_repeat_across_the_start_of_a_region(federation):
     reference_url = write_reference(federation.directory / "reference.fa", "chr1", "ACG" * 330 + "T" * 20 + "ACG" * 330)
     federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})

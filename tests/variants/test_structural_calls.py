@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from support.federation import format_snv
-from support.known_bugs import check_promise
 from support.many_mates import write_many_mates
 from support.paths import FIXTURE_DIRECTORY
 from support.sources import check_verdicts, register_source, write_sources
@@ -172,7 +171,7 @@ def test_dataset_with_too_many_mates_keeps_their_ranges(federation):
     sources = write_sources(federation, [write_many_mates(federation), name])
     types_by_region = {
         "chr2:500-600": ["BND", "SV"],
-        "chr2:750000-750100": ["BND", "SV", "DEL"],
+        "chr2:750000-750100": ["SV", "DEL"],
         "chr2:900000-900100": [],
         "chrY:56999000-57000000": ["BND", "SV"],
     }
@@ -246,13 +245,14 @@ def test_shifted_record_with_another_id_is_not_the_mate(federation):
     check_verdicts(federation, names, expected, filter={"variant_types": ["BND"]})
 
 
-def test_joint_pair_with_homology_has_no_unpaired_mate(federation):
+def test_joint_pair_with_homology_is_possible_at_its_stated_mate(federation):
     """Manta writes each POS at the left end of the homology, and each mate at its right end."""
     records = [
         "chr1 1000 a A A]chr2:5003] . PASS MATEID=b;HOMLEN=3 GT 0/0 0/1",
         "chr2 5000 b A A]chr1:1003] . PASS MATEID=a;HOMLEN=3 GT 0/0 0/1",
     ]
-    expected = {"chr2:4900-5100": "present", "chr2:5003:A:<BND>": "inconclusive", "chr2:5001-5100": "absent"}
+    expected = {"chr2:4900-5100": "present", "chr2:5003:A:<BND>": "inconclusive", "chr2:5004-5100": "absent"}
+    expected["chr2:5001-5100"] = "inconclusive"
     names = [federation.write_vcf("cohort", "A B", records)]
     check_verdicts(federation, names, expected, filter={"variant_types": ["BND"]})
 
@@ -322,9 +322,6 @@ def test_frequency_of_a_spelled_repeat_allele(federation):
     assert result["carrier_frequency"] is None
 
 
-@pytest.mark.known_bug(
-    "count-31", "over 256 mates of a withdrawn person, among other breakends, make a region inconclusive"
-)
 def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
     records = []
     for position in range(1000, 4000, 10):
@@ -334,4 +331,4 @@ def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
     federation.write_table("samples.tsv", "sample withdrawn", "B yes")
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
-    check_promise(result["verdict"] == "absent", result)
+    assert result["verdict"] == "absent"

@@ -4,9 +4,6 @@ import pytest
 from support.federation import format_snv
 
 
-@pytest.mark.known_bug(
-    "absent-68", "a region can be absent inside a tandem duplication that is written as an insertion"
-)
 @pytest.mark.parametrize(
     "request_fields",
     [{"region": "chr1:6000-6200"}, {"region": "chr1:30000-30200", "filter": {"variant_types": ["DUP"]}}],

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_genome::assembly::find_other_assembly;
-use fedvar_genome::breakend_link::remove_paired_links;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::genotype_sample::GenotypeSample;
+use fedvar_genome::interval_link::remove_paired_links;
 use fedvar_genome::record_statistics::{classify_file, sample_genotypes};
 use fedvar_genome::survey::{
     ContigDetails, ContigSurvey, MAX_SAMPLED_POSITION_COUNT, MIN_COMPARED_COUNT, PositionSample, ReferenceComparison,
@@ -75,9 +75,9 @@ impl SurveyedContig {
     }
 }
 
-/// Keeps only the links of `contigs`, which are all of one file, whose mates have no record.
+/// Applies [`remove_paired_links`] to `contigs`, which are all of one file.
 pub fn keep_unpaired_links(contigs: &mut [SurveyedContig], sample_count: usize) {
-    let links = contigs.iter_mut().map(|contig| (ContigKey::new(&contig.name), &mut contig.survey.breakend_links));
+    let links = contigs.iter_mut().map(|contig| (ContigKey::new(&contig.name), &mut contig.survey.interval_links));
     remove_paired_links(&mut Vec::from_iter(links), sample_count);
 }
 

@@ -3,6 +3,7 @@
 use fedvar_evidence::{Evidence, HitCounts, Reason, Reasons, Witnesses};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::Relation;
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +159,8 @@ pub struct RegionAnswer {
     pub saturated_intervals: Vec<Interval>,
     /// At some base, everybody who covers it is missing. Complete only without a hit.
     pub has_missing_base: bool,
+    /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
+    pub possible_intervals: Vec<(PossibleInterval, u32)>,
 }
 
 impl RegionAnswer {
@@ -179,6 +182,7 @@ impl RegionAnswer {
         self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
         self.rows.append(&other.rows);
         self.cluster_tile_indexes.extend(other.cluster_tile_indexes);
+        self.possible_intervals.extend(other.possible_intervals);
         self.saturated_intervals.extend(other.saturated_intervals);
         self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);

@@ -4,6 +4,7 @@
 use compact_str::CompactString;
 use fedvar_genome::ambiguity::select_affected_bases;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::possible_interval::{POSSIBLE_ROW_PREFIX, PossibleInterval, PossibleKey};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
@@ -98,6 +99,23 @@ impl<'a> RowKey<'a> {
         let class = VariantClass::from_alleles(self.reference, self.alternate, self.attributes);
         matches!(class, ShortDeletion | LongDeletion | SymbolicDeletion)
             && select_affected_bases(self.span, self.reference, self.alternate).contains(bases)
+    }
+
+    /// Returns whether the row is no variant, but a [`PossibleInterval`].
+    #[inline(always)]
+    pub fn is_possible(&self) -> bool {
+        self.alternate.starts_with(POSSIBLE_ROW_PREFIX)
+    }
+
+    #[inline]
+    pub fn parse_possible(&self) -> Option<PossibleKey> {
+        PossibleKey::parse(self.span, self.alternate)
+    }
+
+    /// Returns the possible interval that the row spans, unless `pass_only` leaves its record out.
+    pub(crate) fn get_possible_interval(&self, pass_only: bool) -> Option<PossibleInterval> {
+        let key = self.parse_possible()?;
+        (key.origin.is_none() && (key.is_passing || !pass_only)).then_some(key.possible)
     }
 
     /// Returns a key that is ordered as [`Variant`] is.

@@ -60,6 +60,14 @@ impl LookupResults {
         &mut self.0
     }
 
+    /// Returns the result of the lookup at `index`. Each result then has its own run.
+    pub(crate) fn isolate_result(&mut self, index: usize) -> &mut LookupResult {
+        if self.0.len() < self.count_results() {
+            self.0 = std::mem::take(self).into_vec().into_iter().map(|result| (1, result)).collect();
+        }
+        &mut self.0[index].1
+    }
+
     /// Returns one result for each lookup.
     pub fn into_vec(self) -> Vec<LookupResult> {
         self.0.into_iter().flat_map(|(length, result)| std::iter::repeat_n(result, length as usize)).collect()

@@ -13,6 +13,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_varint, write_varint};
@@ -44,6 +45,16 @@ struct Part {
     site_index: u32,
     baseline: Baseline,
     saturated_intervals: Vec<Interval>,
+    possible_intervals: Vec<(PossibleInterval, u32)>,
+}
+
+impl Part {
+    fn find_possible_intervals(&self, interval: Interval) -> impl Iterator<Item = &PossibleInterval> {
+        self.possible_intervals
+            .iter()
+            .map(|(possible, _)| possible)
+            .filter(move |possible| possible.interval.overlaps(interval))
+    }
 }
 
 /// The totals of some rows in one part.
@@ -171,8 +182,12 @@ impl MergedBlock {
     /// Fails with [`EvaluateError::MissingBlock`] if a baseline lacks the position of a row.
     pub fn new(interval: Interval, part_rows: Vec<PartRows>) -> Result<Self, EvaluateError> {
         let (mut parts, mut batches) = (Vec::new(), Vec::new());
-        for PartRows { site_index, answer: RegionAnswer { rows, baseline, saturated_intervals, .. } } in part_rows {
-            parts.push(Part { site_index, baseline, saturated_intervals });
+        for PartRows {
+            site_index,
+            answer: RegionAnswer { rows, baseline, saturated_intervals, possible_intervals, .. },
+        } in part_rows
+        {
+            parts.push(Part { site_index, baseline, saturated_intervals, possible_intervals });
             batches.push(rows);
         }
         let (rows, totals, long_row_indexes, evidence_row_indexes, entries, checkpoints) = Default::default();
@@ -376,6 +391,11 @@ impl MergedBlock {
         {
             return None;
         }
+        let interval = matcher.get_interval();
+        let mut possible_intervals = self.parts.iter().flat_map(|part| part.find_possible_intervals(interval));
+        if possible_intervals.any(|possible| matcher.relates_possible(possible)) {
+            return None;
+        }
         let mut results = Vec::with_capacity(self.parts.len());
         let is_snv = types == VariantClass::Snv.into() && self.interval.contains(key.span);
         for (part, unlisted_count) in self.parts.iter().zip(&self.unlisted_counts) {
@@ -446,6 +466,11 @@ pub fn count_region<'a>(
     }
     // Without a hit, the verdict depends on whether anybody has a call on a row of `evidence_row_indexes`.
     if counts.variant_count == 0 && parts.clone().any(|(.., sums)| sums.needs_calls) {
+        return None;
+    }
+    let mut possible_intervals =
+        parts.clone().flat_map(|(block, index, _)| block.parts[index].find_possible_intervals(interval));
+    if counts.variant_count == 0 && possible_intervals.next().is_some() {
         return None;
     }
     for (block, part_index, _) in parts.clone().take_while(|_| counts.variant_count == 0) {

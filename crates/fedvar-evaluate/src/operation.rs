@@ -6,6 +6,7 @@ use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -160,6 +161,8 @@ pub struct EvaluationOptions {
     pub excluded_variants: Vec<Variant>,
     /// Variants whose certain interval ends before this position are left out.
     pub min_end: u64,
+    /// A region returns [`crate::RegionAnswer::possible_intervals`], also beside a hit, in place of their reason.
+    pub lists_possible_intervals: bool,
     /// A lookup returns who its carriers are.
     pub returns_carriers: bool,
     /// Only the verdict of a lookup is used, and the people who are covered.
@@ -170,7 +173,15 @@ impl EvaluationOptions {
     /// Returns whether no option is a condition on variants. [`Self::select_totals`] tells whether totals apply.
     #[inline]
     pub(crate) fn keeps_every_variant(&self) -> bool {
-        let Self { filter, excluded_variants, min_end, pass_only: _, returns_carriers: _, is_existence_test: _ } = self;
+        let Self {
+            filter,
+            excluded_variants,
+            min_end,
+            pass_only: _,
+            lists_possible_intervals: _,
+            returns_carriers: _,
+            is_existence_test: _,
+        } = self;
         filter.is_none() && excluded_variants.is_empty() && *min_end == 0
     }
 
@@ -185,20 +196,21 @@ impl EvaluationOptions {
             && self.excluded_variants.binary_search(&variant).is_err()
     }
 
-    /// Returns whether `key` on `contig` fails the filter, and may be another spelling of a variant that passes.
-    pub(crate) fn may_keep_variant(&self, contig: &ContigKey, key: &RowKey<'_>) -> bool {
+    /// Returns whether `key` fails the filter, and may be another spelling of a variant that passes.
+    pub(crate) fn may_keep_variant(&self, key: &RowKey<'_>) -> bool {
         self.filter.as_ref().is_some_and(|filter| {
             let variant = key.to_variant();
             key.get_certain_interval().end >= self.min_end
-                && filter.may_match(contig, &variant, key.attributes)
+                && filter.may_match(&variant, key.attributes)
                 && !filter.matches(&variant, key.attributes)
         })
     }
 
-    /// Returns whether a result of [`fedvar_genome::breakend::infer_junction`] on `contig` can be related to a region.
-    pub fn may_keep_junction(&self, contig: &ContigKey, junction: &Variant) -> bool {
-        let key = RowKey::new(junction, Default::default());
-        self.keeps_variant(&key) || self.may_keep_variant(contig, &key)
+    /// Returns whether a region can keep the variant of `possible`.
+    pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
+            && (self.excluded_variants.is_empty()
+                || self.excluded_variants.binary_search(&possible.to_excluded_variant()).is_err())
     }
 
     /// Returns false if every variant that matches `query` is left out, whatever a dataset holds.

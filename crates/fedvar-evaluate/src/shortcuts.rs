@@ -20,8 +20,16 @@ impl EvaluationOptions {
     /// Selects the sums over all variants of an interval: those of a page index, of a block or of a shard, the
     /// dosages of each person, the saturated intervals, and the rows of a hot block.
     pub fn select_totals(&self) -> Result<TotalsKey, Unsupported> {
-        // The last two apply only to lookups, which use no totals.
-        let Self { pass_only, filter, excluded_variants, min_end, returns_carriers: _, is_existence_test: _ } = self;
+        // No total has a possible row. The last two apply only to lookups, which use no totals.
+        let Self {
+            pass_only,
+            filter,
+            excluded_variants,
+            min_end,
+            lists_possible_intervals: _,
+            returns_carriers: _,
+            is_existence_test: _,
+        } = self;
         if filter.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
             return Err(Unsupported);
         }
@@ -37,6 +45,7 @@ impl EvaluationOptions {
             filter: _,
             excluded_variants: _,
             min_end: _,
+            lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,
         } = self;

@@ -217,6 +217,10 @@ impl Line for RecordLine<'_> {
             return visit(call, self.file.column_count, ClassMembers::Remainder);
         }
         let Some(calls) = &self.allele.calls else { return Ok(()) };
+        if self.key().is_possible() {
+            let (genotype, columns) = self.batch.get_possible_calls(calls);
+            return visit(Call::new(genotype, true), columns.len() as u32, ClassMembers::Known(Members::List(columns)));
+        }
         let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);
         if !batch.get_genotype_hashes(calls).is_empty() {
             return self.visit_calls_with_siblings(calls, visit);

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use fedvar_coverage::density::{CoverageFindings, FileFaults};
 use fedvar_coverage::survey::{DatasetSurvey, SurveyedContig};
 use fedvar_coverage::{CallSet, CallSetId};
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::genotype_sample::GenotypeSample;
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,9 @@ pub struct FileDescription {
     pub genotypes: GenotypeSample,
     /// One for each contig name with a record, whether or not it fits the reference.
     pub contigs: Vec<SurveyedContig>,
-    /// For each of `contigs`, the breakends whose mates have no record.
+    /// For each of `contigs`, the links to its long possible intervals.
     #[serde(default)]
-    pub unpaired_links: Vec<Vec<BreakendLink>>,
+    pub interval_links: Vec<Vec<IntervalLink>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -59,9 +59,9 @@ pub struct DatasetDescription {
     /// Empty before version 5.
     #[serde(default)]
     pub call_sets: Vec<CallSet>,
-    /// The breakends whose mates have no record in their file, each with its own contig.
+    /// The contigs with a long possible interval.
     #[serde(default)]
-    pub unpaired_links: Vec<(ContigKey, BreakendLink)>,
+    pub long_interval_contigs: Vec<ContigKey>,
     /// By person number.
     pub people: Vec<NameHash>,
     /// The sorted numbers of the people whom this version leaves out, because they were removed or withdrawn.

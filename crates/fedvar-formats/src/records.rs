@@ -1,13 +1,15 @@
 //! Decoded records of one file, before lines of the same variant are merged.
 
+mod possible_rows;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use fedvar_evaluate::RowKey;
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
@@ -48,7 +50,7 @@ pub struct Records {
     /// Every record that was read, if the decoder `measures_spans`.
     pub outlines: Vec<RecordOutline>,
     /// Those of the records in `outlines`.
-    pub breakend_links: Vec<BreakendLink>,
+    pub interval_links: Vec<IntervalLink>,
     pub(crate) batches: Vec<RecordBatch>,
     memory_size: usize,
 }
@@ -58,11 +60,11 @@ impl Records {
         statistics: RecordStatistics,
         batch: RecordBatch,
         outlines: Vec<RecordOutline>,
-        breakend_links: Vec<BreakendLink>,
+        interval_links: Vec<IntervalLink>,
     ) -> Self {
-        let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*breakend_links);
+        let memory_size = batch.memory_size() + size_of_val(&*outlines) + size_of_val(&*interval_links);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
-        Self { statistics, outlines, breakend_links, batches, memory_size }
+        Self { statistics, outlines, interval_links, batches, memory_size }
     }
 
     /// Returns the called spans, if the decoder `keeps_spans`.
@@ -86,7 +88,7 @@ impl Records {
         statistics.has_stopped_early |= next_statistics.has_stopped_early;
         self.batches.extend(next.batches);
         self.outlines.extend(next.outlines);
-        self.breakend_links.extend(next.breakend_links);
+        self.interval_links.extend(next.interval_links);
         self.memory_size += next.memory_size;
         require_memory_limit(self.memory_size)
     }
@@ -124,7 +126,7 @@ pub(crate) struct RecordAllele {
 }
 
 /// The genotypes of a record, reduced to one ALT.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct StoredCalls {
     sets: [StoredSet; CALL_CLASS_COUNT],
     carriers: Range<u32>,

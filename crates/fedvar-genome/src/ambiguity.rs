@@ -1,7 +1,7 @@
 //! Where a variant is, given that an insertion or a deletion can be written anywhere in its repeat.
 
 use crate::interval::Interval;
-use crate::normalize::{ContigSequence, compute_search_interval};
+use crate::normalize::{AlleleKind, ContigSequence, classify_allele, compute_search_interval, count_repeat_steps};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::VariantClass;
 
@@ -55,6 +55,26 @@ pub fn select_affected_bases(certain_interval: Interval, reference: &str, altern
         }
         _ => Interval::new(end.min(start + 1), end),
     }
+}
+
+/// Returns the repeat of the letters of an allele such as `-` or `+T`, which cannot be left-aligned, if it exceeds the span.
+pub fn find_surrounding_repeat(variant: &Variant, sequence: &dyn ContigSequence) -> Option<Interval> {
+    let (alleles, mut repeat) = ([&variant.reference, &variant.alternate], variant.span());
+    let has_only_letters = alleles.iter().all(|allele| allele.bytes().all(|byte| byte.is_ascii_alphabetic()));
+    if has_only_letters || classify_allele(&variant.alternate) != AlleleKind::Sequence {
+        return None;
+    }
+    for bases in alleles.map(|allele| allele.as_bytes().iter().filter(|byte| byte.is_ascii_alphabetic())) {
+        for edge in [variant.position, variant.end + 1] {
+            let left_count = count_repeat_steps(bases.clone().rev(), (1..edge).rev(), sequence);
+            let right_count = count_repeat_steps(bases.clone(), edge.., sequence);
+            repeat = Interval::new(
+                repeat.start.min(edge - left_count),
+                repeat.end.max((edge + right_count).saturating_sub(1)),
+            );
+        }
+    }
+    (repeat != variant.span()).then_some(repeat)
 }
 
 #[cfg(test)]

@@ -2,38 +2,7 @@
 
 use crate::contig::ContigKey;
 use crate::interval::{Interval, MAX_POSITION};
-use crate::variant::Variant;
-use crate::variant_type::{VariantClass, VariantType};
-
-/// Ends the ALT of the variant that [`infer_junction`] returns.
-const JUNCTION_SUFFIX: &str = ":_BND>";
-
-/// Returns the deletion, duplication or inversion that `breakend` on `contig` may start. It is decoded as a line of its
-/// own that has no carrier, so that a region between the two breakends finds it.
-pub fn infer_junction(contig: &ContigKey, breakend: &Variant) -> Option<Variant> {
-    let (class, span) = Breakend::parse(&breakend.alternate)?.infer_event(contig, breakend.position)?;
-    create_junction(breakend, convert_event_class(class), span.end)
-}
-
-pub(crate) fn create_junction(breakend: &Variant, event_type: VariantType, end: u64) -> Option<Variant> {
-    let alternate = format!("<{event_type}{JUNCTION_SUFFIX}").into();
-    (end > breakend.end + 1).then(|| Variant { alternate, end, ..breakend.clone() })
-}
-
-/// `class` is a result of [`Breakend::infer_event`].
-pub(crate) fn convert_event_class(class: VariantClass) -> VariantType {
-    match class {
-        VariantClass::SymbolicDeletion => VariantType::Del,
-        VariantClass::Duplication => VariantType::Dup,
-        _ => VariantType::Inv,
-    }
-}
-
-/// Returns whether `alternate` is that of a result of [`infer_junction`].
-#[inline]
-pub fn is_junction(alternate: &str) -> bool {
-    alternate.ends_with(JUNCTION_SUFFIX)
-}
+use crate::variant_type::VariantClass;
 
 /// The parts of an ALT such as `GAT[chr2:300[` or `.G`.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +35,7 @@ impl<'a> Breakend<'a> {
     }
 
     /// Returns the class and the span of the simple event that has this junction, if the mate is on `contig` too.
-    pub(crate) fn infer_event(&self, contig: &ContigKey, position: u64) -> Option<(VariantClass, Interval)> {
+    pub fn infer_event(&self, contig: &ContigKey, position: u64) -> Option<(VariantClass, Interval)> {
         let (mate_name, mate_position) = self.mate?;
         let mate_contig = ContigKey::new(mate_name);
         let class = match (self.starts_with_bases, self.delimiter) {

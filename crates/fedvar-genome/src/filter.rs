@@ -4,11 +4,9 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::breakend::Breakend;
-use crate::contig::ContigKey;
 use crate::interval::Interval;
 use crate::normalize::{get_symbolic_id, normalize_snv};
-use crate::tandem_copy::list_duplication_spans;
+use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{
     MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, VariantType, compute_variant_length, is_mobile_element,
@@ -69,8 +67,8 @@ impl VariantFilter {
         }
     }
 
-    /// Returns whether `variant` on `contig`, which does not match, may be another spelling of a variant that does.
-    pub fn may_match(&self, contig: &ContigKey, variant: &Variant, attributes: VariantAttributes) -> bool {
+    /// Returns whether `variant`, which does not match, may be another spelling of a variant that does.
+    pub fn may_match(&self, variant: &Variant, attributes: VariantAttributes) -> bool {
         use VariantClass::*;
         let class = VariantClass::from_variant(variant, attributes);
         let length = compute_variant_length(variant, attributes);
@@ -98,7 +96,6 @@ impl VariantFilter {
                 may_be(pure_classes, Some(reference_length.abs_diff(alternate_length) as u64), known_span)
                     || may_be(&[Snv], Some(1), known_span)
                     || may_be_inversion && may_be(&[Inversion], length, known_span)
-                    || list_duplication_spans(variant, attributes).any(|span| self.keeps_duplication(span))
             }
             LongInsertion | SymbolicInsertion => {
                 // Left-alignment puts a tandem copy before the bases that it repeats.
@@ -106,7 +103,6 @@ impl VariantFilter {
                 may_be(&[class], length, Some(variant.span()))
                     || !get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element)
                         && may_be(&[Duplication], length, length.map(|length| variant.span().extend_right(length)))
-                    || list_duplication_spans(variant, attributes).any(|span| self.keeps_duplication(span))
             }
             SymbolicDeletion | Inversion => may_be(&[class], length, known_span),
             Duplication => may_be(&[class, SymbolicInsertion], length, known_span),
@@ -114,9 +110,7 @@ impl VariantFilter {
             OtherSymbolic => {
                 may_be(&[class, SymbolicInsertion, SymbolicDeletion, Duplication, Inversion], length, known_span)
             }
-            VariantClass::Breakend => {
-                may_be(&[class], None, Some(variant.span())) || self.keeps_junction(contig, variant)
-            }
+            VariantClass::Breakend => may_be(&[class], None, Some(variant.span())),
         }
     }
 
@@ -192,12 +186,19 @@ impl VariantFilter {
         self.reference.is_some() || self.alternate.is_some()
     }
 
-    /// Returns whether a duplication of `span` meets every condition. Its alleles are unknown, so it meets no pattern.
-    pub fn keeps_duplication(&self, span: Interval) -> bool {
-        self.keeps_class(VariantClass::Duplication)
-            && self.keeps_size(Some(span.end - span.start), Some(span))
-            && self.positions.contains(&span.start)
-            && !self.has_pattern()
+    /// Returns whether the variant of `possible` can meet every condition.
+    pub fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
+        let Interval { start, end } = possible.interval;
+        let keeps_placement = match possible.placement {
+            Placement::Span => {
+                let (variant, attributes) = (possible.to_symbolic_variant(), VariantAttributes::default());
+                self.matches(&variant, attributes) || self.may_match(&variant, attributes)
+            }
+            Placement::Overlap(length) => self.keeps_size(length, None),
+            Placement::Mate(_) | Placement::DeletedBase | Placement::Union => true,
+        };
+        let is_in_bounds = *self.positions.start() <= end && *self.ends.end() >= start.saturating_sub(1);
+        keeps_placement && is_in_bounds && self.compute_queried_types().overlaps(possible.types)
     }
 
     fn keeps_class(&self, class: VariantClass) -> bool {
@@ -244,16 +245,6 @@ impl VariantFilter {
         let mut components =
             bases.filter_map(|((reference, alternate), position)| normalize_snv(position, &[reference], &[alternate]));
         components.any(|component| self.matches(&component, VariantAttributes::default()))
-    }
-
-    /// Returns whether the deletion, duplication or inversion between `breakend` and its mate matches.
-    fn keeps_junction(&self, contig: &ContigKey, breakend: &Variant) -> bool {
-        let event = Breakend::parse(&breakend.alternate).and_then(|parts| parts.infer_event(contig, breakend.position));
-        event.is_some_and(|(class, span)| {
-            self.keeps_class(class)
-                && self.keeps_size(Some(span.end - span.start), Some(span))
-                && self.keeps_unspelled_allele(span.start)
-        })
     }
 }
 

@@ -2,9 +2,8 @@
 
 mod structural;
 
-use std::cell::OnceCell;
+use std::sync::OnceLock;
 
-pub(crate) use self::structural::MAX_BREAKPOINT_DISTANCE;
 use self::structural::{StructuralEvent, compute_max_shift, is_near, matches_structural_allele, widen_interval};
 use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
@@ -40,8 +39,8 @@ pub struct VariantMatcher<'a> {
     other_reading: Option<&'a Variant>,
     stated_end: Option<u64>,
     sequence: Option<&'a dyn ContigSequence>,
-    query_allele: OnceCell<Option<Allele>>,
-    neighborhood: OnceCell<Interval>,
+    query_allele: OnceLock<Option<Allele>>,
+    neighborhood: OnceLock<Interval>,
 }
 
 /// Returns the END of the symbolic allele `query`, if its text states one.

@@ -201,9 +201,11 @@ fn compute_symbolic_end(variant: &Variant, fields: SpanFields) -> u64 {
     let length = fields.length.filter(|_| has_reference_span(class));
     let end_from_length = length.map(|length| variant.position + length);
     let declared_end = fields.end.filter(|&end| end >= variant.position);
-    let end =
-        if fields.is_length_per_allele { end_from_length.or(declared_end) } else { declared_end.or(end_from_length) };
-    end.unwrap_or(variant.end)
+    match (declared_end, end_from_length) {
+        // Some callers count POS in SVLEN, which then ends one base after END.
+        (Some(end), Some(other_end)) if !fields.is_length_per_allele && other_end <= end + 1 => end,
+        _ => end_from_length.or(declared_end).unwrap_or(variant.end),
+    }
 }
 
 /// Removes the common suffix and then the common prefix, and keeps one base in each allele.
@@ -301,7 +303,7 @@ fn mask_ambiguous_bases(variant: &mut Variant, sequence: &dyn ContigSequence) ->
 /// Counts the steps through `positions` over which `sequence` continues the repeat of `bases`.
 ///
 /// `N` ends a repeat, so that an indel cannot cross an assembly gap.
-fn count_repeat_steps<'a>(
+pub(crate) fn count_repeat_steps<'a>(
     bases: impl Iterator<Item = &'a u8> + Clone,
     positions: impl Iterator<Item = u64>,
     sequence: &dyn ContigSequence,

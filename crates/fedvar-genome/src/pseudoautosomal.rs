@@ -22,6 +22,12 @@ impl PseudoautosomalRegion {
         })
     }
 
+    /// Reverses [`Self::move_to_x`].
+    pub fn move_to_y(self, interval: Interval) -> Option<Interval> {
+        let (part, offset) = (interval.intersect(self.on_x)?, self.on_x.start - self.on_y.start);
+        Some(Interval::new(part.start - offset, part.end - offset))
+    }
+
     /// Returns the coordinates on X of the part of `interval`, on Y, that is in this region.
     pub fn move_to_x(self, interval: Interval) -> Option<Interval> {
         let part = interval.intersect(self.on_y)?;

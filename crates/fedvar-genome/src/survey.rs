@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::assembly::HumanAssembly;
-use crate::breakend_link::BreakendLink;
 use crate::contig::ContigKey;
 use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
 use crate::genotype_sample::SnvCalls;
 use crate::interval::{Interval, MAX_POSITION, overlaps_any};
+use crate::interval_link::IntervalLink;
 use crate::pseudoautosomal::PseudoautosomalRegion;
 use crate::record_statistics::RecordStatistics;
 
@@ -40,10 +40,8 @@ pub struct RecordOutline {
     pub has_variant_span: bool,
     /// The largest distance by which left-alignment moved a variant left of POS.
     pub left_shift: u32,
-    /// The last position at which a region has one of the record's rows, or 0. No index stores it.
-    pub row_end: u64,
-    /// The last end of a [`crate::breakend::infer_junction`] of the record, or 0. No index stores it.
-    pub junction_end: u64,
+    /// Contains POS and the interval of each of the record's rows. No index stores it.
+    pub row_extent: Interval,
 }
 
 impl RecordOutline {
@@ -159,7 +157,7 @@ pub struct ContigSurvey {
     pub max_left_shift: u64,
     /// The largest distance from a record's POS to its end.
     pub max_span_length: u64,
-    /// The largest distance from a record's end to its [`RecordOutline::row_end`].
+    /// The largest distance from a record's end to that of its [`RecordOutline::row_extent`].
     #[serde(default)]
     pub max_right_extension: u64,
     pub sample: PositionSample,
@@ -174,7 +172,7 @@ pub struct ContigSurvey {
     pub residual_clusters: Vec<Interval>,
     /// Empty in a stored survey.
     #[serde(skip)]
-    pub breakend_links: Vec<BreakendLink>,
+    pub interval_links: Vec<IntervalLink>,
     /// `None` in a stored survey.
     #[serde(skip)]
     pub statistics: Option<Box<RecordStatistics>>,
@@ -211,9 +209,10 @@ impl ContigSurvey {
             self.kinds.insert(record.kinds);
             self.comparison.compared_count += u64::from(record.matches_reference.is_some());
             self.comparison.mismatched_count += u64::from(record.matches_reference == Some(false));
-            self.max_left_shift = self.max_left_shift.max(record.left_shift.into());
+            self.max_left_shift = self.max_left_shift.max(record.span.start.saturating_sub(record.row_extent.start));
             self.max_span_length = self.max_span_length.max(record.span.end - record.span.start);
-            self.max_right_extension = self.max_right_extension.max(record.row_end.saturating_sub(record.span.end));
+            self.max_right_extension =
+                self.max_right_extension.max(record.row_extent.end.saturating_sub(record.span.end));
             self.sample.add_record(position.start, self.distribution.as_ref().map_or(0, |total| total.record_count));
         }
     }
@@ -227,7 +226,7 @@ impl ContigSurvey {
             details.exchanged_count += other.exchanged_count;
         }
         self.kinds.insert(other.kinds);
-        self.breakend_links.extend_from_slice(&other.breakend_links);
+        self.interval_links.extend_from_slice(&other.interval_links);
         self.snv_extent = self.snv_extent.into_iter().chain(other.snv_extent).reduce(Interval::enclose);
         self.comparison.merge(other.comparison);
         self.max_left_shift = self.max_left_shift.max(other.max_left_shift);

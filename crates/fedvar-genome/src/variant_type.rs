@@ -162,6 +162,20 @@ impl VariantClass {
         classes.into_iter().find(|entry| entry.0.eq_ignore_ascii_case(name)).map(|entry| entry.1)
     }
 
+    /// Returns the classes under which callers can report a variant of this one.
+    pub fn list_other_readings(self) -> TypeSet {
+        use VariantClass::*;
+        let classes: &[_] = match self {
+            Snv | ShortInsertion | ShortDeletion | SymbolicDeletion | Inversion | Breakend => &[],
+            Mnv | ShortComplex => return TypeSet::SMALL,
+            LongInsertion | SymbolicInsertion | Duplication => &[SymbolicInsertion, Duplication],
+            LongDeletion => &[SymbolicDeletion],
+            CopyNumber => &[SymbolicDeletion, Duplication],
+            LongComplex | OtherSymbolic => return TypeSet::STRUCTURAL,
+        };
+        classes.iter().copied().chain([self]).collect()
+    }
+
     pub fn is_small(self) -> bool {
         self <= Self::ShortComplex
     }
@@ -265,6 +279,14 @@ impl TypeSet {
     #[inline]
     pub fn from_variant(variant: &Variant, attributes: VariantAttributes) -> Self {
         VariantClass::from_variant(variant, attributes).into()
+    }
+
+    pub(crate) fn to_bits(self) -> u16 {
+        self.0
+    }
+
+    pub(crate) fn from_bits(bits: u16) -> Self {
+        Self(bits)
     }
 
     pub fn contains(self, other: Self) -> bool {

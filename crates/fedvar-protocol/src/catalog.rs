@@ -12,10 +12,8 @@ use crate::network::are_urls_overlapping;
 use crate::request_order::RecentDeletions;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
-use fedvar_genome::assembly::{AccessionError, HumanAssembly, resolve_contig, resolve_contig_alias};
-use fedvar_genome::breakend_link::BreakendLink;
+use fedvar_genome::assembly::{AccessionError, resolve_contig, resolve_contig_alias};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
@@ -91,30 +89,6 @@ impl Assembly {
     pub fn resolve_alias(&self, key: ContigKey) -> ContigKey {
         let is_in_reference = self.reference.is_some() && self.can_have_contig(&key);
         resolve_contig_alias(&self.id, key, is_in_reference)
-    }
-
-    /// Returns `link` with its mate where queries search for it, unless the assembly lacks that contig.
-    pub fn resolve_mate(&self, mut link: BreakendLink) -> Option<BreakendLink> {
-        link.mate_contig = self.resolve_alias(link.mate_contig);
-        let assembly = HumanAssembly::from_name(&self.id).filter(|_| link.mate_contig.as_str() == "Y");
-        let mut regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
-        if let Some(mate) = regions.find_map(|region| region.move_to_x(link.create_mate().span())) {
-            (link.mate_contig, link.mate_position) = (ContigKey::new("X"), mate.start);
-        }
-        self.can_have_contig(&link.mate_contig).then_some(link)
-    }
-
-    /// Like [`Self::resolve_mate`], but `link` can stand for a range, whose pseudoautosomal parts are added on X.
-    pub fn resolve_summary_link(&self, link: &BreakendLink) -> Vec<BreakendLink> {
-        if link.has_record() || link.is_for_whole_contig() {
-            return Vec::from_iter(self.resolve_mate(link.clone()));
-        }
-        let (key, range) = (self.resolve_alias(link.mate_contig.clone()), link.get_mate_span());
-        let assembly = HumanAssembly::from_name(&self.id).filter(|_| key.as_str() == "Y");
-        let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
-        let moved_ranges = regions.filter_map(|region| Some((ContigKey::new("X"), region.move_to_x(range)?)));
-        let ranges = moved_ranges.chain([(key, range)]).filter(|(key, _)| self.can_have_contig(key));
-        ranges.map(|(key, range)| BreakendLink::for_range(key, range, link.junction_type)).collect()
     }
 
     /// Returns the contig that a file calls `name`.

@@ -10,7 +10,6 @@ use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::request_order::RequestArrival;
 use crate::{Digest, Name};
 use fedvar_coverage::{Assay, CallSet};
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage_class::ClassSet;
 use fedvar_genome::interval::Interval;
@@ -45,7 +44,7 @@ pub struct DatasetContig {
     /// The sorted intervals in which a shard or a chunk seems to be missing. They apply to files without targets.
     #[serde(default)]
     pub gaps: Vec<Interval>,
-    /// No file has a record on this contig, but a single-sample file has targets on it, or a breakend has its mate there.
+    /// No file has a record on this contig, but a single-sample file has targets on it, or a record has a possible interval there.
     #[serde(default)]
     pub is_targets_only: bool,
 }
@@ -239,30 +238,15 @@ pub struct DatasetFiles {
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default)]
     pub arrival: Option<RequestArrival>,
-    /// The breakends in the sources of `summary` whose mates have no record, each with its record's contig. A dataset
-    /// of files has only the links that stand for ranges or whole contigs.
-    #[serde(default)]
-    pub summary_links: Vec<(ContigKey, BreakendLink)>,
 }
 
 impl DatasetFiles {
-    /// Returns all [`crate::file::FileContig::breakend_links`] and `summary_links`, each after the number of its
-    /// file and its own contig.
-    pub fn iter_breakend_links(&self) -> impl Iterator<Item = (Option<u32>, &ContigKey, &BreakendLink)> {
-        let contigs = (0..).zip(&self.files).flat_map(|(number, file)| std::iter::repeat(number).zip(&file.contigs));
-        let links = contigs.flat_map(|(number, contig)| {
-            contig.breakend_links.iter().map(move |link| (Some(number), &contig.key, link))
-        });
-        links.chain(self.summary_links.iter().map(|(key, link)| (None, key, link)))
-    }
-
     /// Adds the next page of the same dataset.
     pub fn append(&mut self, page: Self) {
         self.files.extend(page.files);
         self.sample_numberings.extend(page.sample_numberings);
         self.targets.extend(page.targets);
         self.withdrawn.extend(page.withdrawn);
-        self.summary_links.extend(page.summary_links);
         self.summary = self.summary.take().or(page.summary);
         self.sheet = self.sheet.take().or(page.sheet);
     }

@@ -95,8 +95,8 @@ fn combine_parts(parts: &[ContigPart<'_>], has_reference: bool) -> DatasetContig
         let weigh_size = |part: &ContigPart<'_>| get_size(part.sizes) as f64 * part.contig.extent.base_count() as f64;
         (parts.iter().map(weigh_size).sum::<f64>() / covered_base_count as f64).ceil() as u64
     };
-    let right_margin = parts.iter().map(|part| part.contig.max_left_shift.unwrap_or(MIN_RIGHT_MARGIN)).max();
-    let right_margin = right_margin.filter(|_| has_reference).unwrap_or(0);
+    let default_margin = if has_reference { MIN_RIGHT_MARGIN } else { 0 };
+    let right_margin = parts.iter().map(|part| part.contig.max_left_shift.unwrap_or(default_margin)).fold(0, u64::max);
     let source_size = parts.iter().map(|part| part.contig.compressed_size).sum();
     // A shard also reads its margin, and about one point read, outside its bounds.
     let min_shard_size = MIN_SHARD_SIZE.max(4 * average_size(|sizes| sizes.source_point_size));

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 use crate::evidence_version::EvidenceVersion;
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 
 const DATA_EXTENSIONS: [&str; 5] = [".vcf.gz", ".vcf.bgz", ".gvcf.gz", ".gvcf.bgz", ".bcf"];
@@ -87,15 +87,51 @@ pub enum FieldKey {
     MatePosition,
     /// ExpansionHunter's name of a tandem repeat.
     ExpansionId,
+    /// Not read. Stored layouts have an entry for it.
     MateId,
     AlleleDepths,
     GenotypeProbabilities,
     ImputedDosage,
+    PositionConfidence,
+    EndConfidence,
+    /// Delly's and Manta's lengths of an insertion.
+    InsertionLength,
+    AssembledInsertionLength,
+    /// GATK-SV's parts of a complex variant, and the origin of its inserted bases.
+    ComplexIntervals,
+    Source,
 }
 
-const FIELD_NAMES: [&str; 23] = [
-    "GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN", "LA", "TRID",
-    "END2", "POS2", "REPID", "MATEID", "AD", "GP", "DS",
+const FIELD_NAMES: [&str; 29] = [
+    "GT",
+    "END",
+    "SVLEN",
+    "AC",
+    "SVTYPE",
+    "CHR2",
+    "CN",
+    "LGT",
+    "LAA",
+    "GQ",
+    "DP",
+    "MIN_DP",
+    "AN",
+    "LEN",
+    "LA",
+    "TRID",
+    "END2",
+    "POS2",
+    "REPID",
+    "MATEID",
+    "AD",
+    "GP",
+    "DS",
+    "CIPOS",
+    "CIEND",
+    "INSLEN",
+    "SVINSLEN",
+    "CPX_INTERVALS",
+    "SOURCE",
 ];
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
 const FIRST_SUBSET_COUNT_INDEX: usize = 64;
@@ -158,9 +194,9 @@ pub struct FileContig {
     /// This entry is for the records of Y inside the region. Its `key` and its `extent` are on X.
     #[serde(default)]
     pub moved_region: Option<PseudoautosomalRegion>,
-    /// The breakends whose mates have no record in the file, or whose junctions are longer than `left_margin`.
+    /// The long possible intervals of its records.
     #[serde(default)]
-    pub breakend_links: Box<[BreakendLink]>,
+    pub interval_links: Box<[IntervalLink]>,
 }
 
 impl FileContig {

@@ -54,7 +54,7 @@ pub type GroupValues = Vec<Option<String>>;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Task {
     pub dataset: DatasetVersion,
-    /// Records with a POS up to this many bases past the interval are read. It is 0 without a reference.
+    /// Records with a POS up to this many bases past the interval are read.
     pub right_margin: u64,
     /// It is the first attempt of the only task of its site, and lists the rows of the query's only selection.
     pub may_merge: bool,

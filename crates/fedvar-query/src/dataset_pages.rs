@@ -36,7 +36,7 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
         page.withdrawn = definition.withdrawn.clone();
     }
     let files = definition.files.iter().skip(offset);
-    let measure_contig = |contig: &FileContig| 48 + 16 * contig.breakend_links.len();
+    let measure_contig = |contig: &FileContig| 48 + 32 * contig.interval_links.len();
     let files = files.take_while(|file| {
         has_space(256 + 3 * file.data.path.len() + file.contigs.iter().map(measure_contig).sum::<usize>())
     });
@@ -51,12 +51,8 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
     let target_sets =
         target_sets.take_while(|(_, targets)| has_space(40 + 8 * targets.values().map(Vec::len).sum::<usize>()));
     page.targets.extend(target_sets.map(|(digest, targets)| (*digest, targets.clone())));
-    let first_link_offset = first_targets_offset + definition.targets.len();
-    let links = definition.summary_links.iter().skip(offset.saturating_sub(first_link_offset));
-    page.summary_links.extend(links.take_while(|_| has_space(20)).cloned());
-    let next_offset =
-        offset + page.files.len() + page.sample_numberings.len() + page.targets.len() + page.summary_links.len();
-    let is_last = next_offset >= first_link_offset + definition.summary_links.len();
+    let next_offset = offset + page.files.len() + page.sample_numberings.len() + page.targets.len();
+    let is_last = next_offset >= first_targets_offset + definition.targets.len();
     Some(DatasetPage {
         dataset: dataset.clone(),
         assembly: catalog.assemblies.get(&dataset.assembly)?.clone(),

@@ -301,8 +301,9 @@ async fn run_frequency_plan(
             rows.filter(|row| is_common(plan, &row.variant.alternate, &row.totals))
                 .map(|row| (row.contig_index, row.variant)),
         );
-        common_variants.sort_unstable();
     }
+    common_variants.extend(merger.list_common_possible_variants());
+    common_variants.sort_unstable();
     Ok(FrequencyRun { common_variants, failures, has_read_site })
 }
 

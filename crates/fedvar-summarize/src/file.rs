@@ -80,16 +80,16 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     let genotypes = sample_genotypes(scanned.contigs.iter().map(|contig| (&contig.key, &contig.survey)));
     let mut contigs = scanned.contigs;
     keep_unpaired_links(&mut contigs, file.header.sample_names.len());
-    let unpaired_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.breakend_links)).collect();
+    let interval_links = contigs.iter_mut().map(|contig| std::mem::take(&mut contig.survey.interval_links)).collect();
     let description =
-        FileDescription { identity, content, modification_time_s, classification, genotypes, contigs, unpaired_links };
+        FileDescription { identity, content, modification_time_s, classification, genotypes, contigs, interval_links };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),
         description: SummaryDescription::File(description).encode(),
         ..SummaryMetadata::default()
     };
-    let output = merge.write_summary(work_directory.path(), |_| Ok(metadata), &report_progress);
+    let output = merge.write_summary(work_directory.path(), |_, _| Ok(metadata), &report_progress);
     let output = output.with_context(describe_write_error)?;
     persist_file(output, output_path, directory, file.get_metadata()).with_context(describe_write_error)?;
     Ok(output_path.metadata()?.len())

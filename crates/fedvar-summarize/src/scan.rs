@@ -163,7 +163,7 @@ impl<'a> FileScan<'a> {
 
     fn add_records(&mut self, contig: &mut SurveyedContig, records: &Records) -> Result<()> {
         contig.survey.add_records(&records.outlines);
-        contig.survey.breakend_links.extend_from_slice(&records.breakend_links);
+        contig.survey.interval_links.extend_from_slice(&records.interval_links);
         self.output.kinds.insert(contig.survey.kinds);
         if !self.mode.keeps_spans && self.output.kinds.to_content().has_blocks() {
             return Err(DecodingMode { keeps_spans: true, ..self.mode }.into());

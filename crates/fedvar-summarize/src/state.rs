@@ -9,7 +9,6 @@ use fedvar_coverage::survey::FileSurvey;
 use fedvar_coverage::{Assay, FileFacts, Signature};
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
@@ -45,8 +44,6 @@ pub struct ContigRecords {
     pub mixed_distribution: Option<Box<RecordDistribution>>,
     pub declared_length: Option<u64>,
     pub sample: PositionSample,
-    /// The breakends whose mates have no record in the file.
-    pub unpaired_links: Box<[BreakendLink]>,
     /// Only a run has it.
     pub snv_extent: Option<Interval>,
 }
@@ -173,7 +170,6 @@ pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigR
         mixed_distribution: contig.survey.extract_mixed_distribution(covers_small).map(Box::new),
         declared_length: contig.survey.get_declared_length(),
         sample: contig.survey.sample.clone(),
-        unpaired_links: contig.survey.breakend_links.as_slice().into(),
         snv_extent: contig.survey.snv_extent,
     }));
     contigs.sort_by(|left, right| left.key.cmp(&right.key));

@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_formats::description::hash_path;
-use fedvar_genome::breakend_link::{BreakendLink, MAX_UNPAIRED_LINK_COUNT, collapse_links};
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval_link::{IntervalLink, MAX_LINK_COUNT, join_links};
+use fedvar_genome::possible_interval::IntervalSource;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
 use fedvar_protocol::evidence_version::EvidenceVersion;
@@ -46,12 +47,11 @@ pub async fn add_files(
     };
     let (needs_scan, uncompared_indexes);
     (needs_scan, uncompared_indexes, draft, requests, inspected) = spawn_blocking(plan_rescan).await?;
-    let needs_links = needs_replaced_links(&draft, &inspected.files);
-    if !uncompared_indexes.is_empty() || needs_scan || needs_links {
+    if !uncompared_indexes.is_empty() || needs_scan {
         draft.dataset.scanned_size = inspected.scanned_size;
         for (index, (request, file)) in requests.iter_mut().zip(inspected.files).enumerate() {
             let is_incomplete = uncompared_indexes.contains(&index) || (needs_scan && file.measurements.omits_clusters);
-            request.previous = (!needs_links && !is_incomplete).then_some(file);
+            request.previous = (!is_incomplete).then_some(file);
         }
         validator
             .attempt
@@ -72,7 +72,7 @@ pub async fn add_files(
         let assignment = draft.assign_call_sets(&definitions, &mut inspected.files)?;
         let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
-        limit_links(&mut draft, &mut inspected.files);
+        limit_links(&mut inspected.files);
         set_contigs(&mut draft, &inspected.files, survey)?;
         draft.dataset.scanned_size += inspected.scanned_size;
         draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
@@ -217,35 +217,20 @@ fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: Da
         let targets = digest.map(|digest| &draft.files.targets[&digest]).or(draft.dataset.targets.as_ref());
         draft.add_target_contigs(targets.into_iter().flat_map(Targets::keys).cloned().collect::<Vec<ContigKey>>());
     }
-    draft.add_target_contigs(iter_links(files).map(|link| link.mate_contig.clone()));
-    draft.add_target_contigs(Vec::from_iter(draft.files.summary_links.iter().map(|(key, _)| key.clone())));
+    draft.add_target_contigs(IntervalSource::list_queried_contigs(iter_links(files).map(|link| &link.contig)));
     Ok(())
 }
 
-fn iter_links(files: &[InspectedFile]) -> impl Iterator<Item = &BreakendLink> {
-    files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.breakend_links)
+fn iter_links(files: &[InspectedFile]) -> impl Iterator<Item = &IntervalLink> {
+    files.iter().flat_map(|file| &file.entry.contigs).flat_map(|contig| &contig.interval_links)
 }
 
-/// Replaces more than [`MAX_UNPAIRED_LINK_COUNT`] links by ranges of their mates. Those that start a junction stay.
-fn limit_links(draft: &mut DatasetDraft, files: &mut [InspectedFile]) {
-    let starts_junction = |link: &BreakendLink| link.junction_type.is_some() && link.position < link.mate_position;
-    let iter_mates = || iter_links(files).filter(|link| !starts_junction(link));
-    let exceeds_limit = iter_mates().count() > MAX_UNPAIRED_LINK_COUNT;
-    // A reused inspection lacks the links that the previous registration replaced.
-    let previous = draft.previous.as_ref().filter(|_| files.iter().any(|file| file.is_reused));
-    let previous_links = previous.into_iter().flat_map(|(_, files)| &files.summary_links).map(|(_, link)| link);
-    draft.files.summary_links = collapse_links(previous_links.chain(iter_mates().take_while(|_| exceeds_limit)));
-    for contig in files.iter_mut().take_while(|_| exceeds_limit).flat_map(|file| &mut file.entry.contigs) {
-        contig.breakend_links = contig.breakend_links.iter().filter(|link| starts_junction(link)).cloned().collect();
+/// Leaves about [`MAX_LINK_COUNT`] links at most, or one for each pair of contigs of a file.
+fn limit_links(files: &mut [InspectedFile]) {
+    let group_size = iter_links(files).count().div_ceil(MAX_LINK_COUNT);
+    for contig in files.iter_mut().take_while(|_| group_size > 1).flat_map(|file| &mut file.entry.contigs) {
+        contig.interval_links = join_links(std::mem::take(&mut contig.interval_links).into(), group_size).into();
     }
-}
-
-/// Returns whether reused inspections lack links that may now fit the limit, because a file was removed or changed.
-fn needs_replaced_links(draft: &DatasetDraft, files: &[InspectedFile]) -> bool {
-    draft.previous.as_ref().is_some_and(|(_, previous)| {
-        let reused_file_count = files.iter().filter(|file| file.is_reused).count();
-        !previous.summary_links.is_empty() && (1..previous.files.len()).contains(&reused_file_count)
-    })
 }
 
 /// The records of a withdrawn person's file close no gap.

@@ -185,7 +185,6 @@ fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
         sheet,
         registration_record: _,
         arrival: _,
-        summary_links: _,
     } = first;
     let is_same_file = |(file, other): (&FileEntry, &FileEntry)| {
         sample_numberings.get(&file.sample_list_digest) == second.sample_numberings.get(&other.sample_list_digest)

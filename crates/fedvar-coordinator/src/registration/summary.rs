@@ -7,6 +7,7 @@ use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, Summar
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::possible_interval::IntervalSource;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
@@ -136,11 +137,7 @@ fn apply_description(
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
     }
-    for (key, link) in &description.unpaired_links {
-        let links = draft.assembly.resolve_summary_link(link);
-        draft.files.summary_links.extend(links.into_iter().map(|link| (key.clone(), link)));
-    }
-    target_contigs.extend(draft.files.summary_links.iter().map(|(_, link)| link.mate_contig.clone()));
+    target_contigs.extend(IntervalSource::list_queried_contigs(&description.long_interval_contigs));
     // The people of a file whose records on a contig are ignored must not count as reference there.
     for name in &description.survey.ignored_contigs {
         target_contigs.remove(&draft.assembly.resolve_alias(ContigKey::new(name)));

@@ -1,7 +1,6 @@
 //! Answers a lookup from a list of variants without their counts, where that suffices.
 
 use fedvar_genome::ambiguity::compute_affected_bases;
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -148,9 +147,17 @@ impl Evaluator<'_> {
         let bases = compute_affected_bases(&lookup.variant, self.sequence);
         for ListedKey { variant, attributes, bits, .. } in keys {
             let key = RowKey::new(variant, *attributes);
+            if let Some(possible) = key.get_possible_interval(self.options.pass_only)
+                && matcher.relates_possible(&possible)
+            {
+                return None;
+            }
+            if key.is_possible() {
+                continue;
+            }
             needs_blocks |= key.span.overlaps(bases) && bits.may_have_tracks(&key);
             let (unfiltered_bits, bits) = (bits.select_bits(false), bits.select_bits(self.options.pass_only));
-            if key.has_no_variant() || is_junction(key.alternate) {
+            if key.has_no_variant() {
                 continue;
             }
             let is_related = bits != 0 && matcher.relate(self.contig, variant, *attributes).is_some();

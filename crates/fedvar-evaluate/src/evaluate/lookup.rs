@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 
-use super::{Evaluator, RowCounter, select_blocks, visit_rows};
+use super::{Evaluator, RowCounter, select_blocks, visit_all_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::BaselineView;
 use crate::block::{Block, Row};
@@ -43,7 +42,7 @@ impl Evaluator<'_> {
             return Ok(None);
         }
         let (start, mut next_position) = (first.interval.start, block.interval.end + 1);
-        visit_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
+        visit_all_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
             next_position = row.key.span.start;
             Ok(ControlFlow::Break(()))
         })?;
@@ -71,8 +70,11 @@ impl Evaluator<'_> {
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
         let mut last_end = if lookup.is_spelled_structural() { 0 } else { span.end };
-        visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
-            if is_junction(row.key.alternate) {
+        visit_all_rows(blocks, Selection::overlapping(lookup.interval), |row| {
+            if row.key.is_possible() {
+                if !is_mate_search && self.is_possible_match(&matcher, &row, blocks)? {
+                    result.reasons |= Reason::RelatedVariants;
+                }
                 return Ok(ControlFlow::Continue(()));
             }
             nearby_rows.extend((!is_mate_search).then_some(row));

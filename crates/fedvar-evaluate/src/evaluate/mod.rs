@@ -4,6 +4,7 @@ mod combination;
 mod composites;
 mod keys;
 mod lookup;
+mod possible_intervals;
 mod region;
 mod table;
 mod witness;
@@ -16,6 +17,7 @@ use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant_type::TypeSet;
 
 pub use self::keys::{KeyBits, ListedKey};
+pub use self::possible_intervals::OpenTarget;
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
@@ -128,18 +130,6 @@ impl Evaluator<'_> {
             }
         }
         Ok(has_evidence)
-    }
-
-    /// Returns whether somebody may carry the junction of `row`, on whose lines the carriers have no call.
-    fn has_junction_carrier(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<bool, EvaluateError> {
-        let mut has_carrier = row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed;
-        for group in self.list_groups() {
-            row.count_classes(group, self.strata, decoder, |class, person_count| {
-                let genotype = class.call.get_genotype(self.options.pass_only).filter(|_| person_count > 0);
-                has_carrier |= genotype.is_some_and(|genotype| genotype.called_count == 0);
-            })?;
-        }
-        Ok(has_carrier)
     }
 
     /// Returns whether the carriers of `row` would be its whole denominator: nobody is covered, or called without it.
@@ -306,9 +296,23 @@ fn select_blocks(blocks: &[Block], interval: Interval) -> Result<&[Block], Evalu
     if position > interval.end.min(MAX_POSITION) { Ok(blocks) } else { Err(EvaluateError::MissingBlock { position }) }
 }
 
-/// Visits each row of `selection` once, in the first of the ascending `blocks` that has it.
+/// Does [`visit_all_rows`] without the possible rows.
 #[inline]
 pub fn visit_rows<'a>(
+    blocks: &'a [Block],
+    selection: Selection,
+    mut visit: impl FnMut(Row<'a>) -> Result<ControlFlow<()>, EvaluateError>,
+) -> Result<(), EvaluateError> {
+    visit_all_rows(
+        blocks,
+        selection,
+        |row| if row.key.is_possible() { Ok(ControlFlow::Continue(())) } else { visit(row) },
+    )
+}
+
+/// Visits each row of `selection` once, in the first of the ascending `blocks` that has it.
+#[inline]
+pub fn visit_all_rows<'a>(
     blocks: &'a [Block],
     mut selection: Selection,
     mut visit: impl FnMut(Row<'a>) -> Result<ControlFlow<()>, EvaluateError>,

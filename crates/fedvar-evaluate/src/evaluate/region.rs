@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 
 use super::table::CallTable;
@@ -45,7 +44,7 @@ impl Evaluator<'_> {
             self.find_possible_variants(selection, selected_blocks, answer)?;
             self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
-        Ok(())
+        self.add_possible_rows(selection, selected_blocks, answer)
     }
 
     /// Adds stored totals, which [`Self::select_shared_totals`] has selected.
@@ -302,11 +301,8 @@ impl Evaluator<'_> {
         let (evidence, mut decoder) = (&mut answer.evidence, SetDecoder::default());
         visit_rows(blocks, selection, |row| {
             let is_kept = self.options.keeps_variant(&row.key);
-            let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
-            let may_exist = match is_junction(row.key.alternate) {
-                true => (is_kept || is_related) && self.has_junction_carrier(&row, &mut decoder)?,
-                false => is_related && self.count_row(&row, &mut decoder)?.counts.exists(),
-            };
+            let is_related = !is_kept && self.options.may_keep_variant(&row.key);
+            let may_exist = is_related && self.count_row(&row, &mut decoder)?.counts.exists();
             if may_exist || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)? {
                 evidence.reasons |= Reason::RelatedVariants;
                 return Ok(ControlFlow::Break(()));

@@ -352,7 +352,6 @@ fn parse_integers((value_type, bytes): (ValueType, &[u8])) -> Option<Vec<Option<
 struct BcfSite<'a> {
     prefix: RecordPrefix,
     layout: &'a RecordLayout,
-    id: &'a [u8],
     reference: &'a [u8],
     /// Starts at the first ALT, and every allele is valid.
     alternates: ByteReader<'a>,
@@ -365,13 +364,13 @@ impl<'a> BcfSite<'a> {
     /// Parses the shared fields that follow the prefix.
     fn parse(prefix: RecordPrefix, shared: &'a [u8], layout: &'a RecordLayout) -> Option<Self> {
         let mut reader = ByteReader(shared);
-        let id = read_vector(&mut reader)?.1;
+        read_vector(&mut reader)?;
         let reference = read_text(&mut reader)?;
         let alternates = reader;
         (1..prefix.allele_count).try_for_each(|_| read_text(&mut reader).map(drop))?;
         // PASS is always entry 0 of the dictionary.
         let is_passing = read_vector(&mut reader)?.1.iter().all(|&byte| byte == 0);
-        Some(Self { prefix, layout, id, reference, alternates, is_passing, info: reader, block_length: None })
+        Some(Self { prefix, layout, reference, alternates, is_passing, info: reader, block_length: None })
     }
 
     /// Returns the vector of `key`, which is empty if the record lacks it, or `None` if INFO is malformed.
@@ -392,10 +391,6 @@ impl<'a> BcfSite<'a> {
 impl SiteFields for BcfSite<'_> {
     fn position(&self) -> u64 {
         self.prefix.position
-    }
-
-    fn get_id(&self) -> &[u8] {
-        strip_padding(self.id)
     }
 
     fn reference(&self) -> &[u8] {

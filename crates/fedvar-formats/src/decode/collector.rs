@@ -4,26 +4,26 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::RowKey;
 use fedvar_genome::allele_spelling::canonicalize_alternate;
-use fedvar_genome::breakend::infer_junction;
-use fedvar_genome::breakend_link::{BreakendLink, hash_ids};
-use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::{
     AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
+use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
 use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
     MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
-    parse_symbolic_link, restore_brackets,
+    restore_brackets,
 };
 use super::outline::{CallOutliner, classify_typed_line, classify_variant, is_repeat_record};
+use super::possible_intervals::visit_possible_intervals;
+use super::possible_rows::{PendingRows, store_uncalled_reads};
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
@@ -80,8 +80,7 @@ impl CurrentRecord {
             is_exchanged: false,
             has_variant_span: false,
             left_shift: 0,
-            row_end: 0,
-            junction_end: 0,
+            row_extent: span,
         };
         Self {
             outline,
@@ -110,14 +109,13 @@ pub(super) struct RecordCollector<'a> {
     statistics: RecordStatistics,
     batch: RecordBatch,
     outlines: Vec<RecordOutline>,
-    breakend_links: Vec<BreakendLink>,
+    interval_links: Vec<IntervalLink>,
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
     /// The current record's changes of copy number, whether or not they are kept.
     copy_number_alleles: Vec<CopyNumberAllele>,
-    /// The junctions of the current record that overlap the decoder's intervals.
-    junctions: Vec<Variant>,
+    possible_rows: PendingRows,
     /// The key of the current record, if it overlaps those intervals and is a short line with only the ALT `.` or `*`.
     key_without_variant: Option<RowKey<'static>>,
     /// The distance from the file's positions to those of the variants.
@@ -141,11 +139,11 @@ impl<'a> RecordCollector<'a> {
             statistics: RecordStatistics::default(),
             batch: RecordBatch::new(decoder.sample_count),
             outlines: Vec::new(),
-            breakend_links: Vec::new(),
+            interval_links: Vec::new(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
-            junctions: Vec::new(),
+            possible_rows: PendingRows::new(decoder.has_people),
             key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
@@ -177,7 +175,7 @@ impl<'a> RecordCollector<'a> {
             CurrentRecord::new(Interval::new(position, position + reference.len() as u64 - 1), alternate_count);
         self.selected_alleles.clear();
         self.copy_number_alleles.clear();
-        self.junctions.clear();
+        self.possible_rows.clear();
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
@@ -247,11 +245,15 @@ impl<'a> RecordCollector<'a> {
         }
         record.keeps_span = decoder.keeps_spans && overlaps_any(decoder.intervals, record.outline.span);
         let is_selected = !self.selected_alleles.is_empty();
+        if decoder.has_people && overlaps_any(decoder.intervals, record.outline.span) {
+            self.possible_rows.add_placeholders(site);
+        }
         let needs_fields = record.keeps_span
             || self.seeks_call
             || self.call_outliner.needs_genotypes(&record.outline)
             || is_invariant
-            || !self.junctions.is_empty()
+            || !self.possible_rows.is_empty()
+            || is_selected && decoder.sample_count == 1
             || decoder.measures_spans && (record.is_reference_block || has_variant)
             || is_selected && record.has_symbolic_allele;
         if !needs_fields && !is_selected {
@@ -288,22 +290,6 @@ impl<'a> RecordCollector<'a> {
         }
         let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
         alleles.iter_mut().for_each(|allele| allele.is_unconfirmed = true);
-    }
-
-    /// Adds the lines that the current record implies, after its own. The genotypes are still those of the record.
-    #[cold]
-    fn store_implied_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) {
-        if has_genotypes && self.genotypes.has_called_allele() {
-            self.genotypes.hide_carriers();
-        } else {
-            self.genotypes.reset(self.decoder.sample_count, 1);
-            self.genotypes.clear_calls();
-        }
-        for junction in std::mem::take(&mut self.junctions) {
-            self.batch.push_allele(junction, VariantAttributes::default(), site.is_passing());
-            self.selected_alleles = vec![1];
-            self.store_unconfirmed_alleles();
-        }
     }
 
     /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
@@ -345,47 +331,25 @@ impl<'a> RecordCollector<'a> {
             outline.span.end = outline.span.end.max(allele.variant.end);
             if decoder.measures_spans {
                 classify_variant(&allele.variant, fields.attributes, site, outline);
-                self.store_breakend_link(site, &allele.variant, fields.attributes);
             }
             if self.record.has_symbolic_allele {
                 self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
             }
-            if alternate.contains(['[', ']'])
-                && let Some(junction) = self.infer_own_junction(&allele.variant)
-            {
-                self.record.outline.junction_end = self.record.outline.junction_end.max(junction.end);
-                self.junctions.extend(overlaps_any(decoder.intervals, junction.span()).then_some(junction));
-            }
+            self.add_possible_intervals(site, &allele.variant, allele.attributes);
             self.add_variant(index, allele.variant, allele.attributes, site);
         }
         Ok(())
     }
 
-    fn store_breakend_link(&mut self, site: &impl SiteFields, variant: &Variant, attributes: VariantAttributes) {
-        let class = VariantClass::from_variant(variant, attributes);
-        if matches!(class, VariantClass::Breakend | VariantClass::OtherSymbolic)
-            && self.decoder.moved_region.is_none_or(|region| region.on_x.contains(variant.span()))
-        {
-            let name = self.decoder.contig_name;
-            let link =
-                BreakendLink::parse(&ContigKey::new(name), site.position(), &variant.alternate, site.is_passing());
-            let link = link.or_else(|| parse_symbolic_link(site, name));
-            let id_hashes = site.get_info_text(FieldKey::MateId).and_then(|mate_id| hash_ids(site.get_id(), mate_id));
-            self.breakend_links.extend(link.map(|link| BreakendLink { position: variant.position, id_hashes, ..link }));
-        }
-    }
-
-    /// Returns the junction of `breakend`, or in a moved region its part there. The ALT has the mate's position on Y.
-    #[cold]
-    fn infer_own_junction(&self, breakend: &Variant) -> Option<Variant> {
-        let Some(region) = self.decoder.moved_region else {
-            return infer_junction(&ContigKey::new(self.decoder.contig_name), breakend);
-        };
-        let offset = self.position_offset;
-        let (position, end) = (breakend.position.checked_sub(offset)?, breakend.end - offset);
-        let junction = infer_junction(&ContigKey::new("Y"), &Variant { position, end, ..breakend.clone() })?;
-        let span = region.move_to_x(junction.span())?;
-        Some(Variant { position: span.start, end: span.end, ..junction })
+    /// Keeps the possible rows of `variant` that are in the decoder's intervals.
+    fn add_possible_intervals(&mut self, site: &impl SiteFields, variant: &Variant, attributes: VariantAttributes) {
+        visit_possible_intervals(self.decoder, site, (variant, attributes), |key, link| {
+            self.record.outline.row_extent = self.record.outline.row_extent.enclose(key.get_row_span());
+            self.interval_links.extend(link.filter(|_| self.decoder.measures_spans));
+            if overlaps_any(self.decoder.intervals, key.get_row_span()) {
+                self.possible_rows.keys.push((variant.clone(), key));
+            }
+        });
     }
 
     #[inline(always)]
@@ -393,8 +357,9 @@ impl<'a> RecordCollector<'a> {
         self.record.outline.kinds.insert(RecordKinds::VARIANT);
         self.record.last_variant_span = Some(variant.span());
         let interval = attributes.extend_span(variant.span());
-        self.record.outline.row_end = self.record.outline.row_end.max(interval.end);
-        if overlaps_any(self.decoder.intervals, interval) {
+        self.record.outline.row_extent = self.record.outline.row_extent.enclose(interval);
+        let has_possible_row = self.possible_rows.keys.last().is_some_and(|(source, _)| *source == variant);
+        if overlaps_any(self.decoder.intervals, interval) || has_possible_row {
             self.batch.push_allele(variant, attributes, site.is_passing());
             self.selected_alleles.push(index as u16 + 1);
         }
@@ -442,13 +407,27 @@ impl<'a> RecordCollector<'a> {
             }
             self.store_alleles(site, has_genotypes)?;
         }
+        self.store_possible_rows(site, samples, has_genotypes);
         if let Some(key) = self.key_without_variant.take().filter(|_| has_genotypes) {
             self.batch.store_line_without_variant(key, self.genotypes);
         }
-        if !self.junctions.is_empty() {
-            self.store_implied_alleles(site, has_genotypes);
-        }
         Ok(())
+    }
+
+    /// Adds the possible rows of the current record after its variants, which have their calls.
+    #[inline]
+    fn store_possible_rows(&mut self, site: &impl SiteFields, samples: &impl SampleFields, has_genotypes: bool) {
+        let genotypes = Some(&*self.genotypes).filter(|_| has_genotypes && self.decoder.has_people);
+        let indexes = self.batch.alleles.len() - self.selected_alleles.len()..self.batch.alleles.len();
+        if self.decoder.sample_count == 1
+            && !indexes.is_empty()
+            && genotypes.is_some_and(Genotypes::has_only_reference_calls)
+        {
+            store_uncalled_reads(site, samples, &self.selected_alleles, &mut self.batch);
+        }
+        if !self.possible_rows.is_empty() {
+            self.possible_rows.store_rows(site, self.record.outline.span, indexes, genotypes, &mut self.batch);
+        }
     }
 
     /// A joint caller writes `0/0` with DP 0 or GQ 0 for a sample without reads.
@@ -620,7 +599,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch, self.outlines, self.breakend_links)
+        Records::new(self.statistics, self.batch, self.outlines, self.interval_links)
     }
 }
 

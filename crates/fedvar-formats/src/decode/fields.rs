@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::normalize::SpanFields;
@@ -19,8 +18,6 @@ pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
 /// The fields of a record before FORMAT.
 pub(super) trait SiteFields {
     fn position(&self) -> u64;
-
-    fn get_id(&self) -> &[u8];
 
     fn reference(&self) -> &[u8];
 
@@ -161,36 +158,21 @@ pub(super) fn parse_allele_counts(site: &impl SiteFields) -> Vec<Option<i64>> {
     if is_ambiguous { Vec::new() } else { counts }
 }
 
-fn parse_end_contig(site: &impl SiteFields) -> Option<&str> {
+pub(super) fn parse_end_contig(site: &impl SiteFields) -> Option<&str> {
     str::from_utf8(site.get_info_text(FieldKey::EndContig).filter(|name| parse_number(name) != Some(None))?).ok()
 }
 
-fn is_same_contig(left: &str, right: &str) -> bool {
+pub(super) fn is_same_contig(left: &str, right: &str) -> bool {
     let [left, right] = [left, right].map(ContigKey::new).map(|key| key.resolve_plink_alias().unwrap_or(key));
     left == right
-}
-
-/// Returns the link to INFO/CHR2 at END2 or POS2, or else at END if that is on another contig than `contig_name`.
-pub(super) fn parse_symbolic_link(site: &impl SiteFields, contig_name: &str) -> Option<BreakendLink> {
-    let mate_name = parse_end_contig(site)?;
-    let parse_position = |key| to_position((*site.parse_info_values(key)?.first()?)? as f64);
-    let mate_position = [FieldKey::MateEnd, FieldKey::MatePosition].into_iter().find_map(parse_position);
-    let mate_position =
-        mate_position.or_else(|| site.parse_end().filter(|_| !is_same_contig(mate_name, contig_name)))?;
-    Some(BreakendLink {
-        mate_contig: ContigKey::new(mate_name),
-        mate_position,
-        position: site.position(),
-        junction_type: None,
-        is_passing: site.is_passing(),
-        id_hashes: None,
-    })
 }
 
 /// The INFO values of a record with a symbolic ALT.
 pub(super) struct SymbolicInfo<'a> {
     end: Option<u64>,
     lengths: Vec<Option<i64>>,
+    /// It replaces a shorter SVLEN of an insertion.
+    insertion_length: Option<u64>,
     declared_type: Option<&'a str>,
     copy_numbers: Vec<Option<i64>>,
 }
@@ -206,9 +188,12 @@ impl<'a> SymbolicInfo<'a> {
         parse_values(FieldKey::End)?;
         let get_text = |key| str::from_utf8(site.get_info_text(key)?).ok();
         let ends_on_contig = parse_end_contig(site).is_none_or(|name| is_same_contig(name, contig_name));
+        let insertion_lengths = [FieldKey::InsertionLength, FieldKey::AssembledInsertionLength]
+            .map(|key| to_position((*site.parse_info_values(key)?.first()?)? as f64));
         Ok(Self {
             end: site.parse_end().filter(|_| ends_on_contig).map(|end| end + position_offset),
             lengths: parse_values(FieldKey::Length)?,
+            insertion_length: insertion_lengths.into_iter().flatten().max(),
             declared_type: get_text(FieldKey::Type),
             copy_numbers: site.parse_info_values(FieldKey::CopyNumber).unwrap_or_default(),
         })
@@ -232,7 +217,7 @@ impl<'a> SymbolicInfo<'a> {
             end: self.end,
             length,
             is_length_per_allele: alternate_count > 1 && self.lengths.len() == alternate_count,
-            attributes: VariantAttributes::from_info(id, self.declared_type, length),
+            attributes: VariantAttributes::from_info(id, self.declared_type, length.max(self.insertion_length)),
         }
     }
 }

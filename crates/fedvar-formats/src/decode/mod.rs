@@ -7,6 +7,8 @@ mod columns;
 mod fields;
 mod outline;
 mod pieces;
+mod possible_intervals;
+mod possible_rows;
 mod stream;
 mod vcf;
 

@@ -68,7 +68,7 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     };
     let position = columns.next().and_then(parse_position);
     let position = position.ok_or(FormatError::UnreadableRecord("POS is not an integer from 0 to 2^48"))?;
-    let (Some(id), Some(reference), Some(alternates), _, Some(filter), Some(info)) =
+    let (_, Some(reference), Some(alternates), _, Some(filter), Some(info)) =
         (columns.next(), columns.next(), columns.next(), columns.next(), columns.next(), columns.next())
     else {
         return Err(describe_invalid_record(position, "it has fewer than 8 columns"));
@@ -86,7 +86,7 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
             ));
         }
     }
-    let site = VcfSite { position, id, reference, alternates, filter, info, samples };
+    let site = VcfSite { position, reference, alternates, filter, info, samples };
     let next_step = collector.select_alleles(&site)?;
     if matches!(next_step, NextStep::ScanGenotypes | NextStep::ReadSamples) {
         collector.read_samples(&site, &site.samples)?;
@@ -183,7 +183,6 @@ fn parse_position(text: &[u8]) -> Option<u64> {
 
 struct VcfSite<'a> {
     position: u64,
-    id: &'a [u8],
     reference: &'a [u8],
     alternates: &'a [u8],
     filter: &'a [u8],
@@ -194,10 +193,6 @@ struct VcfSite<'a> {
 impl SiteFields for VcfSite<'_> {
     fn position(&self) -> u64 {
         self.position
-    }
-
-    fn get_id(&self) -> &[u8] {
-        self.id
     }
 
     fn reference(&self) -> &[u8] {

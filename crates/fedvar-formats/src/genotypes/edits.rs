@@ -28,13 +28,21 @@ impl Genotypes {
         self.get_bitmap(CallClass::Uncalled).iter().any(|&word| word != 0)
     }
 
-    /// Leaves only the carriers of any ALT without a call, and makes every other sample reference.
-    pub fn hide_carriers(&mut self) {
-        let is_carrier = |&column: &usize| CARRIER_CLASSES.iter().any(|&(class, _)| self.contains(class, column));
-        let other_columns = self.carriers.iter().map(|carrier| carrier.column as usize);
-        let columns: Vec<_> = (0..self.sample_count).filter(is_carrier).chain(other_columns).collect();
-        self.reset(self.sample_count as u32, 1);
-        columns.into_iter().for_each(|column| self.insert(CallClass::Uncalled, column));
+    pub fn has_only_reference_calls(&self) -> bool {
+        let has_class = |class| self.get_bitmap(class).iter().any(|&word| word != 0);
+        self.carriers.is_empty()
+            && !self.has_uncalled_sample()
+            && !CARRIER_CLASSES.iter().any(|&(class, _)| has_class(class))
+    }
+
+    /// Returns the columns whose call holds `allele`.
+    pub fn list_carriers(&self, allele: u16) -> Vec<u32> {
+        let carriers = self.carriers.iter().filter(|carrier| carrier.allele == allele);
+        let mut columns = Vec::from_iter(carriers.map(|carrier| carrier.column));
+        for &(class, _) in CARRIER_CLASSES.iter().take_while(|_| allele == 1) {
+            fedvar_evaluate::sample_set::for_each_set_bit(self.get_bitmap(class), |column| columns.push(column));
+        }
+        columns
     }
 
     /// Removes every call of genotypes that were just reset.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, CallSpans, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns,
-    Line, Operation, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_rows,
+    Line, Operation, RegionAnswer, Row, RowKey, SitesOnlyEvidence, StrataMapping, TaskAnswer, Totals, visit_all_rows,
 };
 use fedvar_genome::interval::{Interval, merge_intervals};
 
@@ -146,7 +146,7 @@ impl<'a> LoadedPlan<'a> {
             for &selection in &plan.selections {
                 let blocks = &blocks[blocks.partition_point(|block| block.interval.end < selection.interval.start)..];
                 let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
-                visit_rows(blocks, selection, |row| {
+                visit_all_rows(blocks, selection, |row| {
                     lines.push(StoredLine { row, file, decoder: &decoder });
                     Ok(ControlFlow::Continue(()))
                 })?;

@@ -1,4 +1,4 @@
-//! The stored form of a head of version 5: a MessagePack map, so that it can gain fields, sections and tables.
+//! The stored form of a head of version 5: a MessagePack map, so that it can gain fields and sections.
 //!
 //! A reader ignores the names that it does not know, unless the head lists them as required features.
 
@@ -30,6 +30,7 @@ struct StoredHead {
     other_strata: StoredStrata,
     /// The compact encoding of [`super::TargetSets`].
     targets: Bytes,
+    long_intervals: BTreeMap<ContigKey, PageLocation>,
     description: PageLocation,
     update_state: PageLocation,
 }
@@ -41,7 +42,6 @@ struct StoredContig {
     /// The result of [`ContigIndex::encode_sections`].
     sections: BTreeMap<String, Bytes>,
     files_page: Option<PageLocation>,
-    tables: BTreeMap<String, PageLocation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +72,6 @@ impl StoredContig {
             extent: contig.extent,
             sections: contig.index.encode_sections(),
             files_page: contig.files_page.clone(),
-            tables: contig.tables.clone(),
         }
     }
 
@@ -81,7 +80,6 @@ impl StoredContig {
             extent: self.extent,
             index: ContigIndex::decode_sections(&self.sections).map_err(describe_invalid_summary)?,
             files_page: self.files_page,
-            tables: self.tables,
             ..PagedContig::new(self.strata.into_strata()?)
         })
     }
@@ -95,6 +93,7 @@ pub(super) fn encode_head(summary: &PagedSummary) -> Vec<u8> {
         contigs: summary.contigs.iter().map(|(key, contig)| (key.clone(), StoredContig::new(contig))).collect(),
         other_strata: StoredStrata::new(&summary.other_strata),
         targets: codec::encode(&summary.targets).into(),
+        long_intervals: summary.long_intervals.clone(),
         description: summary.description.clone(),
         update_state: summary.update_state.clone(),
     })
@@ -112,6 +111,7 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
         contigs: contigs.collect::<Result<_>>()?,
         other_strata: head.other_strata.into_strata()?,
         targets: codec::decode(&head.targets).map_err(describe_invalid_summary)?,
+        long_intervals: head.long_intervals,
         description: head.description,
         update_state: head.update_state,
         ..PagedSummary::default()

@@ -36,14 +36,12 @@ pub struct PagedContig {
     pub index: ContigIndex,
     /// `None` if no withdrawal can open a gap.
     pub files_page: Option<PageLocation>,
-    /// The optional pages that describe the whole contig, by name.
-    pub tables: BTreeMap<String, PageLocation>,
 }
 
 impl PagedContig {
     /// Returns a contig of the current version without pages.
     pub fn new(strata: Arc<Strata>) -> Self {
-        Self { strata, extent: None, index: ContigIndex::default(), files_page: None, tables: BTreeMap::new() }
+        Self { strata, extent: None, index: ContigIndex::default(), files_page: None }
     }
 
     /// Returns intervals, ending in `interval`, for which everybody carries a variant that starts there.
@@ -74,6 +72,8 @@ pub struct PagedSummary {
     pub other_strata: Arc<Strata>,
     /// The targets that the files' profiles name.
     pub targets: TargetSets,
+    /// In the summary of a dataset, the input of [`super::find_long_intervals`]. Its contig need not have a record.
+    pub long_intervals: BTreeMap<ContigKey, PageLocation>,
     /// What registration needs. Queries never read it.
     pub description: PageLocation,
     /// What the next run of `fedvar summarize` needs.
@@ -157,7 +157,6 @@ impl PagedSummary {
             contig.index.is_valid(head_offset)
                 && contig.extent.iter().all(is_bounded)
                 && contig.files_page.iter().all(|page| page.is_within(head_offset))
-                && contig.tables.values().all(|page| page.is_within(head_offset))
                 && contig.strata.number_count() <= self.number_count
         };
         let are_targets_valid = |intervals: &Vec<Interval>| {
@@ -167,6 +166,7 @@ impl PagedSummary {
             && self.other_strata.number_count() <= self.number_count
             && self.contigs.values().all(is_contig_valid)
             && self.targets.values().flat_map(BTreeMap::values).all(are_targets_valid)
+            && self.long_intervals.values().all(|page| page.is_within(head_offset))
             && self.description.is_within(head_offset)
             && self.update_state.is_within(head_offset)
             && self.update_state.range.end.max(self.description.range.end) == head_offset

@@ -11,6 +11,7 @@ mod head;
 mod index;
 mod key_search;
 mod keys;
+mod long_intervals;
 mod page;
 mod part;
 mod plan;
@@ -31,6 +32,7 @@ pub use self::head::{
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::key_search::search_keys;
 pub use self::keys::find_keys;
+pub use self::long_intervals::find_long_intervals;
 pub use self::page::{PageRead, PageSource};
 pub use self::part::{DosageCheckpoint, EncodedPart};
 pub use self::plan::{PagePlan, Precision};

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, CallSpans, Detail, EvaluateError, KeyBits, RowKey, Selection, Strata,
-    mark_clustered_rows, visit_rows,
+    mark_clustered_rows, visit_all_rows,
 };
 use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
@@ -90,8 +90,9 @@ impl EncodedPart {
 
     fn encode_keys(&mut self, strata: &Strata) -> Result<(), EvaluateError> {
         let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, strata.number_count())?);
-        visit_rows(&self.counts, Selection::overlapping(self.interval), |row| {
-            keys.push((row.key, KeyBits::from_row(&row)?, marks[keys.len()]));
+        let mut marks = marks.into_iter();
+        visit_all_rows(&self.counts, Selection::overlapping(self.interval), |row| {
+            keys.push((row.key, KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false)));
             Ok(ControlFlow::Continue(()))
         })?;
         let spans =

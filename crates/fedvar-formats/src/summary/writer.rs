@@ -1,13 +1,15 @@
 //! Writes the parts of a summary in one pass.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_evaluate::Strata;
+use fedvar_evaluate::{LongInterval, Strata};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 
+use super::long_intervals::encode_long_intervals;
 use super::saturation::SaturationTracker;
 use super::{Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix};
 
@@ -20,6 +22,7 @@ pub struct SummaryMetadata {
     pub number_count: u32,
     pub other_strata: Strata,
     pub targets: TargetSets,
+    pub long_intervals: BTreeMap<ContigKey, Vec<LongInterval>>,
     pub description: Vec<u8>,
     pub update_state: Vec<u8>,
 }
@@ -180,17 +183,14 @@ impl<W: Write> SummaryWriter<W> {
         Ok(())
     }
 
-    /// Writes an entry of the current contig's [`PagedContig::tables`].
-    pub fn write_table(&mut self, name: &str, content: &[u8]) -> io::Result<()> {
-        let writer = self.contig.as_mut().expect("a contig was started");
-        writer.contig.tables.insert(name.into(), self.output.write_page(content)?);
-        Ok(())
-    }
-
     /// Writes the head, and returns the writer unflushed.
     pub fn finish(mut self, metadata: SummaryMetadata) -> io::Result<W> {
         self.finish_contig()?;
+        for (key, entries) in metadata.long_intervals {
+            self.summary.long_intervals.insert(key, self.output.write_page(&encode_long_intervals(&entries))?);
+        }
         let summary = PagedSummary {
+            long_intervals: self.summary.long_intervals,
             number_count: metadata.number_count,
             contigs: self.summary.contigs,
             other_strata: Arc::new(metadata.other_strata),

@@ -93,9 +93,9 @@ impl NaiveVariant {
 
 #[derive(Default)]
 pub struct NaiveScan {
+    /// Each after its contig, and before the ALT that has it.
+    pub possible_intervals: Vec<(String, Interval, String)>,
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
-    /// By contig, the lines that a breakend with a later mate there implies.
-    pub implied_lines: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
     small_lines: HashMap<String, Vec<SmallLine>>,
     file_count: usize,
 }
@@ -203,14 +203,6 @@ impl NaiveScan {
             }
             let genotypes = Vec::from_iter(columns.iter().skip(9).map(|fields| parse_genotype(columns[8], fields)));
             let is_block = !get_info("END").is_empty() || columns.get(8).is_some_and(|keys| keys.contains(":LEN"));
-            let implied_lines = self.implied_lines.entry(columns[0].into()).or_default();
-            let mut add_implied_line = |variant, get_genotype: &dyn Fn(&str) -> String| {
-                let line = implied_lines.entry(variant).or_default();
-                for (genotype, &sample_number) in genotypes.iter().zip(sample_numbers) {
-                    line.add_call(sample_number, parse_call(&get_genotype(genotype), &[], true));
-                }
-            };
-            let is_called = |genotype: &&str| genotype.contains(|letter: char| letter.is_ascii_digit());
             let (position, reference): (u64, _) = (columns[1].parse().unwrap(), columns[3].to_uppercase());
             let mut add_small_line = |bases: Interval, certain_interval, indexes: &[usize]| {
                 let describe_sample = |(&number, &genotype): (&u32, &&str)| {
@@ -240,17 +232,46 @@ impl NaiveScan {
                     indexes,
                 );
             }
-            for junction in indexes_by_variant
-                .keys()
-                .filter(|_| is_visible)
-                .filter_map(|variant| find_junction(columns[0], variant))
-            {
-                let is_carrier = |genotype: &str| genotype.contains(|letter| ('1'..='9').contains(&letter));
-                let has_call = genotypes.iter().any(is_called);
-                add_implied_line(junction, &|genotype| {
-                    if has_call && !is_carrier(genotype) { "0/0" } else { "." }.into()
-                });
+            let has_genotypes = key_index.is_some() && !sample_numbers.is_empty();
+            let is_carried = |indexes: &[usize]| {
+                has_genotypes && genotypes.iter().any(|call| parse_call(call, indexes, true).dosage.0 > 0)
+            };
+            let (mut intervals, mut end) = (Vec::new(), position + columns[3].len() as u64 - 1);
+            for (variant, indexes) in &indexes_by_variant {
+                end = end.max(variant.end);
+                let may_exist = match has_genotypes {
+                    true => {
+                        is_carried(indexes)
+                            || genotypes.iter().any(|call| parse_call(call, &[], true).called_count == 0)
+                    }
+                    false => indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0))),
+                };
+                if !may_exist || !variant.alternate.starts_with('<') {
+                    continue;
+                }
+                if let [Some(low), Some(high)] = get_info("CIEND")[..] {
+                    intervals.push((
+                        variant.end.saturating_add_signed(low),
+                        variant.end.saturating_add_signed(high),
+                        &*variant.alternate,
+                    ));
+                }
+                let lengths =
+                    indexes.iter().filter_map(|index| *lengths.get(if lengths.len() == 1 { 0 } else { index - 1 })?);
+                for length in lengths.map(i64::unsigned_abs).filter(|_| variant.alternate == "<INS>") {
+                    intervals.push((position.checked_sub(length).unwrap_or(position), position + length, "<INS>"));
+                }
             }
+            for (index, &alternate) in alternates.iter().enumerate().filter(|_| is_passing || !pass_only) {
+                if ["*", "<NON_REF>"].contains(&alternate) && is_carried(&[index + 1]) {
+                    intervals.push((position, if alternate == "*" { position } else { end }, alternate));
+                }
+            }
+            self.possible_intervals.extend(
+                intervals
+                    .into_iter()
+                    .map(|(start, end, alternate)| (columns[0].into(), Interval::new(start, end), alternate.into())),
+            );
             for (variant, indexes) in indexes_by_variant {
                 let alternate = variant.alternate.clone();
                 let certain_end = sequence.map_or(variant.end, |sequence| find_certain_end(&variant, sequence));
@@ -341,22 +362,6 @@ fn respell_alternate(alternate: &str) -> String {
         },
         _ => alternate.into(),
     }
-}
-
-/// Returns the event between `breakend` and its mate, if that is on `contig` and at least two bases further right.
-fn find_junction(contig: &str, breakend: &Variant) -> Option<Variant> {
-    let [prefix, mate, _] = breakend.alternate.split(['[', ']']).collect::<Vec<_>>()[..] else { return None };
-    let (name, end) = mate.rsplit_once(':').and_then(|(name, end)| Some((name, end.parse().ok()?)))?;
-    let id = match (prefix.is_empty(), breakend.alternate.contains('[')) {
-        (false, true) => "DEL",
-        (true, false) => "DUP",
-        _ => "INV",
-    };
-    (name.trim_start_matches("chr") == contig.trim_start_matches("chr") && end > breakend.end + 1).then(|| Variant {
-        alternate: format!("<{id}:_BND>").into(),
-        end,
-        ..breakend.clone()
-    })
 }
 
 fn parse_number(text: &str) -> Option<i64> {

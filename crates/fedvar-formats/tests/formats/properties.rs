@@ -95,12 +95,11 @@ impl TestDataset {
         {
             let spans = records.outlines.iter().map(|outline| outline.span);
             left_margin = left_margin.max(file.index.measure_left_margin(decoder.contig_number, range, spans).unwrap());
-            let junction_lengths =
-                records.outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
-            left_margin = junction_lengths.fold(left_margin, u64::max);
-            let extensions = records.outlines.iter().map(|outline| outline.row_end.saturating_sub(outline.span.end));
+            let extensions =
+                records.outlines.iter().map(|outline| outline.row_extent.end.saturating_sub(outline.span.end));
             extension = extensions.fold(extension, u64::max);
-            right_margin = right_margin.max(records.statistics.max_left_shift);
+            let shifts = records.outlines.iter().map(|outline| outline.span.start - outline.row_extent.start);
+            right_margin = shifts.fold(right_margin, u64::max);
         }
         (left_margin + extension, right_margin)
     }
@@ -202,9 +201,6 @@ impl TestDataset {
                 *counts = calls.clone().add_base_calls(&base_calls).compute_counts();
                 *counts -= base_calls.compute_counts();
             }
-            let implied_lines =
-                self.expected.implied_lines[contig].iter().filter(|(key, _)| selection.selects(key.span()));
-            rows.extend(implied_lines.map(|(key, value)| (key.clone(), value.compute_counts())));
             rows.sort_by(|left, right| left.0.cmp(&right.0));
             let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
             assert_eq!(actual, list_called_rows(rows), "{selection:?}");

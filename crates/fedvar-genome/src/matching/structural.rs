@@ -1,16 +1,47 @@
 //! Decides whether a structural variant and another variant may be one event.
 
 use super::{VariantMatcher, compute_repeat_span};
+use crate::ambiguity::compute_affected_bases;
 use crate::breakend::Breakend;
 use crate::interval::Interval;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, compute_search_interval, get_symbolic_id};
+use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_spelled_inversion};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, is_spelled_inversion};
 
 /// The largest distance between two calls of one breakpoint.
-pub(crate) const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+const MAX_BREAKPOINT_DISTANCE: u64 = 100;
 
 impl VariantMatcher<'_> {
+    /// Returns whether the variant of `possible`, on the query's contig, may be the query.
+    pub fn relates_possible(&self, possible: &PossibleInterval) -> bool {
+        use VariantClass::*;
+        if !possible.is_structural() {
+            // A caller of small variants shows a long one at its start.
+            let mut bases = compute_affected_bases(self.query, self.sequence);
+            let types = match self.class {
+                LongDeletion | SymbolicDeletion => {
+                    bases.end = bases.start + compute_max_shift(self.query, self.sequence);
+                    ShortDeletion.into()
+                }
+                LongInsertion => ShortInsertion.into(),
+                Mnv => TypeSet::SUBSTITUTIONS,
+                class => class.list_other_readings(),
+            };
+            return possible.types.overlaps(types) && possible.interval.overlaps(bases);
+        }
+        let Some(StructuralEvent { span, max_shift, .. }) = self.event else { return false };
+        if possible.placement == Placement::Span {
+            let variant = possible.to_symbolic_variant();
+            return self.matches(&variant)
+                || self.relate(self.contig, &variant, VariantAttributes::default()).is_some();
+        }
+        let class = VariantClass::classify_for_coverage(&self.query.reference, &self.query.alternate);
+        let has_type = class == Breakend || possible.types.overlaps(class.list_other_readings().union(Breakend.into()));
+        let breakpoints = [span.start, span.end].map(|position| Interval::new(position, position + max_shift));
+        has_type && breakpoints.iter().any(|&breakpoint| widen_interval(breakpoint).overlaps(possible.interval))
+    }
+
     /// Returns false if neither the query nor `variant` is structural.
     pub(super) fn may_be_same_event(
         &self,

@@ -87,7 +87,7 @@ fn list_changes() -> Vec<CatalogChange> {
             left_margin: 2,
             max_left_shift: Some(3),
             moved_region: None,
-            breakend_links: Box::default(),
+            interval_links: Box::default(),
         }],
         content: Default::default(),
         is_one_person: false,

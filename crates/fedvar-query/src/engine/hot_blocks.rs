@@ -72,7 +72,8 @@ impl QueryEngine {
 
     async fn plan_and_load(&self, request: &LoadRequest) -> Option<HotBlock> {
         let catalog = self.0.ledger.get_local_catalog();
-        let plan = self.plan_query(&build_load_request(request, &catalog)?, &catalog).await.ok()?;
+        let mut plan = self.plan_query(&build_load_request(request, &catalog)?, &catalog).await.ok()?;
+        plan.lists_possible_intervals = true;
         let reference = match &catalog.assemblies.get(plan.echo.assembly.as_str())?.reference {
             Some(pinned_reference) => Some(self.0.references.open_reference(pinned_reference).await.ok()?),
             None => None,

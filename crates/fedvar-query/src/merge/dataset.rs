@@ -1,9 +1,10 @@
 //! What the accepted results of one dataset contribute to an answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::{DatasetRow, QueryKind};
 use fedvar_evaluate::{CombinedPeople, Coverage, Evidence, HitCounts, Reason, RegionCounts, SetOperation, Witnesses};
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
@@ -39,6 +40,8 @@ pub(crate) struct DatasetTotals {
     pub(super) unknown_value_indexes: Vec<Vec<usize>>,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
+    /// By contig index, for [`crate::plan::Plan::lists_possible_intervals`]. A count can lack some carriers.
+    pub(super) possible_intervals: BTreeMap<(u32, PossibleInterval), u32>,
     /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.
     region: Option<Box<RegionAnswer>>,
     /// The age of the oldest confirmation by the site on which a result rests.

@@ -7,6 +7,7 @@ mod combination;
 mod dataset;
 mod early_rows;
 mod lookups;
+mod possible_intervals;
 mod reuse;
 mod rows;
 mod runs;
@@ -138,6 +139,11 @@ impl<'a> Merger<'a> {
                     self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline, summed: None }));
                 }
                 merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
+                let possible_intervals = std::mem::take(&mut answer.possible_intervals).into_iter();
+                merge
+                    .totals
+                    .possible_intervals
+                    .extend(possible_intervals.map(|(possible, count)| ((task.contig_index, possible), count)));
                 merge.totals.add_region(*answer);
                 // Uncounted evidence is reported only without a carrier, so the search for one goes on.
                 let has_people = self.plan.datasets[dataset_index].dataset.sample_count > 0;

@@ -82,6 +82,8 @@ pub(crate) struct Plan {
     pub value_plan: Option<Arc<Plan>>,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
+    /// See [`fedvar_protocol::task::EvaluationOptions::lists_possible_intervals`].
+    pub lists_possible_intervals: bool,
     common_variants: RwLock<CommonVariants>,
     /// See [`Self::add_early_positions`].
     early_positions: RwLock<Option<task::EarlyPositions>>,
@@ -119,6 +121,7 @@ impl Planner<'_> {
         if let Some((request, max_frequency)) = build_frequency_request(&plan.echo) {
             let mut frequency_plan = self.create_empty_plan(scope, request, &target, &matcher);
             frequency_plan.max_rare_frequency = Some(max_frequency);
+            frequency_plan.lists_possible_intervals = true;
             self.fill_plan(&mut frequency_plan, scope, &dataset_planner, |_| true)?;
             plan.frequency_plan = Some(Arc::new(frequency_plan));
         }
@@ -156,6 +159,7 @@ impl Planner<'_> {
             frequency_plan: None,
             value_plan: None,
             max_rare_frequency: None,
+            lists_possible_intervals: false,
             common_variants: RwLock::default(),
             early_positions: RwLock::default(),
         }

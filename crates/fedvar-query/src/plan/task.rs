@@ -182,6 +182,7 @@ impl Plan {
             pass_only: self.echo.pass_only,
             filter,
             excluded_variants,
+            lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test: self.get_dataset_kind(self.tasks[task_index].dataset_index as usize)
                 == QueryKind::Exists,

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_coverage::survey::{DatasetSurvey, FileSurvey, keep_unpaired_links};
+use fedvar_coverage::survey::{DatasetSurvey, FileSurvey};
 use fedvar_evaluate::{FileProfile, SampleNumbering};
 use fedvar_formats::description::{hash_path, identify_file};
 use fedvar_genome::Name;
@@ -123,7 +123,8 @@ impl BatchReader<'_> {
         let index_path = definition.index_path.as_ref().map(|path| root_directory.join(path));
         let file = LocalFile::open(&path, index_path.as_deref())?;
         let mut scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
-        keep_unpaired_links(&mut scanned.contigs, file.header.sample_names.len());
+        // The merge takes the long intervals from their rows, which have the people.
+        scanned.contigs.iter_mut().for_each(|contig| contig.survey.interval_links = Vec::new());
         let metadata = path.metadata().with_context(describe_error)?;
         ensure!(source.is_unchanged(&metadata), "{} changed while it was read", path.display());
         let survey = FileSurvey::new(

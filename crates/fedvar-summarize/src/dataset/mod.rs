@@ -13,7 +13,6 @@ use fedvar_coverage::CallSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, mark_targeted_identity};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
-use fedvar_genome::breakend_link::{MAX_UNPAIRED_LINK_COUNT, collapse_links};
 use fedvar_reference::Reference;
 use itertools::Itertools;
 
@@ -21,7 +20,7 @@ use self::batches::BatchReader;
 use self::people::{People, Withdrawals, collect_people, iter_run_files, select_kept_data, select_withdrawn};
 use self::sources::{Sources, read_table, require_no_faults};
 use crate::assembly::Assembly;
-use crate::merge::{KeptData, Merge, RowClusters};
+use crate::merge::{KeptData, LongIntervals, Merge, RowClusters};
 use crate::run::Run;
 use crate::state::encode_files;
 use crate::version::{Version, VersionDirectory};
@@ -181,7 +180,8 @@ pub fn summarize_dataset(
                 renamed_people,
                 ..DatasetDescription::default()
             };
-            let describe_summary = |clusters| build_metadata(&merge, &sources, description, clusters);
+            let describe_summary =
+                |clusters, intervals| build_metadata(&merge, &sources, description, clusters, intervals);
             let file = merge.write_summary(&work_directory, describe_summary, &report_progress);
             directory.publish_version(file.with_context(describe_write_error)?, &metadata)
         }
@@ -262,16 +262,11 @@ fn build_metadata(
     sources: &Sources,
     mut description: DatasetDescription,
     row_clusters: RowClusters<'_>,
+    long_intervals: LongIntervals,
 ) -> Result<SummaryMetadata> {
     description.call_sets = merge.get_call_sets().into();
     description.survey = merge.build_survey(row_clusters)?;
-    let contigs =
-        merge.iter_files().filter(|file| !file.is_excluded(merge.excluded_people)).flat_map(|file| &file.contigs);
-    let links = contigs.flat_map(|contig| contig.unpaired_links.iter().map(|link| (contig.key.clone(), link.clone())));
-    description.unpaired_links = links.sorted_unstable().dedup().collect();
-    if description.unpaired_links.len() > MAX_UNPAIRED_LINK_COUNT {
-        description.unpaired_links = collapse_links(description.unpaired_links.iter().map(|(_, link)| link));
-    }
+    description.long_interval_contigs = long_intervals.keys().cloned().collect();
     for contig in merge.iter_files().flat_map(|file| &file.contigs) {
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }
@@ -299,6 +294,7 @@ fn build_metadata(
         number_count: description.people.len() as u32,
         other_strata: merge.build_strata(None),
         targets: sources.targets.clone(),
+        long_intervals,
         description: SummaryDescription::Dataset(description).encode(),
         update_state: merge.pool.install(|| encode_files(&merge.iter_files().collect_vec()))?,
     })

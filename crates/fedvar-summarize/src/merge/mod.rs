@@ -4,7 +4,7 @@ mod faults;
 mod part;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use fedvar_coverage::file_gaps::{CoverageResolver, ResolvedCoverage};
 use fedvar_coverage::{CallSet, CallSetAssignment};
-use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleSet, Strata, StrataBuilder};
+use fedvar_evaluate::{FileColumns, FileProfile, Group, LongInterval, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{ContigFile, PagedContig, Section, SummaryMetadata, SummaryWriter, encode_files_page};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
@@ -36,6 +36,8 @@ const PART_SIZES: std::ops::Range<u64> = 256 << 10..8 << 20;
 const MIN_PART_SIZE_PER_PERSON: u64 = 64;
 /// A page of the previous version holds as much as this many times its size in a run.
 const PAGE_SIZE_FACTOR: u64 = 3;
+
+pub type LongIntervals = BTreeMap<ContigKey, Vec<LongInterval>>;
 
 /// What a new version takes from the previous one.
 pub struct KeptData<'a> {
@@ -130,12 +132,12 @@ impl<'a> Merge<'a> {
     pub fn write_summary(
         &self,
         directory: &Path,
-        build_metadata: impl FnOnce(RowClusters<'a>) -> Result<SummaryMetadata>,
+        build_metadata: impl FnOnce(RowClusters<'a>, LongIntervals) -> Result<SummaryMetadata>,
         report_progress: &dyn Fn(Progress),
     ) -> Result<NamedTempFile> {
         let mut writer = SummaryWriter::new(BufWriter::with_capacity(1 << 20, NamedTempFile::new_in(directory)?))?;
-        let clusters = self.write_contigs(&mut writer, report_progress)?;
-        let file = writer.finish(build_metadata(clusters)?)?.into_inner()?;
+        let (clusters, long_intervals) = self.write_contigs(&mut writer, report_progress)?;
+        let file = writer.finish(build_metadata(clusters, long_intervals)?)?.into_inner()?;
         // A summary that exceeds a limit of the readers is an error now, not at registration.
         read_head(file.as_file())?;
         Ok(file)
@@ -145,7 +147,7 @@ impl<'a> Merge<'a> {
         &self,
         writer: &mut SummaryWriter<impl Write>,
         report_progress: &dyn Fn(Progress),
-    ) -> Result<RowClusters<'a>> {
+    ) -> Result<(RowClusters<'a>, LongIntervals)> {
         let mut keys = BTreeSet::new();
         let has_same_keys = |left: &&FileState, right: &&FileState| {
             left.contigs.iter().map(|contig| &contig.key).eq(right.contigs.iter().map(|contig| &contig.key))
@@ -157,14 +159,18 @@ impl<'a> Merge<'a> {
         };
         let parts = keys.chunks(thread_count).flat_map(plan_contigs).flatten_ok();
         let build_part = |part: Part<'a>| (part.encode(self.runs), part.contig);
-        let (mut clusters, mut contig_count) = (RowClusters::new(), 0);
+        let (mut clusters, mut long_intervals, mut contig_count) = (RowClusters::new(), LongIntervals::new(), 0);
         map_in_order(
             self.pool,
             || 2 * thread_count - 1,
             parts,
             build_part,
             |(outcome, contig)| {
-                let (part, part_clusters) = outcome?;
+                let (part, part_clusters, part_intervals) = outcome?;
+                for (key, entry) in part_intervals {
+                    let key = key.resolve_plink_alias().filter(|_| keys.binary_search(&&key).is_err()).unwrap_or(key);
+                    long_intervals.entry(key).or_default().push(entry);
+                }
                 if part.interval.start == 0 {
                     report_progress(Progress {
                         stage: Stage::Merging,
@@ -183,7 +189,7 @@ impl<'a> Merge<'a> {
                 Ok(writer.write_part(part)?)
             },
         )?;
-        Ok(clusters)
+        Ok((clusters, long_intervals))
     }
 
     fn plan_parts(&self, key: &'a ContigKey) -> Result<Vec<Part<'a>>> {

@@ -8,11 +8,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, CallSpans, Detail, FileColumns, PersonNumber, Row, RowKey, Selection, SitesOnlyEvidence,
-    visit_rows,
+    Block, BlockBuilder, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey, Selection,
+    SitesOnlyEvidence, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
-use fedvar_genome::breakend::is_junction;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::push_cluster;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint};
@@ -42,11 +42,12 @@ enum RowSource<'a> {
     Previous(&'a Row<'a>),
 }
 
+/// The pages, the clusters of their variants, and their long intervals.
+type PartOutput = (EncodedPart, Vec<Interval>, Vec<(ContigKey, LongInterval)>);
 type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
 
 impl Part<'_> {
-    /// Returns the pages, and the clusters of their rows.
-    pub fn encode(&self, runs: &[Run]) -> Result<(EncodedPart, Vec<Interval>)> {
+    pub fn encode(&self, runs: &[Run]) -> Result<PartOutput> {
         let (contents, blocks) = (self.read_chunks(runs)?, self.read_previous_blocks()?);
         let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
         let mut rows: Vec<SourceRow<'_>> =
@@ -72,14 +73,15 @@ impl Part<'_> {
             }
             anyhow::Ok(())
         })?;
-        let mut clusters = Vec::new();
-        visit_rows(&part.counts, Selection::starting_in(self.interval), |row| {
-            if !is_junction(row.key.alternate) {
-                push_cluster(&mut clusters, row.key.span);
+        let (mut clusters, mut long_intervals) = (Vec::new(), Vec::new());
+        visit_all_rows(&part.calls, Selection::starting_in(self.interval), |row| {
+            match row.key.is_possible() {
+                true => long_intervals.extend(LongInterval::from_row(&row, &self.contig.strata)?),
+                false => push_cluster(&mut clusters, row.key.span),
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok((part, clusters))
+        Ok((part, clusters, long_intervals))
     }
 
     fn read_chunks(&self, runs: &[Run]) -> Result<Vec<Bytes>> {

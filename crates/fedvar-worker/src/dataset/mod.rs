@@ -6,14 +6,13 @@ pub(crate) mod people;
 pub(crate) mod store;
 
 use std::any::Any;
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use fedvar_evaluate::SampleSet;
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::file::{FileContig, FileEntry, PinnedSummary};
 use fedvar_reference::Reference;
@@ -41,29 +40,6 @@ pub(crate) struct FilePart {
     contig_index: u32,
 }
 
-/// A link, and where its record is.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LinkedRecord {
-    pub contig: ContigKey,
-    pub link: BreakendLink,
-    /// `None` for a link of the whole dataset.
-    pub file_number: Option<u32>,
-}
-
-/// Links by the contig of their mates.
-pub(crate) type LinkIndex = foldhash::HashMap<ContigKey, IntervalTree<LinkedRecord>>;
-
-pub(crate) fn index_links(records: impl IntoIterator<Item = LinkedRecord>) -> LinkIndex {
-    let mut records_by_contig: foldhash::HashMap<_, BTreeSet<_>> = Default::default();
-    for record in records {
-        records_by_contig.entry(record.link.mate_contig.clone()).or_default().insert(record);
-    }
-    let build_tree = |records: BTreeSet<LinkedRecord>| {
-        IntervalTree::new(records.into_iter().map(|record| (record.link.get_mate_span(), record)))
-    };
-    records_by_contig.into_iter().map(|(key, records)| (key, build_tree(records))).collect()
-}
-
 pub(crate) struct LoadedContig {
     pub key: ContigKey,
     pub shards: Grid,
@@ -71,15 +47,14 @@ pub(crate) struct LoadedContig {
     /// The least margin of cached and shared work.
     pub right_margin: u64,
     pub has_summaries: bool,
-    pub has_unsummarized_parts: bool,
     pub has_no_parts: bool,
     /// The numbers of the single-sample files that cover their targets on this contig without a record on it.
     pub unlisted_files: Vec<u32>,
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
-    /// The linked breakends whose mates are on this contig.
-    pub breakend_links: IntervalTree<LinkedRecord>,
+    /// The long possible intervals on this contig, each after the part with its record.
+    pub interval_links: IntervalTree<(FilePart, IntervalLink)>,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -113,7 +88,7 @@ pub(crate) struct LoadedDataset {
     pub reference: Option<Arc<Reference>>,
     /// Sorted by key.
     pub contigs: Vec<LoadedContig>,
-    pub has_breakend_links: bool,
+    pub has_interval_links: bool,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
@@ -133,16 +108,20 @@ impl LoadedDataset {
     ) -> Self {
         static NEXT_LOAD_ID: AtomicU32 = AtomicU32::new(0);
         let mut entries_by_contig: foldhash::HashMap<_, Vec<_>> = Default::default();
+        let mut links_by_contig: foldhash::HashMap<_, Vec<_>> = Default::default();
         for (file_number, file) in (0..).zip(&files.files) {
             for (contig_index, contig) in (0..).zip(&file.contigs) {
                 let part = FilePart { file_number, contig_index };
                 entries_by_contig.entry(&contig.key).or_default().push((file, contig, part));
+                for link in &contig.interval_links {
+                    links_by_contig
+                        .entry(&link.contig)
+                        .or_default()
+                        .push((link.possible.interval, (part, link.clone())));
+                }
             }
         }
-        let mut links_by_contig = index_links(files.iter_breakend_links().map(|(file_number, contig, link)| {
-            LinkedRecord { contig: contig.clone(), link: link.clone(), file_number }
-        }));
-        let has_breakend_links = !links_by_contig.is_empty();
+        let has_interval_links = !links_by_contig.is_empty();
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
@@ -169,11 +148,10 @@ impl LoadedDataset {
                 right_margin: layout.right_margin,
                 point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
-                has_unsummarized_parts: entries.iter().any(|(file, contig, _)| !is_summarized(file, contig)),
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
-                breakend_links: links_by_contig.remove(key).unwrap_or_else(|| IntervalTree::new(std::iter::empty())),
+                interval_links: IntervalTree::new(links_by_contig.remove(key).unwrap_or_default()),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(
                     entries.iter().map(|&(file, contig, part)| (get_interval(file, contig), part)),
@@ -183,7 +161,7 @@ impl LoadedDataset {
         Self {
             load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
             contigs: contigs.collect(),
-            has_breakend_links,
+            has_interval_links,
             definition,
             reference,
             versions: FileVersions::new(
@@ -238,6 +216,16 @@ impl LoadedDataset {
         people.insert_range(0..self.definition.sample_count);
         self.files.withdrawn.iter().for_each(|&person| people.remove(person));
         people
+    }
+
+    /// Returns false if the file has people, and none of them is among `people`.
+    pub fn may_have_people(&self, file_number: u32, people: &SampleSet) -> bool {
+        let file = self.get_file(file_number);
+        !file.has_people() || (0..file.sample_count).any(|column| people.contains(self.get_person(file, column)))
+    }
+
+    pub fn get_person(&self, file: &FileEntry, column: u32) -> u32 {
+        self.files.sample_numberings[&file.sample_list_digest].get_person(column).0
     }
 
     /// Stops the cache from accepting the dataset's data.

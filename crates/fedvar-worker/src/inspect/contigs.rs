@@ -7,10 +7,9 @@ use fedvar_coverage::survey::{FileSurvey, SurveyedContig, keep_unpaired_links};
 use fedvar_formats::summary::PagedSummary;
 use fedvar_formats::{Header, Index, IndexContig, VirtualRange};
 use fedvar_genome::assembly::HumanAssembly;
-use fedvar_genome::breakend_link::BreakendLink;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
 use fedvar_protocol::file::{FileContig, PinnedObject};
@@ -30,9 +29,6 @@ const MAX_SAMPLED_CONTIG_COUNT: usize = 32;
 const MAX_CONCURRENT_CONTIG_COUNT: usize = 16;
 /// The most bytes without a record that can lie between two contigs.
 const MAX_GAP_SIZE: u64 = 1 << 20;
-/// The compressed bytes of the margin for junctions, in a file with small variants and in one without.
-const MAX_MIXED_MARGIN_SIZE: u64 = 64 << 10;
-const MAX_STRUCTURAL_MARGIN_SIZE: u64 = 1 << 20;
 
 /// The source of what is known about a file's records.
 pub(super) enum Evidence {
@@ -119,7 +115,6 @@ impl ContigInspector<'_> {
                 let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
                 (*survey, entry.left_margin) = (scan.survey, scan.left_margin);
                 apply_survey(entry, survey)?;
-                apply_junctions(entry, survey, scan.junctions);
             }
             Evidence::Summary(FileSummary { head, contigs, .. }) => {
                 let described =
@@ -127,9 +122,6 @@ impl ContigInspector<'_> {
                 // The index was not checked, so it can store any part of a span.
                 (*survey, entry.left_margin) = (described.survey.clone(), described.survey.max_span_length + 1);
                 apply_survey(entry, survey)?;
-                // The row of a junction ends beyond its record.
-                let row_extent = head.contigs.get(&entry.key).and_then(|contig| contig.extent);
-                entry.extent.end = entry.extent.end.max(row_extent.map_or(0, |extent| extent.end));
                 apply_summary_sizes(head, &entry.key, sizes);
             }
             Evidence::Samples if is_large => {
@@ -163,11 +155,9 @@ impl ContigInspector<'_> {
     ) -> Result<Option<ContigReport>, FileError> {
         let mut entry = FileContig { key: ContigKey::new("X"), moved_region: Some(region), ..y_report.entry.clone() };
         let (spec, mut survey, mut size) = (self.create_spec(&entry), ContigSurvey::default(), 0);
-        let mut junctions = Vec::new();
         for range in self.index.query_ranges(entry.index_number, &[region.on_y.extend_left(1)]) {
             let scan = scan_contig(self.create_decoder(&spec), range, None, &Default::default()).await?;
             survey.merge(&scan.survey);
-            junctions.extend(scan.junctions);
             size += range.block_distance();
         }
         if !survey.kinds.contains(RecordKinds::VARIANT) {
@@ -176,7 +166,6 @@ impl ContigInspector<'_> {
         apply_survey(&mut entry, &survey)?;
         let point_size = y_report.sizes.source_point_size;
         entry.compressed_size = size + point_size;
-        apply_junctions(&mut entry, &survey, junctions);
         let sizes = ReadSizes { source_point_size: point_size, point_size, scan_size: entry.compressed_size };
         Ok(Some(ContigReport { entry, sizes, survey }))
     }
@@ -206,9 +195,13 @@ impl ContigInspector<'_> {
         }
         keep_unpaired_links(&mut surveys, self.header.sample_names.len());
         for ((entry, _), contig) in entries.iter_mut().zip(&mut surveys) {
-            let links = std::mem::take(&mut contig.survey.breakend_links).into_iter();
-            let links = links.filter_map(|link| self.inspection.assembly.resolve_mate(link));
-            entry.breakend_links = links.chain(std::mem::take(&mut entry.breakend_links)).collect();
+            let resolve_contig = |link: IntervalLink| IntervalLink {
+                contig: self.inspection.assembly.resolve_alias(link.contig),
+                ..link
+            };
+            let links = std::mem::take(&mut contig.survey.interval_links).into_iter().map(resolve_contig);
+            entry.interval_links =
+                links.filter(|link| self.inspection.assembly.can_have_contig(&link.contig)).collect();
         }
         let survey = FileSurvey::new(
             surveys,
@@ -289,7 +282,7 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
             left_margin: 0,
             max_left_shift: None,
             moved_region: None,
-            breakend_links: Box::default(),
+            interval_links: Box::default(),
         },
         sizes: ReadSizes {
             source_point_size: point_read_size,
@@ -305,30 +298,6 @@ fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), Fil
     entry.extent.end += survey.max_right_extension;
     entry.left_margin += survey.max_right_extension;
     Ok(())
-}
-
-/// Extends the extent and the left margin of `entry` for the sorted `junctions`, and links those beyond the margin.
-fn apply_junctions(entry: &mut FileContig, survey: &ContigSurvey, mut junctions: Vec<Interval>) {
-    let measure_length = |junction: &Interval| junction.end - junction.start;
-    entry.extent.end = junctions.iter().map(|junction| junction.end).fold(entry.extent.end, u64::max);
-    let max_length = junctions.iter().map(measure_length).max().unwrap_or(0);
-    entry.left_margin = entry.left_margin.max(max_length.min(compute_max_junction_margin(entry, survey)));
-    junctions.retain(|junction| measure_length(junction) > entry.left_margin);
-    let mut links = Vec::new();
-    for link in survey.breakend_links.iter().filter(|link| link.junction_type.is_some()) {
-        let later_junctions = &junctions[junctions.partition_point(|junction| junction.start < link.position)..];
-        for junction in later_junctions.iter().take_while(|junction| junction.start == link.position) {
-            links.push(BreakendLink { mate_contig: entry.key.clone(), mate_position: junction.end, ..link.clone() });
-        }
-    }
-    entry.breakend_links = links.into();
-}
-
-/// Returns the bases before its region that each query may read to find the first of two breakends.
-fn compute_max_junction_margin(entry: &FileContig, survey: &ContigSurvey) -> u64 {
-    let size =
-        if survey.kinds.contains(RecordKinds::SMALL) { MAX_MIXED_MARGIN_SIZE } else { MAX_STRUCTURAL_MARGIN_SIZE };
-    entry.extent.base_count().saturating_mul(size) / entry.compressed_size.max(1)
 }
 
 fn apply_summary_sizes(head: &PagedSummary, key: &ContigKey, sizes: &mut ReadSizes) {

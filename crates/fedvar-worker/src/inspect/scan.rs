@@ -4,7 +4,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use fedvar_formats::{Records, VirtualRange};
-use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -21,8 +20,6 @@ pub(super) struct ContigScan {
     pub survey: ContigSurvey,
     /// See [`fedvar_protocol::file::FileContig::left_margin`].
     pub left_margin: u64,
-    /// From each breakend to a later mate on its contig, in the order of the records.
-    pub junctions: Vec<Interval>,
 }
 
 /// The bytes of consecutive small contigs, which would otherwise each read the blocks that they share.
@@ -46,7 +43,6 @@ pub(super) async fn scan_contig(
         ordered_records.append(records)?;
         total.survey.merge(&scan.survey);
         total.left_margin = total.left_margin.max(scan.left_margin);
-        total.junctions.extend(scan.junctions);
     }
     Ok(total)
 }
@@ -104,11 +100,9 @@ async fn scan_part(
     let (mut scan, mut total) = (ContigScan::default(), Records::default());
     for (&range, mut records) in ranges.iter().zip(decoded_ranges) {
         let outlines = std::mem::take(&mut records.outlines);
-        scan.survey.breakend_links.extend(std::mem::take(&mut records.breakend_links));
+        scan.survey.interval_links.extend(std::mem::take(&mut records.interval_links));
         total.append(records)?;
         scan.survey.add_records(&outlines);
-        let breakends = outlines.iter().filter(|outline| outline.junction_end > outline.span.start);
-        scan.junctions.extend(breakends.map(|outline| Interval::new(outline.span.start, outline.junction_end)));
         // The index has the positions on Y, whose own scan checks them.
         if decoder.spec.moved_region.is_none() {
             let spans = outlines.iter().map(|outline| outline.span);

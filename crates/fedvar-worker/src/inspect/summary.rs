@@ -68,8 +68,8 @@ pub(super) async fn inspect_file_summary(
     let is_resolved_equally =
         |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
     let is_usable = description.contigs.iter().all(is_resolved_equally);
-    let FileDescription { mut contigs, classification, genotypes, unpaired_links, .. } = description;
-    contigs.iter_mut().zip(unpaired_links).for_each(|(contig, links)| contig.survey.breakend_links = links);
+    let FileDescription { mut contigs, classification, genotypes, interval_links, .. } = description;
+    contigs.iter_mut().zip(interval_links).for_each(|(contig, links)| contig.survey.interval_links = links);
     Ok(is_usable.then(|| (pin, FileSummary { head: head.into(), contigs, classification, genotypes })))
 }
 

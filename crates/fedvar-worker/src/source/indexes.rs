@@ -70,6 +70,13 @@ impl DatasetAccess {
         }
     }
 
+    pub async fn has_long_intervals(&self) -> Result<bool, TaskError> {
+        match self.dataset.has_dataset_summary() {
+            true => Ok(!self.get_summary_head(0).await?.long_intervals.is_empty()),
+            false => Ok(self.dataset.has_interval_links),
+        }
+    }
+
     /// Returns the people of a contig, which derive from the files' entries or from the summary's head.
     pub async fn get_people(&self, contig_number: u32) -> Result<Arc<ContigPeople>, TaskError> {
         if let Some(people) = self.dataset.contigs[contig_number as usize].people.get() {

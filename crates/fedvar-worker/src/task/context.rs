@@ -1,13 +1,10 @@
 //! What every source needs to answer the parts of one task.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, Group, TotalsKey, Unsupported};
-use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{Lookup, Operation, TaskAnswer, TaskError};
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -89,35 +86,6 @@ impl TaskContext {
             groups: self.groups.as_deref(),
             options: &self.options,
         }
-    }
-
-    /// Replaces the conditions on variants by a filter with the given ones, and keeps the conditions on calls.
-    pub fn replace_filter(
-        self,
-        variant_types: TypeSet,
-        lengths: RangeInclusive<u64>,
-        positions: RangeInclusive<u64>,
-    ) -> Self {
-        let ends = 0..=u64::MAX;
-        let filter = VariantFilter {
-            variant_types,
-            lengths,
-            positions,
-            ends,
-            region_start: 0,
-            reference: None,
-            alternate: None,
-            overlap: None,
-        };
-        let options = EvaluationOptions {
-            pass_only: self.options.pass_only,
-            filter: Some(filter.into()),
-            excluded_variants: Vec::new(),
-            min_end: 0,
-            returns_carriers: false,
-            is_existence_test: false,
-        };
-        Self { options: options.into(), right_margin: 0, ..self }
     }
 
     /// Selects the totals that tasks share, if this one asks about every person and every variant.

@@ -2,50 +2,37 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use fedvar_evaluate::{CombinedPeople, Evaluator, Group, Reason, RowBatch, RowCursor, SetOperation};
-use fedvar_genome::assembly::HumanAssembly;
+use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SampleSet, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
-use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{
     DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
-use tokio::time::Instant;
 
 use crate::dataset::people::ContigPeople;
-use crate::source::file::junctions::{has_distant_junction, may_have_junction};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
-use crate::task::breakend_links::select_links;
 use crate::task::composites::add_related_composites;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::list_rows_by_position;
 use crate::task::groups::{PeopleGroups, divide_people};
+use crate::task::long_intervals::add_long_intervals;
 use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
-use crate::task::tandem_copies::has_tandem_copy;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
 use crate::worker::Worker;
 
 /// A row must fit into a stored chunk of 32 MiB.
 const MAX_ROW_ALLELE_SIZE: usize = 31 << 20;
 
-/// Returns [`Execution::link_deadline`] for tasks that start now and fail after `timeout_ms`.
-pub(crate) fn compute_link_deadline(timeout_ms: u64) -> Instant {
-    Instant::now() + Duration::from_millis(timeout_ms / 4 * 3)
-}
-
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
     query_id: u128,
     task: Task,
     read_context: ReadContext,
-    link_deadline: Instant,
 ) -> Result<TaskOutput, TaskError> {
     let dataset = worker.datasets.get_dataset(task.dataset).await?;
     let access = DatasetAccess { site: SiteAccess::new(worker, &dataset.definition.site, read_context)?, dataset };
@@ -54,9 +41,9 @@ pub(crate) async fn execute_task(
     }
     let (site, dataset_id) = (&access.site, &access.dataset.definition.id);
     let outcome = if task.people.group_by.is_empty() {
-        answer_task(&access, &task, query_id, link_deadline, Arc::default()).await
+        answer_task(&access, &task, query_id, Arc::default()).await
     } else {
-        let run_attempt = |usage| answer_task(&access, &task, query_id, link_deadline, usage);
+        let run_attempt = |usage| answer_task(&access, &task, query_id, usage);
         let is_site_silent = |duration| site.reader.is_silent_for(duration);
         Box::pin(run_preemptible(&site.worker.group_memory, &site.site.id, is_site_silent, run_attempt)).await
     };
@@ -74,7 +61,6 @@ async fn answer_task(
     access: &DatasetAccess,
     task: &Task,
     query_id: u128,
-    link_deadline: Instant,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
     let groups = divide_people(access, task).await?;
@@ -82,7 +68,7 @@ async fn answer_task(
         usage.group_memory_time.get_or_init(tokio::time::Instant::now);
     }
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
-    let execution = Execution { task, access, link_deadline, query_id, groups, usage };
+    let execution = Execution { task, access, query_id, groups, usage };
     let PartAnswer { value: mut answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
@@ -92,10 +78,10 @@ async fn answer_task(
             Box::pin(execution.answer_region(selection)).await?
         }
     };
-    if let Operation::Lookup(lookups) = &task.operation
-        && access.dataset.has_breakend_links
+    if access.has_long_intervals().await?
+        && let Some(context) = execution.open_contig(&task.contig).await?
     {
-        Box::pin(execution.relate_unpaired_mates(lookups, &mut answer)).await?;
+        Box::pin(add_long_intervals(&context, &task.operation, || execution.list_people(), &mut answer)).await?;
     }
     if access.dataset.definition.hides_uncounted_evidence() {
         remove_uncounted_evidence(&mut answer);
@@ -116,11 +102,9 @@ async fn answer_task(
     })
 }
 
-pub(super) struct Execution<'a> {
-    pub task: &'a Task,
-    pub access: &'a DatasetAccess,
-    /// After this time, the task assumes a carried mate instead of waiting for the breakends of whole contigs.
-    pub link_deadline: Instant,
+struct Execution<'a> {
+    task: &'a Task,
+    access: &'a DatasetAccess,
     query_id: u128,
     groups: Option<PeopleGroups>,
     usage: Arc<SourceUsage>,
@@ -128,7 +112,7 @@ pub(super) struct Execution<'a> {
 
 impl Execution<'_> {
     /// Returns `None` if the dataset does not have `contig`.
-    pub(super) async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
+    async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
         let Some(contig_number) = self.access.dataset.find_contig_number(contig) else { return Ok(None) };
         // No file is read on a contig without records, so the first one's version stands for the dataset's.
         if self.access.dataset.contigs[contig_number as usize].has_no_parts
@@ -266,16 +250,6 @@ impl Execution<'_> {
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
             Box::pin(add_related_composites(&context, selection, answer)).await?;
-            // Also beside a hit, so that the rows do not become a hot block.
-            let is_unfiltered = self.groups.is_none() && context.options.select_totals().is_ok();
-            let needs_junctions = !answer.has_hit() || matches!(operation, Operation::Rows(_)) && is_unfiltered;
-            if needs_junctions
-                && !answer.evidence.reasons.contains(Reason::RelatedVariants)
-                && (Box::pin(self.has_unread_junction(&context, selection, answer.has_hit())).await?
-                    || Box::pin(has_tandem_copy(&context, selection)).await?)
-            {
-                answer.evidence.reasons |= Reason::RelatedVariants;
-            }
         }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
         if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {
@@ -284,39 +258,12 @@ impl Execution<'_> {
         Ok(answer)
     }
 
-    /// Looks for a mate without a record, and for a junction that starts before the read of `selection`, or on Y before its pseudoautosomal region.
-    async fn has_unread_junction(
-        &self,
-        context: &TaskContext,
-        selection: Selection,
-        has_hit: bool,
-    ) -> Result<bool, TaskError> {
-        // Beside a hit, the result only prevents a hot block, so no link is read.
-        let links = select_links(context, selection);
-        if has_hit && !links.is_empty()
-            || self.has_carried_link(links).await?
-            || has_distant_junction(context, selection).await?
-        {
-            return Ok(true);
-        }
-        // Y has no sequence before the first region.
-        if let Some(assembly) = HumanAssembly::from_name(&self.access.dataset.definition.assembly)
-            && let [_, region] = PseudoautosomalRegion::list_regions(assembly)
-            && let Some(part) = selection.interval.intersect(region.on_x).filter(|_| self.task.contig.as_str() == "X")
-            && let Some(y_context) = self.open_contig(&ContigKey::new("Y")).await?
-        {
-            let own_filter = context.options.filter.as_deref();
-            let types = own_filter.map_or(TypeSet::ALL, |filter| filter.variant_types).intersect(TypeSet::STRUCTURAL);
-            let lengths = own_filter.map_or(0..=u64::MAX, |filter| filter.lengths.clone());
-            let y_context = y_context.replace_filter(types, lengths, 0..=region.on_y.start - 1);
-            let position = part.start - region.on_x.start + region.on_y.start;
-            let selection = Selection::overlapping(Interval::new(position, position));
-            let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;
-            return Ok(may_have_junction(&answer.value)
-                || self.has_carried_link(select_links(&y_context, selection)).await?
-                || has_distant_junction(&y_context, selection).await?);
-        }
-        Ok(false)
+    /// Returns the people whom the task counts, whether or not they are covered on its contig.
+    fn list_people(&self) -> SampleSet {
+        let Some(groups) = &self.groups else { return self.access.dataset.list_remaining_people() };
+        let mut people = SampleSet::default();
+        groups.sets.iter().for_each(|(_, set)| people.insert_all(set));
+        people
     }
 }
 

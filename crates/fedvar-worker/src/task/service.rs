@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object};
-use crate::task::execute::{compute_link_deadline, execute_task};
+use crate::task::execute::execute_task;
 use crate::worker::Worker;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
@@ -67,7 +67,6 @@ async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSen
 
 async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
     let (query_id, context) = (request.query_id, ReadContext { class: request.class, user: request.user });
-    let link_deadline = compute_link_deadline(request.timeout_ms);
-    let run_task = |task| execute_task(worker.clone(), query_id, task, context, link_deadline);
+    let run_task = |task| execute_task(worker.clone(), query_id, task, context);
     worker.calls.run_call(request, sender, run_task).await;
 }

@@ -133,7 +133,8 @@ pub fn build_key(columns: &[&str], allele_index: usize) -> Option<VariantKey> {
             columns[7].split(';').filter_map(|entry| entry.strip_prefix("CHR2=")).all(|name| name == columns[0]);
         let end = end.filter(|_| is_on_contig).map(|end| end as u64);
         let is_per_allele = alternates.len() > 1 && lengths.len() == alternates.len();
-        let end = if is_per_allele { length_end.or(end) } else { end.or(length_end) };
+        let is_length_further = length_end.zip(end).is_some_and(|(length_end, end)| length_end > end + 1);
+        let end = if is_per_allele || is_length_further { length_end.or(end) } else { end.or(length_end) };
         return Some((position, reference, alternate, end.unwrap_or(reference_end)));
     }
     if alternate.bytes().all(|base| base.is_ascii_alphabetic()) {

@@ -186,8 +186,17 @@ async fn check_region(
         tokio::join!(cluster.fetch_result(exists), cluster.fetch_result(count.clone()), cluster.run_query(records));
     let is_uncalled = |position| scan.find_position_calls(contig, position).is_uncalled(dataset.person_count);
     let lacks_genotypes = (interval.start..=interval.end).all(is_uncalled);
+    let list_possible_alleles = |interval: Interval| {
+        let entries =
+            scan.possible_intervals.iter().filter(move |entry| entry.0 == contig && entry.1.overlaps(interval));
+        entries.map(|entry| entry.2.as_str())
+    };
+    // With `pass_only`, a deletion that the scan lacks can explain `*`.
+    let is_possible =
+        list_possible_alleles(interval).any(|allele| allele != "*" || !pass_only || count_result["exists"].is_null());
     let target = Target::Region(RegionTarget { interval, filter: None, frequent_variants: &[] });
-    let is_inconclusive = lacks_genotypes || has_composite(&count_result, target, scan, contig, interval, dataset);
+    let is_inconclusive =
+        lacks_genotypes || is_possible || has_composite(&count_result, target, scan, contig, interval, dataset);
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
     assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
@@ -225,7 +234,14 @@ async fn check_region(
         let is_related = |(other, variant): (&Variant, &NaiveVariant)| {
             matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
         };
-        let is_inconclusive = scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
+        // The scan does not tell whether a deletion explains `*`.
+        let is_possible = list_possible_alleles(fedvar_genome::ambiguity::compute_affected_bases(
+            key,
+            Some(dataset.sequence),
+        ))
+        .any(|allele| allele == "<NON_REF>" || allele == "*" && key.reference.len() > 1 && result["exists"].is_null());
+        let is_inconclusive = is_possible
+            || scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
             || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
             || matcher
                 .get_query_allele()

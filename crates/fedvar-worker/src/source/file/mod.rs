@@ -1,7 +1,6 @@
 //! Answers from variant files, by their indexes.
 
 mod cells;
-pub(crate) mod junctions;
 pub(crate) mod range_decoder;
 pub(crate) mod recent_misses;
 pub(crate) mod records;

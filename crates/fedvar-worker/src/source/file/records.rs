@@ -131,7 +131,7 @@ pub(super) async fn read_records(
     Ok(DatasetRecords(records))
 }
 
-pub(super) async fn read_part(
+pub(crate) async fn read_part(
     context: &TaskContext,
     part: FilePart,
     intervals: &[Interval],

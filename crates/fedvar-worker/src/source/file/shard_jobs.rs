@@ -156,7 +156,10 @@ fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellB
     for Waiter { context, operation, sender } in waiters.into_iter().filter(|waiter| !waiter.sender.is_closed()) {
         let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
         let answer = match context.select_shared_totals() {
-            Ok(totals) => shared_answers.entry((operation.clone(), totals)).or_insert_with(compute_answer).clone(),
+            Ok(totals) => {
+                let key = (operation.clone(), totals, context.options.lists_possible_intervals);
+                shared_answers.entry(key).or_insert_with(compute_answer).clone()
+            }
             Err(Unsupported) => compute_answer(),
         };
         let _ = sender.send(Ok(answer));

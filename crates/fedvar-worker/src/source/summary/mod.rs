@@ -1,7 +1,7 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
 pub(crate) mod keys;
-mod pages;
+pub(crate) mod pages;
 
 use std::sync::Arc;
 

@@ -6,8 +6,10 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
-use fedvar_evaluate::{SliceTotals, TotalsKey};
-use fedvar_formats::summary::PageRead;
+use fedvar_evaluate::{LongInterval, SliceTotals, TotalsKey};
+use fedvar_formats::summary::{PageRead, find_long_intervals};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -73,6 +75,22 @@ pub(super) async fn load_pages(
     let unread_sources = (0..is_read.len()).filter(|&source_index| needs_confirmation || !is_read[source_index]);
     context.confirm_versions(unread_sources.map(|index| reader.identify_source(index)).collect::<Vec<_>>()).await?;
     Ok(pages)
+}
+
+/// Returns the long intervals of the dataset's summary that overlap the sorted, disjoint `intervals` of `contig`.
+pub(crate) async fn load_long_intervals(
+    context: &TaskContext,
+    contig: &ContigKey,
+    intervals: Vec<Interval>,
+) -> Result<Vec<LongInterval>, TaskError> {
+    let access = &context.access;
+    let Some(location) = access.get_summary_head(0).await?.long_intervals.get(contig).cloned() else {
+        return Ok(Vec::new());
+    };
+    let reader = PageReader { access, reads: &[PageRead::new(0, location)], file_numbers: &[0] };
+    let page = load_pages(context, &reader, false, context.may_cache()).await?.swap_remove(0);
+    let entries = context.run_computation(page.len(), move |_| find_long_intervals(&page, &intervals)).await?;
+    entries.map_err(|error| FileError::from(error).into_task_error(&access.dataset.get_summary(0).object.path))
 }
 
 /// Returns the totals of the Calls page at `range` of the dataset's summary, if an earlier query has cached that page.
