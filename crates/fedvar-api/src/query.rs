@@ -74,6 +74,9 @@ pub struct QueryRequest {
     #[schema(example = "chr17:43045712:G:A")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant: Option<String>,
+    /// Only with `variant`: the transcript of a `c.` or `n.` change. The response has the one that was taken.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transcript: Option<String>,
     /// `CONTIG:START-END` (1-based, inclusive), `CONTIG:POS` or `CONTIG`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,

@@ -1,10 +1,10 @@
 //! The mapping of HGVS `c.` and `n.` positions to the genome.
 
-use crate::interval::Interval;
+use crate::interval::{Interval, MAX_POSITION};
 use crate::normalize::ContigSequence;
 use crate::strand::reverse_complement;
 
-const STOP_CODONS: [&str; 3] = ["TAA", "TAG", "TGA"];
+const STOP_CODONS: [&[u8]; 3] = [b"TAA", b"TAG", b"TGA"];
 
 /// The base from which a position counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,7 +42,7 @@ pub enum MappingError {
 }
 
 /// A transcript that aligns to its contig without gaps.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transcript {
     /// Sorted and disjoint.
     pub exons: Vec<Interval>,
@@ -51,6 +51,10 @@ pub struct Transcript {
     pub coding_span: Option<Interval>,
     /// False if `coding_span` may end before the stop codon.
     pub has_stop_codon: bool,
+    /// The annotation states that the end of the coding sequence is unknown.
+    pub has_incomplete_end: bool,
+    /// The annotation states that a stop codon is translated, as for selenocysteine.
+    pub has_recoded_stop: bool,
 }
 
 impl Transcript {
@@ -83,9 +87,7 @@ impl Transcript {
         if origin == Origin::TranscriptStart {
             return Ok(number.checked_sub(1));
         }
-        let ends = self.coding_span.and_then(|span| self.find_index(span.start).zip(self.find_index(span.end)));
-        let (left, right) = ends.ok_or(MappingError::NotCoding)?;
-        let coding = Interval::new(left.min(right), left.max(right));
+        let coding = self.find_coding_indexes().ok_or(MappingError::NotCoding)?;
         match origin {
             Origin::BeforeStartCodon => Ok(coding.start.checked_sub(number)),
             Origin::AfterStopCodon if self.has_stop_codon || self.ends_stop_codon(coding.end, sequence) => {
@@ -98,13 +100,26 @@ impl Transcript {
     }
 
     fn ends_stop_codon(&self, last_index: u64, sequence: Option<&dyn ContigSequence>) -> bool {
-        let indexes = last_index.saturating_sub(2)..=last_index;
-        let mut positions: Vec<_> = indexes.filter_map(|index| self.locate_index(index)).collect();
-        positions.sort_unstable();
-        let bases: String =
-            positions.iter().filter_map(|&position| sequence?.get_base(position)).map(char::from).collect();
-        let codon = if self.is_reverse { reverse_complement(&bases) } else { bases };
-        STOP_CODONS.contains(&codon.as_str())
+        let indexes = Interval::new(last_index.saturating_sub(2), last_index);
+        sequence.is_some_and(|sequence| STOP_CODONS.contains(&&self.read_bases(indexes, sequence)[..]))
+    }
+
+    /// Returns the 0-based indexes of the coding sequence in the spliced transcript.
+    pub fn find_coding_indexes(&self) -> Option<Interval> {
+        let span = self.coding_span?;
+        let (left, right) = (self.find_index(span.start)?, self.find_index(span.end)?);
+        Some(Interval::new(left.min(right), left.max(right)))
+    }
+
+    /// Returns the bases at `indexes` of the spliced transcript, on its strand, or fewer at its end.
+    pub fn read_bases(&self, indexes: Interval, sequence: &dyn ContigSequence) -> Vec<u8> {
+        let Some(first) = self.locate_index(indexes.start) else { return Vec::new() };
+        let last = self.locate_index(indexes.end).unwrap_or(if self.is_reverse { 1 } else { MAX_POSITION });
+        let parts =
+            self.exons.iter().filter_map(|exon| exon.intersect(Interval::new(first.min(last), first.max(last))));
+        let read_part = |part: Interval| sequence.read_bases_after(part.start - 1, part.base_count() as usize);
+        let bases: String = parts.flat_map(read_part).map(char::from).collect();
+        if self.is_reverse { reverse_complement(&bases) } else { bases }.into_bytes()
     }
 
     /// Converts between indexes from the transcript's leftmost base and from its first.
@@ -114,7 +129,8 @@ impl Transcript {
         Some(if self.is_reverse { opposite_index } else { index })
     }
 
-    fn find_index(&self, position: u64) -> Option<u64> {
+    /// Returns the 0-based index of the genomic `position` in the spliced transcript.
+    pub fn find_index(&self, position: u64) -> Option<u64> {
         let exon_index = self.exons.iter().position(|exon| (exon.start..=exon.end).contains(&position))?;
         let earlier_count: u64 = self.exons[..exon_index].iter().map(|exon| exon.base_count()).sum();
         self.orient_index(earlier_count + position - self.exons[exon_index].start)

@@ -51,7 +51,8 @@ fn variant_has_the_effect_of_the_change_on_either_strand() {
         let mut intervals = exons.map(|exon| create_interval(exon.start, exon.end - 1)).to_vec();
         intervals.sort();
         let coding_span = Some(create_interval(exonic_indexes[first_coding], exonic_indexes[last_coding]));
-        let transcript = Transcript { exons: intervals, is_reverse, coding_span, has_stop_codon: true };
+        let transcript =
+            Transcript { exons: intervals, is_reverse, coding_span, has_stop_codon: true, ..Transcript::default() };
 
         let positions = name_positions(&exonic_indexes, first_coding, last_coding);
         let rank = random.random_range(0..positions.len() - 5);
@@ -83,8 +84,13 @@ fn variant_has_the_effect_of_the_change_on_either_strand() {
 #[test]
 fn uncertain_change_is_refused() {
     let exons = vec![Interval::new(11, 20), Interval::new(41, 50)];
-    let transcript =
-        Transcript { exons, is_reverse: false, coding_span: Some(Interval::new(15, 46)), has_stop_codon: false };
+    let transcript = Transcript {
+        exons,
+        is_reverse: false,
+        coding_span: Some(Interval::new(15, 46)),
+        has_stop_codon: false,
+        ..Transcript::default()
+    };
     for (change, expected) in [
         ("c.1C>T", "contradicts the reference"),
         ("c.0del", "outside the coding sequence"),

@@ -18,7 +18,7 @@ use crate::variant::Variant;
 static ANNOTATIONS: LazyLock<Regex> = LazyLock::new(|| {
     let residue = "(?:[a-z]{3}|[a-z*])[0-9]+";
     let change = format!(r"[?=]|0\??|{residue}(?:_{residue})?(?:[a-z*=?]|%3d| fs)*(?:-?[0-9]+)?");
-    let protein = format!(r"[\s,;:/(\[]+(?:(?:[nx]p_|ensp)[0-9.]+:)?p\.\s*[(\[]?(?:{change})[)\]]*");
+    let protein = format!(r"[\s,;:/(\[]+(?:(?:[nx]p_|ensp)[0-9.]+:)?(p\.\s*[(\[]?(?:{change}))[)\]]*");
     let words = "het|hom|hemi|(?:hetero|homo|hemi)zygous|mosaic|likely|pathogenic|benign|vus|\
         (?:variant of )?(?:uncertain|unknown) significance";
     let remarks = format!(r"(?:[\s,;(\[]+(?:{words})[)\]]*)*");
@@ -30,11 +30,18 @@ static ANNOTATIONS: LazyLock<Regex> = LazyLock::new(|| {
 pub struct TranscriptText<'a> {
     /// The transcript, its gene and its genomic sequence, of which at least one is given, in any order.
     pub names: Vec<&'a str>,
+    /// The protein change that follows, from its `p.`.
+    pub protein_change: Option<&'a str>,
     positions: [TranscriptPosition; 2],
     operation: &'a str,
 }
 
 impl TranscriptText<'_> {
+    /// Returns whether a position counts from the stop codon.
+    pub fn needs_stop_codon(&self) -> bool {
+        self.positions.iter().any(|position| position.origin == Origin::AfterStopCodon)
+    }
+
     /// Returns the variant on the forward strand of `sequence`, the contig of `transcript`.
     pub fn normalize(
         &self,
@@ -54,7 +61,9 @@ impl TranscriptText<'_> {
 /// Returns `None` unless `text` has an HGVS coordinate prefix.
 pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, TargetError>> {
     let (sequence_name, prefix, change) = split_at_prefix(text)?;
-    let change = ANNOTATIONS.find(change).map_or(change, |annotations| &change[..annotations.start()]);
+    let annotations = ANNOTATIONS.captures(change).expect("the pattern matches the empty end");
+    let protein_change = annotations.get(1).map(|group| group.as_str());
+    let change = &change[..annotations.get_match().start()];
     if prefix != b'p' && split_at_prefix(change).is_some() {
         return Some(Err(TargetError::Syntax(
             "only one protein change and a zygosity can follow the change; list each variant, with its transcript first"
@@ -68,13 +77,14 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
         let edit = parse_operation(parse_position(start)?, parse_position(end)?, operation)?;
         Ok(VariantSpelling::Genomic(VariantText {
             is_mitochondrial_hgvs: prefix == b'm',
+            protein_change,
             ..VariantText::new(contig, edit)
         }))
     };
     let parse_transcript = || {
         let names = sequence_name.split(is_name_separator).filter(|name| !name.is_empty()).collect();
         let positions = [parse_transcript_position(start, prefix)?, parse_transcript_position(end, prefix)?];
-        Ok(VariantSpelling::Transcript(TranscriptText { names, positions, operation }))
+        Ok(VariantSpelling::Transcript(TranscriptText { names, protein_change, positions, operation }))
     };
     Some(match (prefix, sequence_name) {
         (b'r' | b'p', _) => Err(TargetError::Unsupported("RNA or protein HGVS")),
@@ -93,6 +103,12 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
         (_, "") => Err(TargetError::Syntax("transcript HGVS needs a transcript or a gene before \":c.\"".into())),
         _ => parse_transcript(),
     })
+}
+
+/// Returns the change from its `p.`, if `text` is a protein change with or without a name before it.
+pub fn split_protein_change(text: &str) -> Option<&str> {
+    let (name, b'p', _) = split_at_prefix(text)? else { return None };
+    Some(text[name.len()..].trim_start_matches(is_name_separator))
 }
 
 pub fn is_name_separator(character: char) -> bool {

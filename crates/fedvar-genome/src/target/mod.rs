@@ -13,7 +13,7 @@ pub use fedvar_syntax::row_error::RowError;
 pub use fedvar_syntax::{MAX_OTHER_SPELLING_COUNT, MAX_TARGET_LENGTH, OTHER_SPELLING_PREFIX};
 
 use self::edit::{Edit, Replacement};
-pub use self::hgvs::{TranscriptText, is_name_separator};
+pub use self::hgvs::{TranscriptText, is_name_separator, split_protein_change};
 pub use self::identifier::IdentifierText;
 pub use self::pasted::PastedTarget;
 pub use self::region::{RegionText, parse_region};
@@ -67,6 +67,8 @@ pub struct VariantText<'a> {
     pub contig: &'a str,
     /// The position is one of the revised Cambridge sequence, `NC_012920.1`.
     pub is_mitochondrial_hgvs: bool,
+    /// The protein change that follows HGVS, from its `p.`.
+    pub protein_change: Option<&'a str>,
     edit: Edit,
     other_edit: Option<Edit>,
     /// The stated END of a symbolic allele, minus its position.
@@ -75,7 +77,7 @@ pub struct VariantText<'a> {
 
 impl<'a> VariantText<'a> {
     fn new(contig: &'a str, edit: Edit) -> Self {
-        Self { contig, is_mitochondrial_hgvs: false, edit, other_edit: None, length: None }
+        Self { contig, is_mitochondrial_hgvs: false, protein_change: None, edit, other_edit: None, length: None }
     }
 
     /// Takes the fields of a VCF line with one ALT allele.

@@ -6,6 +6,7 @@ mod lift;
 mod other_spellings;
 mod position_limits;
 mod stated_transcripts;
+mod transcript_change;
 mod unknown_genes;
 mod variant;
 
@@ -29,7 +30,9 @@ use fedvar_reference::{Reference, ReferenceStore};
 use itertools::Itertools;
 
 use self::lift::LiftedLoci;
+use self::transcript_change::TranscriptCache;
 pub(crate) use self::unknown_genes::matches_stored_entry;
+use self::variant::ResolvedVariant;
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
@@ -125,6 +128,7 @@ pub(crate) struct TargetResolver<'a> {
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
+    pub transcripts: parking_lot::Mutex<TranscriptCache>,
 }
 
 impl TargetResolver<'_> {
@@ -143,8 +147,18 @@ impl TargetResolver<'_> {
         if echo.feature.is_some() && echo.gene.is_none() {
             return Err(QueryError::malformed("feature requires gene"));
         }
+        if let Some(id) = &echo.transcript {
+            if echo.variant.is_none() {
+                return Err(QueryError::malformed("transcript requires variant"));
+            }
+            self.find_transcript(&*self.open_annotation().await?, &[id])
+                .map_err(|error| error.in_field("transcript", id))?;
+        }
         if let Some(text) = &mut echo.variant {
-            let (contig, locus) = self.resolve_variant(text).await.map_err(|error| error.in_field("variant", text))?;
+            let result = self.resolve_variant(text, echo.transcript.as_deref()).await;
+            let ResolvedVariant { contig, locus, transcript_id, .. } =
+                result.map_err(|error| error.in_field("variant", text))?;
+            echo.transcript = transcript_id.map(String::from).or(echo.transcript.take());
             let redacted_entries = Vec::from_iter(self.redact_entry(text, true).await.map(|entry| (0, entry)));
             *text = format_locus(&contig, &locus);
             let target = Target { redacted_entries, ..Target::new(TargetForm::Variant, vec![contig], vec![locus]) };

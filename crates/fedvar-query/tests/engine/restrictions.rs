@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fedvar_protocol::codec;
 use fedvar_protocol::dataset::AnswerDetail;
 use fedvar_results::{Outcome, Submission};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction, assert_includes};
 use crate::model::{ModelDataset, Record};
@@ -35,14 +35,23 @@ async fn dataset_that_allows_only_exists_names_and_counts_no_variant() {
     }
 }
 
-/// Stores the outcome of query `id` again, as version 0.2 did: without the skippable frame of the later fields.
-async fn copy_without_extension(cluster: &Cluster, id: &str) -> String {
+/// Returns the document of `request` as version 0.2 stored it: in format 2, without the skippable frame.
+fn encode_old_document(request: &Value) -> Vec<u8> {
+    // An empty list, `None`, `Ok` and `false` are all encoded as 0.
+    let dataset = ("d1", 2u8, 3u32, 0u8, true, [0u8; 2]);
+    let sites = vec![("s1", 0u8, vec![dataset], 0u64)];
+    let totals = ([0u64; 7], 3u64, 0u32, Some(0u64), [0u8; 4]);
+    let related_variants = vec![("chr1:100:A:G", Some(3u64)), ("chr1:101:C:T", Some(2))];
+    let target = (1u8, totals, 3u64, 2u64, [0u8; 4], true, related_variants, [0u8; 3]);
+    let answer = (0u8, sites, [0u8; 2], target, [0u8; 7]);
+    let body = codec::encode(&(1u64, 1u8, request.to_string(), answer, 0u8));
+    codec::encode(&(2u8, body.len(), Bytes::from(zstd::bulk::compress(&body, 1).unwrap())))
+}
+
+/// Stores query `id` again, with the document of version 0.2.
+async fn copy_as_old_query(cluster: &Cluster, id: &str) -> String {
+    let document = encode_old_document(&cluster.get_document(id, Duration::ZERO).await["query"]);
     let record = cluster.results.get_query(id.parse().unwrap()).await.unwrap();
-    let document = &record.state.get_outcome().unwrap().document;
-    let (body_size, frames): (usize, &[u8]) = codec::decode(&document[1..]).unwrap();
-    let extension_size = 8 + u32::from_le_bytes(*frames[4..].first_chunk().unwrap()) as usize;
-    let document =
-        codec::encode_after(vec![document[0]], &(body_size, Bytes::copy_from_slice(&frames[extension_size..])));
     let submission = Submission {
         id: cluster.ledger.create_query_id(),
         owner: record.owner,
@@ -61,7 +70,7 @@ async fn document_of_version_0_2_names_no_variant_of_a_dataset_that_allows_only_
         ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "111"), Record::parse("chr1:101:C:T", "110")]);
     let cluster = Cluster::start(vec![model.clone()]).await;
     let id = cluster.try_query(json!({"kind": "exists", "variant": "chr1:100:AC:GT"})).await.unwrap().id;
-    let id = copy_without_extension(&cluster, &id).await;
+    let id = copy_as_old_query(&cluster, &id).await;
     let expected = json!({"related_variants": [{"variant": "chr1:100:A:G", "carrier_count": 3}, {"variant": "chr1:101:C:T", "carrier_count": 2}]});
     assert_includes(&cluster.get_document(&id, Duration::ZERO).await["result"], expected);
     model.dataset.max_detail = AnswerDetail::Exists;

@@ -148,6 +148,8 @@ impl FeatureGraph {
             is_reverse,
             coding_span: node.coding_parts.iter().map(|part| part.0).reduce(Interval::enclose),
             has_stop_codon: node.has_stop_codon && !attributes.lacks_stop_codon,
+            has_incomplete_end: attributes.lacks_stop_codon,
+            has_recoded_stop: attributes.has_recoded_stop,
         });
         AnnotatedTranscript { id, contig: node.key.0.clone(), rank: attributes.rank, alignment }
     }
@@ -224,6 +226,8 @@ impl Node {
         if line.kind == LineKind::Exon {
             self.exons.push(line.interval);
             self.exon_numbers.extend(line.attributes.exon_number);
+        } else if line.kind == LineKind::RecodedStop {
+            self.attributes.has_recoded_stop = true;
         } else {
             self.coding_parts.push((line.interval, line.has_phase_offset));
         }
@@ -247,6 +251,7 @@ impl Node {
         attributes.rank = TranscriptRank::max(attributes.rank, other.rank);
         attributes.has_gaps |= other.has_gaps;
         attributes.lacks_stop_codon |= other.lacks_stop_codon;
+        attributes.has_recoded_stop |= other.has_recoded_stop;
     }
 
     fn get_gene_key(&self) -> Option<&Name> {

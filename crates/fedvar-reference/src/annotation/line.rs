@@ -14,6 +14,8 @@ pub(super) enum LineKind {
     Exon,
     Cds,
     StopCodon,
+    /// A stop codon that is translated.
+    RecodedStop,
     /// RefSeq's alignment of one exon of a transcript.
     Alignment,
     /// A whole contig.
@@ -49,6 +51,7 @@ pub(super) struct LineAttributes {
     /// The transcript is incomplete, or has bases that the contig lacks or the reverse.
     pub has_gaps: bool,
     pub lacks_stop_codon: bool,
+    pub has_recoded_stop: bool,
     has_sequence_exception: bool,
     has_substitution_note: bool,
 }
@@ -117,7 +120,8 @@ fn classify_type(name: &str) -> LineKind {
         "stop_codon" => LineKind::StopCodon,
         "cdna_match" => LineKind::Alignment,
         "region" | "chromosome" => LineKind::Contig,
-        "start_codon" | "selenocysteine" | "intron" => LineKind::OtherPart,
+        name if name.ends_with("selenocysteine") => LineKind::RecodedStop,
+        "start_codon" | "intron" => LineKind::OtherPart,
         name if name.ends_with("utr") => LineKind::OtherPart,
         name if name.ends_with("gene") => LineKind::Gene,
         _ => LineKind::Transcript,
@@ -147,6 +151,7 @@ impl LineAttributes {
             // GENCODE's lifted annotation: bases of the feature were not lifted, or the contig has an insertion in it.
             (b"remap_status", "partial" | "full_fragment") => self.has_gaps = true,
             (b"tag", "cds_end_NF") => self.lacks_stop_codon = true,
+            (b"tag", "seleno" | "stop_codon_readthrough") | (b"transl_except", _) => self.has_recoded_stop = true,
             (b"Gap", _) => self.has_gaps |= value.contains(['I', 'D', 'F', 'R']),
             (b"gap_count", _) => self.has_gaps |= value != "0",
             (b"Target", _) => self.add_alignment_target(value, interval),

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use fedvar_genome::interval::Interval;
 use rayon::prelude::*;
 
 use crate::model::Model;
@@ -56,14 +57,27 @@ pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
         for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", gene.get_coding_exons())] {
             features.extend(exons.iter().map(|&exon| (feature_type, exon, format!("Parent=transcript:{name}"))));
         }
-        for (feature_type, span, attributes) in features {
-            let contig_name = &model.contigs[gene.contig_index].name;
+        for (feature_type, span, mut attributes) in features {
+            let contig = &model.contigs[gene.contig_index];
+            if feature_type == "CDS" {
+                attributes += &format_recoded_stops(contig, span);
+            }
+            let contig_name = &contig.name;
             let phase = if feature_type == "CDS" { "0" } else { "." };
             let (start, end) = (span.start, span.end);
             writeln!(text, "{contig_name}\tfedvar\t{feature_type}\t{start}\t{end}\t.\t+\t{phase}\t{attributes}")?;
         }
     }
     Ok(fs::write(path, text)?)
+}
+
+/// The sequence is random, so each stop codon of a coding `exon` is declared as translated.
+fn format_recoded_stops(contig: &Contig, exon: Interval) -> String {
+    let is_stop =
+        |&start: &u64| ["TAA", "TAG", "TGA"].iter().any(|codon| codon.chars().eq(contig.iter_bases(start, 3)));
+    let starts = (exon.start..exon.end).step_by(3).filter(is_stop);
+    let exceptions: Vec<_> = starts.map(|start| format!("(pos:{start}..{}%2Caa:OTHER)", start + 2)).collect();
+    if exceptions.is_empty() { String::new() } else { format!(";transl_except={}", exceptions.join(",")) }
 }
 
 /// Writes the targets of an exome `dataset` as a BED file.

@@ -1,5 +1,6 @@
 //! Resolves genes and transcripts from the assembly's annotation.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -94,23 +95,27 @@ impl TargetResolver<'_> {
         }
     }
 
+    /// Returns the transcripts of `gene`, the main ones first, and those on alternate contigs last.
+    pub(super) fn list_gene_transcripts<'a>(
+        &self,
+        annotation: &'a Annotation,
+        gene: &str,
+    ) -> Result<Vec<&'a AnnotatedTranscript>, QueryError> {
+        let loci = self.find_gene(annotation, gene)?;
+        let mut transcripts: Vec<_> = loci.into_iter().flat_map(|locus| annotation.list_transcripts(locus)).collect();
+        let is_primary = |transcript: &AnnotatedTranscript| is_primary_contig(&transcript.contig);
+        transcripts.sort_by_key(|transcript| Reverse((is_primary(transcript), transcript.rank)));
+        Ok(transcripts)
+    }
+
     /// Returns the copies of the one transcript that the `names` of an HGVS description agree on.
     pub(super) fn find_transcript<'a>(
         &self,
         annotation: &'a Annotation,
         names: &[&str],
     ) -> Result<Vec<&'a AnnotatedTranscript>, QueryError> {
-        let is_transcript = |name: &&&str| {
-            is_transcript_accession(name)
-                || annotation.find_gene(name).is_empty() && !annotation.find_transcripts(name).is_empty()
-        };
-        // A RefSeqGene sequence only gives the introns, which here are the assembly's.
-        let other_names = names.iter().filter(|name| !is_accession(name) && !name.starts_with("NG_"));
-        let (ids, genes): (Vec<&&str>, Vec<_>) = other_names.partition(is_transcript);
-        let list_transcripts = |gene| {
-            let loci = self.find_gene(annotation, gene)?;
-            Ok::<Vec<_>, QueryError>(loci.into_iter().flat_map(|locus| annotation.list_transcripts(locus)).collect())
-        };
+        let (ids, genes) = partition_names(annotation, names);
+        let list_transcripts = |gene| self.list_gene_transcripts(annotation, gene);
         let mut copies = match (&ids[..], &genes[..]) {
             ([], [gene]) => select_main_transcript(gene, list_transcripts(gene)?)?,
             ([id], []) => find_transcript_version(annotation, id)?,
@@ -145,6 +150,16 @@ impl TargetResolver<'_> {
         let exons = transcript.alignment.iter().flat_map(|alignment| alignment.exons.iter().copied());
         exons.reduce(Interval::enclose).is_some_and(|span| self.move_to_x(&transcript.contig, span.start).is_some())
     }
+}
+
+/// Returns the transcripts and the genes among the `names` of an HGVS description.
+pub(super) fn partition_names<'a>(annotation: &Annotation, names: &[&'a str]) -> (Vec<&'a str>, Vec<&'a str>) {
+    let is_transcript = |name: &&str| {
+        is_transcript_accession(name)
+            || annotation.find_gene(name).is_empty() && !annotation.find_transcripts(name).is_empty()
+    };
+    // A RefSeqGene sequence only gives the introns, which here are the assembly's.
+    names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_")).partition(is_transcript)
 }
 
 fn add_suggestions(mut error: QueryError, annotation: &Annotation, name: &str) -> QueryError {

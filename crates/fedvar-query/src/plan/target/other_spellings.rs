@@ -1,18 +1,56 @@
-//! Refuses an entry such as `17-101-A-G ALSO=rs11` if its notations are different variants.
+//! Compares the notations of an entry such as `17-101-A-G ALSO=rs11 ALSO=p.Thr3Ala` with the queried one.
+//!
+//! All must agree. One that the assembly cannot resolve is not compared, because the variant does not depend on it.
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::{
     MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, PastedTarget, TargetError, TranscriptText, VariantSpelling,
-    parse_spelling,
+    parse_spelling, split_protein_change,
 };
 use fedvar_genome::text::abbreviate_text;
+use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
-use fedvar_reference::is_transcript_accession;
+use fedvar_protein::{Agreement, ProteinChange};
+use fedvar_reference::{AnnotatedTranscript, Annotation, TranscriptRank};
 use itertools::Itertools;
 
-use super::{Locus, TargetContig, TargetResolver, format_locus, is_primary_contig};
+use super::gene::{format_choices, partition_names};
+use super::variant::ResolvedVariant;
+use super::{Locus, TargetResolver, format_locus, is_primary_contig};
 use crate::QueryError;
+
+/// What an entry states beside its queried notation.
+pub(super) struct Notations<'a> {
+    /// The protein change that follows the queried notation.
+    own_protein_change: Option<&'a str>,
+    other_texts: Vec<String>,
+    /// An rsID states no allele, so other versions and unknown genes are compared with it too.
+    is_identifier_queried: bool,
+}
+
+impl Notations<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.own_protein_change.is_none() && self.other_texts.is_empty()
+    }
+}
+
+/// One meaning of the queried notation.
+#[derive(Clone, Copy)]
+pub(super) struct Reading<'a> {
+    pub variant: &'a ResolvedVariant,
+    pub transcript: Option<&'a AnnotatedTranscript>,
+}
+
+/// What the notations have shown so far.
+#[derive(Default)]
+struct Findings<'a> {
+    is_confirmed: bool,
+    /// Those on which a `c.` change of the entry is the variant. `None` without such a change.
+    transcripts: Option<Vec<&'a AnnotatedTranscript>>,
+    /// The protein changes that belong to no `c.` change.
+    protein_changes: Vec<String>,
+}
 
 /// Returns the notation that is queried, and the text of the others.
 pub(super) fn split_spellings(text: &str) -> (&str, Option<&str>) {
@@ -39,167 +77,253 @@ fn compute_site(locus: &Locus) -> Interval {
     })
 }
 
+fn describe_variant(variant: &ResolvedVariant) -> String {
+    abbreviate_text(&format_locus(&variant.contig, &variant.locus))
+}
+
+fn refuse_other_variant(text: &str, other: &ResolvedVariant, variant: &ResolvedVariant) -> QueryError {
+    let message = format!(
+        "{} is {}, and not {}; check the assembly, the coordinate base and the transcript, or remove one notation",
+        abbreviate_text(text),
+        describe_variant(other),
+        describe_variant(variant)
+    );
+    QueryError::unanswerable("ambiguous_variant", message)
+}
+
+fn list_local_transcripts<'a>(annotation: &'a Annotation, variant: &ResolvedVariant) -> Vec<&'a AnnotatedTranscript> {
+    annotation.list_transcripts_at(&variant.contig.key, variant.locus.interval.start)
+}
+
+/// Returns whether `transcript` would map `change` if that were its notation of `variant`.
+///
+/// It would not for a promoter's position, or for a `c.*` position without a known stop codon.
+fn can_describe_variant(transcript: &Transcript, change: &TranscriptText<'_>, variant: &ResolvedVariant) -> bool {
+    let span = transcript.exons.iter().copied().reduce(Interval::enclose);
+    (transcript.has_stop_codon || !change.needs_stop_codon())
+        && span.is_some_and(|span| span.contains(compute_site(&variant.locus)))
+}
+
 impl TargetResolver<'_> {
-    /// A notation that the assembly cannot resolve contradicts nothing, because `locus` does not depend on it.
-    ///
-    /// The exception is a change with another REF, an unknown gene or a position of another transcript beside a queried
-    /// rsID, which states no allele.
-    pub(super) async fn check_other_spellings(
+    /// `other_texts` follows the first `ALSO=` of the entry whose queried notation is `spelling`.
+    pub(super) async fn collect_notations<'a>(
         &self,
-        contig: &TargetContig,
-        locus: &Locus,
-        texts: &str,
-        is_identifier_queried: bool,
-    ) -> Result<(), QueryError> {
-        if texts.split(OTHER_SPELLING_PREFIX).count() > MAX_OTHER_SPELLING_COUNT {
+        spelling: &VariantSpelling<'a>,
+        other_texts: Option<&str>,
+    ) -> Result<Notations<'a>, QueryError> {
+        let split_texts = || other_texts.unwrap_or_default().split_terminator(OTHER_SPELLING_PREFIX);
+        if split_texts().count() > MAX_OTHER_SPELLING_COUNT {
             return Err(TargetError::Syntax(format!("ALSO can occur at most {MAX_OTHER_SPELLING_COUNT} times")).into());
         }
-        // Each notation's assembly statement is read, so that redacting one notation does not expose another's.
-        let texts: Vec<_> = texts
-            .split(OTHER_SPELLING_PREFIX)
-            .map(|text| PastedTarget::new(text).into_text_for(&self.scope.assembly.id))
-            .try_collect()?;
-        // An rsID and a transcript resolve to their copy on a primary contig.
-        for text in texts.iter().filter(|_| is_primary_contig(&contig.key)) {
-            if is_transcript_change(text) {
-                // The parser requires a name, which each transcript replaces.
-                if let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&format!("transcript:{text}")) {
-                    self.check_on_any_transcript(contig, locus, text, &variant, false).await?;
-                }
-            }
-            // A table can have the contig of a genomic change in another column.
-            let located_text = text.starts_with("g.").then(|| format!("{}:{text}", contig.name));
-            let spelling = match parse_spelling(located_text.as_ref().unwrap_or(text)) {
-                Ok(spelling) => spelling,
-                Err(_) if text.to_ascii_uppercase().contains(" END=") => {
-                    return Err(TargetError::Syntax("END must precede ALSO".into()).into());
-                }
-                Err(_) => continue,
-            };
-            let is_identifier = matches!(spelling, VariantSpelling::Identifier(_));
-            let result = match spelling {
-                VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant).map(|other| vec![other]),
-                VariantSpelling::Transcript(variant) => {
-                    let result = self.resolve_on_any_version(&variant, is_identifier_queried).await;
-                    let has_error = |code: &str| result.as_ref().is_err_and(|error| error.code == code);
-                    let is_mismatch = has_error("reference_mismatch");
-                    if is_identifier_queried
-                        && (is_mismatch
-                            || has_error("unknown_gene")
-                            || has_error("unmappable_position")
-                                && self.can_describe_locus(contig, locus, text, &variant).await?)
-                    {
-                        self.check_on_any_transcript(contig, locus, text, &variant, is_mismatch).await?;
-                    }
-                    result
-                }
-                VariantSpelling::Identifier(identifier) => self.list_identified_variants(identifier).await,
-            };
-            let candidates = match result {
-                Err(error) if error.is_transient() => return Err(error),
-                result => result.unwrap_or_default(),
-            };
-            let is_consistent = |(other_contig, other): &(TargetContig, Locus)| {
-                other_contig.key == contig.key && self.can_be_same_variant(contig, locus, other, is_identifier)
-            };
-            if let Some((other_contig, other)) = candidates.first().filter(|_| !candidates.iter().any(is_consistent)) {
-                let message = format!(
-                    "{} is {}, and not {}; check the assembly, the coordinate base and the transcript, or remove one notation",
-                    abbreviate_text(text),
-                    abbreviate_text(&format_locus(other_contig, other)),
-                    abbreviate_text(&format_locus(contig, locus))
-                );
-                return Err(QueryError::unanswerable("ambiguous_variant", message));
+        let mut other_texts = Vec::new();
+        for text in split_texts() {
+            // Each notation's assembly statement is read, so that redacting one notation does not expose another's.
+            let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+            // A notation that is not stored must not select the transcript, or a takeover would select another.
+            if !matches!(spelling, VariantSpelling::Transcript(_)) || !self.has_unknown_gene(&text).await {
+                other_texts.push(text);
             }
         }
+        let own_protein_change = match spelling {
+            VariantSpelling::Genomic(text) => text.protein_change,
+            VariantSpelling::Transcript(text) => text.protein_change,
+            VariantSpelling::Identifier(_) => None,
+        };
+        let is_identifier_queried = matches!(spelling, VariantSpelling::Identifier(_));
+        Ok(Notations { own_protein_change, other_texts, is_identifier_queried })
+    }
+
+    /// Returns whether a notation confirms `reading`, and an error if one contradicts it.
+    pub(super) async fn compare_notations(
+        &self,
+        reading: Reading<'_>,
+        notations: &Notations<'_>,
+    ) -> Result<Agreement, QueryError> {
+        let variant = reading.variant;
+        // An rsID and a transcript resolve to their copy on a primary contig.
+        if notations.is_empty() || !is_primary_contig(&variant.contig.key) {
+            return Ok(Agreement::Unknown);
+        }
+        let annotation = self.open_transcripts().await?;
+        let transcripts = reading.transcript.map(|transcript| vec![transcript]);
+        let mut findings = Findings { transcripts, ..Findings::default() };
+        findings.protein_changes.extend(notations.own_protein_change.map(str::to_owned));
+        for text in &notations.other_texts {
+            self.compare_notation(variant, text, notations, annotation.as_deref(), &mut findings).await?;
+        }
+        if let Some(annotation) = annotation.as_deref().filter(|_| !findings.protein_changes.is_empty()) {
+            let transcripts = findings.transcripts.unwrap_or_else(|| list_local_transcripts(annotation, variant));
+            for text in &findings.protein_changes {
+                findings.is_confirmed |= self.check_protein_change(variant, text, &transcripts).await?;
+            }
+        }
+        Ok(if findings.is_confirmed { Agreement::Confirmed } else { Agreement::Unknown })
+    }
+
+    async fn compare_notation<'a>(
+        &self,
+        variant: &ResolvedVariant,
+        text: &str,
+        notations: &Notations<'_>,
+        annotation: Option<&'a Annotation>,
+        findings: &mut Findings<'a>,
+    ) -> Result<(), QueryError> {
+        if let Some(change) = split_protein_change(text) {
+            findings.protein_changes.push(change.to_owned());
+            return Ok(());
+        }
+        // A table can have the contig or the gene of a change in another column.
+        let lacks_name = text.starts_with("g.") || is_transcript_change(text);
+        let located_text = lacks_name.then(|| format!("{}:{text}", variant.contig.name));
+        let (result, is_identifier) = match parse_spelling(located_text.as_deref().unwrap_or(text)) {
+            Ok(VariantSpelling::Genomic(other)) => {
+                findings.protein_changes.extend(other.protein_change.map(str::to_owned));
+                (self.resolve_genomic_variant(other).map(|other| vec![other]), false)
+            }
+            Ok(VariantSpelling::Identifier(identifier)) => (self.list_identified_variants(identifier).await, true),
+            Ok(VariantSpelling::Transcript(mut change)) => {
+                let Some(annotation) = annotation else { return Ok(()) };
+                change.names.retain(|_| !lacks_name);
+                let named = self.list_named_transcripts(annotation, &change, variant, notations.is_identifier_queried);
+                let transcripts = self.find_agreeing_transcripts(annotation, named, (text, &change), variant).await?;
+                if let Some(protein_change) = change.protein_change {
+                    self.check_protein_change(variant, protein_change, &transcripts).await?;
+                }
+                findings.is_confirmed |=
+                    !transcripts.is_empty() && !partition_names(annotation, &change.names).0.is_empty();
+                findings.transcripts.get_or_insert_default().extend(transcripts);
+                return Ok(());
+            }
+            Err(_) if text.to_ascii_uppercase().contains(" END=") => {
+                return Err(TargetError::Syntax("END must precede ALSO".into()).into());
+            }
+            Err(_) => return Ok(()),
+        };
+        let others = match result {
+            Err(error) if error.is_transient() => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        let Some(first_other) = others.first() else { return Ok(()) };
+        let is_consistent = |other: &ResolvedVariant| {
+            other.contig.key == variant.contig.key && self.can_be_same_variant(variant, &other.locus, is_identifier)
+        };
+        if !others.iter().any(is_consistent) {
+            return Err(refuse_other_variant(text, first_other, variant));
+        }
+        findings.is_confirmed = true;
         Ok(())
     }
 
-    /// Returns whether the transcript of `variant` would map `text` if that were its notation of `locus`.
-    ///
-    /// It would not for a promoter's position, a gapped alignment, or a `c.*` position without a known stop codon.
-    async fn can_describe_locus(
+    /// Returns the transcripts that the names of `change` can mean.
+    fn list_named_transcripts<'a>(
         &self,
-        contig: &TargetContig,
-        locus: &Locus,
-        text: &str,
-        variant: &TranscriptText<'_>,
-    ) -> Result<bool, QueryError> {
-        let annotation = self.open_annotation().await?;
-        let copies = self.find_transcript(&annotation, &variant.names).unwrap_or_default();
-        Ok(copies
-            .into_iter()
-            .filter(|copy| copy.contig == contig.key)
-            .filter_map(|copy| copy.alignment.as_ref())
-            .filter(|alignment| alignment.has_stop_codon || !text.contains('*'))
-            .filter_map(|alignment| alignment.exons.iter().copied().reduce(Interval::enclose))
-            .any(|span| span.contains(compute_site(locus))))
-    }
-
-    /// The annotation's versions stand in for an omitted version, and beside a queried rsID also for another one.
-    async fn resolve_on_any_version(
-        &self,
-        variant: &TranscriptText<'_>,
+        annotation: &'a Annotation,
+        change: &TranscriptText<'_>,
+        variant: &ResolvedVariant,
         is_identifier_queried: bool,
-    ) -> Result<Vec<(TargetContig, Locus)>, QueryError> {
-        let is_replaceable =
-            |name: &&&str| is_transcript_accession(name) && (is_identifier_queried || !name.contains('.'));
-        let id = match (self.resolve_transcript_variant(variant).await, variant.names.iter().find(is_replaceable)) {
-            (Err(error), Some(id)) if error.code == "unknown_transcript" => *id,
-            (result, _) => return Ok(vec![result?]),
-        };
-        let (annotation, mut candidates, mut last_error) = (self.open_annotation().await?, Vec::new(), None);
-        for transcript in annotation.find_transcripts(id) {
-            let mut other_variant = variant.clone();
-            other_variant.names = vec![&transcript.id];
-            match self.resolve_transcript_variant(&other_variant).await {
-                Ok(candidate) => candidates.push(candidate),
-                Err(error) => last_error = Some(error),
-            }
+    ) -> Vec<&'a AnnotatedTranscript> {
+        let (ids, genes) = partition_names(annotation, &change.names);
+        match (&ids[..], &genes[..]) {
+            ([id], _) => self.find_transcript(annotation, &[id]).unwrap_or_else(|_| {
+                let allows_other_versions = is_identifier_queried || !id.contains('.');
+                if allows_other_versions { annotation.find_transcripts(id) } else { Vec::new() }
+            }),
+            ([], [gene]) if let Ok(transcripts) = self.list_gene_transcripts(annotation, gene) => transcripts,
+            ([], _) if genes.is_empty() || is_identifier_queried => list_local_transcripts(annotation, variant),
+            _ => Vec::new(),
         }
-        last_error.filter(|_| candidates.is_empty()).map_or(Ok(candidates), Err)
     }
 
-    /// Accepts `variant` if it is that of `locus` on any transcript there.
-    ///
-    /// Otherwise it is refused if it maps on one of them, or already `is_contradicted` on its own transcript.
-    async fn check_on_any_transcript(
+    /// Returns those of the `named` transcripts on which `change` is `variant`, or none if they cannot resolve it.
+    /// If it fits the bases of none, the transcripts at `variant` stand in, because a table can name another isoform.
+    async fn find_agreeing_transcripts<'a>(
         &self,
-        contig: &TargetContig,
-        locus: &Locus,
-        text: &str,
-        variant: &TranscriptText<'_>,
-        mut is_contradicted: bool,
-    ) -> Result<(), QueryError> {
-        if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
-            return Ok(());
-        }
-        let annotation = self.open_annotation().await?;
-        let transcripts = annotation.list_transcripts_at(&contig.key, locus.interval.start);
-        for transcript in transcripts.into_iter().sorted_by_key(|transcript| transcript.rank).rev() {
+        annotation: &'a Annotation,
+        named: Vec<&'a AnnotatedTranscript>,
+        (text, change): (&str, &TranscriptText<'_>),
+        variant: &ResolvedVariant,
+    ) -> Result<Vec<&'a AnnotatedTranscript>, QueryError> {
+        let (mut agreeing, mut first_other, mut is_contradicted) = (Vec::new(), None, false);
+        let is_consistent = |other: &ResolvedVariant| {
+            other.contig.key == variant.contig.key && self.can_be_same_variant(variant, &other.locus, false)
+        };
+        for transcript in named {
             tokio::task::coop::consume_budget().await;
-            let mut other_variant = variant.clone();
-            other_variant.names = vec![&transcript.id];
-            match self.resolve_transcript_variant(&other_variant).await {
-                Ok((_, other)) if other.variant == locus.variant => return Ok(()),
-                Ok(_) => is_contradicted = true,
+            let Ok(placed) = self.place_transcript(transcript) else { continue };
+            match self.map_change(change, transcript) {
+                Ok(other) if is_consistent(&other) => agreeing.push(transcript),
+                Ok(other) => _ = first_other.get_or_insert(other),
+                Err(error) if error.code == "unmappable_position" => {
+                    is_contradicted |=
+                        placed.contig == variant.contig && can_describe_variant(&placed.alignment, change, variant);
+                }
                 Err(error) => is_contradicted |= error.code == "reference_mismatch",
             }
         }
-        if !is_contradicted {
-            return Ok(());
+        if let Some(other) = first_other.filter(|_| agreeing.is_empty()) {
+            return Err(refuse_other_variant(text, &other, variant));
+        }
+        if !agreeing.is_empty() || !is_contradicted {
+            return Ok(agreeing);
+        }
+        for transcript in list_local_transcripts(annotation, variant) {
+            tokio::task::coop::consume_budget().await;
+            agreeing.extend(self.map_change(change, transcript).ok().filter(is_consistent).and(Some(transcript)));
+        }
+        if agreeing.is_empty() {
+            let message = format!(
+                "{} is {} on no transcript at that position; check its bases and its transcript, or remove one notation",
+                abbreviate_text(text),
+                describe_variant(variant)
+            );
+            return Err(QueryError::unanswerable("ambiguous_variant", message));
+        }
+        Ok(agreeing)
+    }
+
+    /// Returns whether `text` is the effect of `variant` on one of `transcripts`, and an error if it is on none.
+    async fn check_protein_change(
+        &self,
+        variant: &ResolvedVariant,
+        text: &str,
+        transcripts: &[&AnnotatedTranscript],
+    ) -> Result<bool, QueryError> {
+        let (Some(change), Some(alleles), Some(sequence)) =
+            (ProteinChange::parse(text), &variant.locus.variant, self.get_sequence(&variant.contig.key))
+        else {
+            return Ok(false);
+        };
+        let mut agreement = None;
+        for transcript in transcripts.iter().sorted_by_key(|transcript| transcript.rank).rev() {
+            tokio::task::coop::consume_budget().await;
+            agreement = agreement.max(match self.place_transcript(transcript) {
+                Ok(placed) => placed
+                    .translation
+                    .as_ref()
+                    .map(|translation| change.compare_variant(translation, alleles, sequence)),
+                // Most genes have incomplete transcripts, on which reports describe no variant.
+                Err(_) => (transcript.rank > TranscriptRank::Other).then_some(Agreement::Unknown),
+            });
+            if agreement == Some(Agreement::Confirmed) {
+                return Ok(true);
+            }
+        }
+        if agreement != Some(Agreement::Contradicted) {
+            return Ok(false);
         }
         let message = format!(
-            "{} is {} on no transcript at that position; check its bases and its transcript, or remove one notation",
+            "{} is not the effect of {} on transcript {}; check the changes and the transcript, or remove the protein change",
             abbreviate_text(text),
-            abbreviate_text(&format_locus(contig, locus))
+            describe_variant(variant),
+            format_choices(transcripts.iter().map(|transcript| &transcript.id))
         );
-        Err(QueryError::unanswerable("ambiguous_variant", message))
+        Err(QueryError::unanswerable("protein_mismatch", message))
     }
 
     /// An rsID names a site, and annotators give it to every allele there. Other notations of a symbolic allele spell
     /// its bases, so they can only be compared by their site too.
-    fn can_be_same_variant(&self, contig: &TargetContig, locus: &Locus, other: &Locus, is_identifier: bool) -> bool {
+    fn can_be_same_variant(&self, variant: &ResolvedVariant, other: &Locus, is_identifier: bool) -> bool {
+        let ResolvedVariant { contig, locus, .. } = variant;
         let [change, other_change] =
             [locus, other].map(|locus| locus.variant.as_ref().map_or(0, compute_length_change));
         // Without a sequence, the notations of one indel keep their different positions.

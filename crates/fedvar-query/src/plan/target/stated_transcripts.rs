@@ -99,10 +99,9 @@ impl TargetResolver<'_> {
             .take(MAX_COMPARED_TRANSCRIPT_COUNT + 1)
             .collect();
         for (index, &id) in other_ids.iter().enumerate() {
-            let mut other_variant = variant.clone();
-            other_variant.names = vec![id];
-            let is_consistent = match self.resolve_transcript_variant(&other_variant).await {
-                Ok((_, other_locus)) => other_locus.variant == locus.variant,
+            let copies = self.find_transcript(&annotation, &[id]);
+            let is_consistent = match copies.and_then(|copies| self.map_change(&variant, copies[0])) {
+                Ok(other) => other.locus.variant == locus.variant,
                 Err(error) => error.code == "reference_mismatch",
             };
             if !is_consistent || index == MAX_COMPARED_TRANSCRIPT_COUNT {

@@ -133,7 +133,7 @@ impl TargetResolver<'_> {
         [format_placeholder(entry)].into_iter().chain(names).join(" ")
     }
 
-    async fn has_unknown_gene(&self, spelling: &str) -> bool {
+    pub(super) async fn has_unknown_gene(&self, spelling: &str) -> bool {
         let mut names = list_possible_names(spelling);
         if names.len() > MAX_LOOKUP_COUNT {
             return true;

@@ -3,17 +3,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
-use fedvar_genome::target::{
-    IdentifierText, PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling,
-};
-use fedvar_genome::transcript::Transcript;
+use fedvar_genome::target::{IdentifierText, PastedTarget, TargetError, VariantSpelling, VariantText, parse_spelling};
 use fedvar_genome::variant::Variant;
+use fedvar_protocol::Name;
 
 use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
-use super::other_spellings::split_spellings;
+use super::other_spellings::{Reading, split_spellings};
 use super::stated_transcripts::StatedTranscripts;
 use super::unknown_genes::check_placeholder;
 use super::{
@@ -28,39 +25,59 @@ const MAX_SHORT_RANGE_LENGTH: usize = 1000;
 /// Lists whose long ranges have more bases than this continue one at a time.
 const MAX_UNQUEUED_BASE_COUNT: usize = 200_000;
 
-type ResolvedVariant = (TargetContig, Locus);
+pub(super) struct ResolvedVariant {
+    pub contig: TargetContig,
+    pub locus: Locus,
+    /// The transcript through which the queried notation was mapped.
+    pub transcript_id: Option<Name>,
+    /// Another notation of the entry confirms that transcript.
+    pub is_confirmed: bool,
+}
 
 impl TargetResolver<'_> {
     /// Calls `normalize` with the sequence of `key`, and adds its reads to `read_base_count`.
-    fn count_reads<T>(&self, key: &ContigKey, normalize: impl FnOnce(Option<&dyn ContigSequence>) -> T) -> T {
+    pub(super) fn count_reads<T>(
+        &self,
+        key: &ContigKey,
+        normalize: impl FnOnce(Option<&dyn ContigSequence>) -> T,
+    ) -> T {
         match self.get_sequence(key) {
             Some(sequence) => normalize(Some(&CountedSequence { sequence, read_base_count: &self.read_base_count })),
             None => normalize(None),
         }
     }
 
-    pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
+    /// `transcript_id` is the transcript of a change that names only its gene.
+    pub(super) async fn resolve_variant(
+        &self,
+        text: &str,
+        transcript_id: Option<&str>,
+    ) -> Result<ResolvedVariant, QueryError> {
         check_placeholder(text)?;
         let target = PastedTarget::new(text);
         let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let (text, other_texts) = split_spellings(&text);
         let spelling = parse_spelling(text)?;
-        let is_identifier = matches!(spelling, VariantSpelling::Identifier(_));
-        let (contig, locus) = match spelling {
+        let notations = self.collect_notations(&spelling, other_texts).await?;
+        let variant = match spelling {
             VariantSpelling::Genomic(variant) => {
                 if is_hg19 && !variant.is_mitochondrial_hgvs {
                     self.check_hg19_contig(variant.contig)?;
                 }
                 self.resolve_genomic_variant(variant)?
             }
-            VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
+            VariantSpelling::Transcript(mut change) => {
+                let is_new = |id: &&str| !change.names.iter().any(|name| name.eq_ignore_ascii_case(id));
+                change.names.extend(transcript_id.filter(is_new));
+                Box::pin(self.resolve_transcript_change(&change, &notations)).await?
+            }
             VariantSpelling::Identifier(identifier) => self.resolve_identifier(identifier).await?,
         };
-        if let Some(other_texts) = other_texts {
-            Box::pin(self.check_other_spellings(&contig, &locus, other_texts, is_identifier)).await?;
+        if variant.transcript_id.is_none() && !notations.is_empty() {
+            Box::pin(self.compare_notations(Reading { variant: &variant, transcript: None }, &notations)).await?;
         }
-        self.check_variant_coverage(&contig, &locus).await?;
-        Ok((contig, locus))
+        self.check_variant_coverage(&variant.contig, &variant.locus).await?;
+        Ok(variant)
     }
 
     pub(super) fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {
@@ -77,7 +94,7 @@ impl TargetResolver<'_> {
         self.create_locus(contig, variant, other_reading)
     }
 
-    fn create_locus(
+    pub(super) fn create_locus(
         &self,
         contig: TargetContig,
         variant: Variant,
@@ -86,46 +103,8 @@ impl TargetResolver<'_> {
         self.check_position(&contig.key, variant.position)?;
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
-        Ok((contig, Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 }))
-    }
-
-    pub(super) async fn resolve_transcript_variant(
-        &self,
-        text: &TranscriptText<'_>,
-    ) -> Result<ResolvedVariant, QueryError> {
-        if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
-            return Err(TargetError::Unsupported("without a reference and an annotation_url, transcript HGVS").into());
-        }
-        let annotation = self.open_annotation().await?;
-        let mut candidates = Vec::new();
-        for transcript in self.find_transcript(&annotation, &text.names)? {
-            let Some(alignment) = &transcript.alignment else {
-                let message = format!(
-                    "transcript {} is incomplete or does not align to the genome without gaps; use genomic coordinates",
-                    transcript.id
-                );
-                return Err(QueryError::unanswerable("unmappable_position", message));
-            };
-            let moved_alignment = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, alignment);
-            let contig =
-                self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
-            let alignment = moved_alignment.as_ref().unwrap_or(alignment);
-            self.check_cambridge_sequence(&contig.key)?;
-            let variant = self.count_reads(&contig.key, |sequence| text.normalize(alignment, sequence))?;
-            candidates.push(self.create_locus(contig, variant, None)?);
-        }
-        select_only_variant(candidates, "the transcript aligns to several locations")
-    }
-
-    /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
-    fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
-        let span = transcript.exons.iter().copied().reduce(Interval::enclose)?;
-        let region = self.list_pseudoautosomal_regions(contig).find(|region| region.on_y.contains(span))?;
-        Some(Transcript {
-            exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
-            coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),
-            ..*transcript
-        })
+        let locus = Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 };
+        Ok(ResolvedVariant { contig, locus, transcript_id: None, is_confirmed: false })
     }
 
     async fn resolve_identifier(&self, identifier: IdentifierText<'_>) -> Result<ResolvedVariant, QueryError> {
@@ -174,9 +153,9 @@ impl TargetResolver<'_> {
         let transcripts = StatedTranscripts::collect(texts).await;
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
-            let result = match self.resolve_variant(text).await {
-                Ok(variant) if !transcripts.is_empty() => {
-                    Box::pin(self.check_main_transcript(text, &variant.1, &transcripts)).await.map(|()| variant)
+            let result = match self.resolve_variant(text, None).await {
+                Ok(variant) if !transcripts.is_empty() && !variant.is_confirmed => {
+                    Box::pin(self.check_main_transcript(text, &variant.locus, &transcripts)).await.map(|()| variant)
                 }
                 result => result,
             };
@@ -191,7 +170,7 @@ impl TargetResolver<'_> {
             }
             redacted_entries.extend(self.redact_entry(text, result.is_ok()).await.map(|entry| (index, entry)));
             match result.map_err(|error| error.in_field(&format!("variants[{index}]"), text)) {
-                Ok((contig, locus)) => {
+                Ok(ResolvedVariant { contig, locus, .. }) => {
                     entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
                     allele_length += text.len();
                     resolved.push((contig, locus, index));
@@ -239,12 +218,16 @@ fn get_sort_key((contig, locus, _): &(TargetContig, Locus, usize)) -> impl Ord {
     (contig, &locus.variant, &locus.other_reading)
 }
 
-fn select_only_variant(mut candidates: Vec<ResolvedVariant>, cause: &str) -> Result<ResolvedVariant, QueryError> {
-    candidates.dedup_by(|left, right| (&left.0, &left.1.variant) == (&right.0, &right.1.variant));
+pub(super) fn select_only_variant(
+    mut candidates: Vec<ResolvedVariant>,
+    cause: &str,
+) -> Result<ResolvedVariant, QueryError> {
+    candidates.dedup_by(|left, right| (&left.contig, &left.locus.variant) == (&right.contig, &right.locus.variant));
     match <[_; 1]>::try_from(candidates) {
         Ok([variant]) => Ok(variant),
         Err(candidates) => {
-            let choices = format_choices(candidates.iter().map(|(contig, locus)| format_locus(contig, locus)));
+            let choices =
+                format_choices(candidates.iter().map(|variant| format_locus(&variant.contig, &variant.locus)));
             Err(QueryError::unanswerable("ambiguous_variant", format!("{cause}; use one of {choices}")))
         }
     }

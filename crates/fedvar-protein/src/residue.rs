@@ -1,0 +1,57 @@
+//! Amino acids by their one-letter codes, and the codons that encode them.
+
+pub(crate) const STOP: u8 = b'*';
+/// The residue of a codon with an ambiguous base, or of a stop codon that the ribosome reads through.
+pub(crate) const UNKNOWN: u8 = b'?';
+
+/// The three-letter codes, in the order of [`LETTERS`].
+pub(crate) const NAMES: &str =
+    "Ala|Arg|Asn|Asp|Cys|Gln|Glu|Gly|His|Ile|Leu|Lys|Met|Phe|Pro|Ser|Thr|Trp|Tyr|Val|Sec|Ter";
+const LETTERS: &[u8] = b"ARNDCQEGHILKMFPSTWYVU*";
+
+/// NCBI's translation tables 1 and 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GeneticCode {
+    Standard,
+    VertebrateMitochondrial,
+}
+
+impl GeneticCode {
+    /// Yields the residue of each whole codon of `bases`.
+    pub(crate) fn translate_bases(self, mut bases: impl Iterator<Item = u8>) -> impl Iterator<Item = u8> {
+        let table = match self {
+            Self::Standard => b"FFLLSSSSYY**CC*WLLLLPPPPHHQQRRRRIIIMTTTTNNKKSSRRVVVVAAAADDEEGGGG",
+            Self::VertebrateMitochondrial => b"FFLLSSSSYY**CCWWLLLLPPPPHHQQRRRRIIMMTTTTNNKKSS**VVVVAAAADDEEGGGG",
+        };
+        let append_base = |index: usize, base: u8| Some(4 * index + b"TCAG".iter().position(|&other| other == base)?);
+        std::iter::from_fn(move || {
+            let codon = [bases.next()?, bases.next()?, bases.next()?];
+            Some(codon.into_iter().try_fold(0, append_base).map_or(UNKNOWN, |index| table[index]))
+        })
+    }
+}
+
+/// Parses residues that are all written with `code_length` letters, apart from a final `*` or `X` for a stop.
+pub(crate) fn parse_residues(text: &str, code_length: usize) -> Option<Vec<u8>> {
+    let codes = text.strip_suffix(['*', 'X', 'x']);
+    let parse_code = |code: &[u8]| match code {
+        [letter] => LETTERS.iter().copied().find(|other| other.eq_ignore_ascii_case(letter)),
+        _ => NAMES.split('|').position(|name| name.as_bytes().eq_ignore_ascii_case(code)).map(|index| LETTERS[index]),
+    };
+    let residues = codes.unwrap_or(text).as_bytes().chunks(code_length).map(parse_code);
+    residues.chain(codes.map(|_| Some(STOP))).collect()
+}
+
+pub(crate) fn can_be_equal(left: u8, right: u8) -> bool {
+    left == right || left == UNKNOWN || right == UNKNOWN
+}
+
+/// Returns `protein` with `inserted` in place of `range`, up to its first stop.
+pub(crate) fn replace_residues(protein: &[u8], range: std::ops::Range<usize>, inserted: &[u8]) -> Vec<u8> {
+    let prefix = &protein[..range.start];
+    match inserted.iter().position(|&residue| residue == STOP) {
+        _ if prefix.last() == Some(&STOP) => prefix.to_vec(),
+        Some(stop_index) => [prefix, &inserted[..=stop_index]].concat(),
+        None => [prefix, inserted, &protein[range.end..]].concat(),
+    }
+}

@@ -1,0 +1,151 @@
+//! Maps a `c.` or `n.` change through a transcript, and selects the transcript that an entry's notations agree on.
+
+use std::sync::Arc;
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::target::{TargetError, TranscriptText};
+use fedvar_genome::transcript::Transcript;
+use fedvar_protein::{Agreement, GeneticCode, Translation};
+use fedvar_reference::{AnnotatedTranscript, Annotation};
+
+use super::gene::partition_names;
+use super::other_spellings::{Notations, Reading};
+use super::variant::{ResolvedVariant, select_only_variant};
+use super::{TargetContig, TargetResolver, prefer_primary_copies};
+use crate::QueryError;
+
+/// Bounds the translations that one query keeps. Those of all main human transcripts take about 50 MiB.
+const MAX_TRANSLATION_CACHE_SIZE: usize = 64 << 20;
+
+/// A transcript whose positions map to the reference.
+pub(super) struct PlacedTranscript {
+    pub contig: TargetContig,
+    pub alignment: Transcript,
+    pub translation: Option<Translation>,
+}
+
+#[derive(Default)]
+pub(crate) struct TranscriptCache {
+    /// By identifier, contig and first position.
+    transcripts: foldhash::HashMap<(fedvar_protocol::Name, ContigKey, u64), Arc<PlacedTranscript>>,
+    size: usize,
+}
+
+impl TargetResolver<'_> {
+    /// Returns `None` unless the assembly can map transcripts.
+    pub(super) async fn open_transcripts(&self) -> Result<Option<Arc<Annotation>>, QueryError> {
+        if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
+            return Ok(None);
+        }
+        self.open_annotation().await.map(Some)
+    }
+
+    pub(super) fn place_transcript(
+        &self,
+        transcript: &AnnotatedTranscript,
+    ) -> Result<Arc<PlacedTranscript>, QueryError> {
+        let refuse = |cause: &str| {
+            let message = format!("transcript {} {cause}; use genomic coordinates", transcript.id);
+            QueryError::unanswerable("unmappable_position", message)
+        };
+        let Some(alignment) = &transcript.alignment else {
+            return Err(refuse("is incomplete or does not align to the genome without gaps"));
+        };
+        let key = (transcript.id.clone(), transcript.contig.clone(), alignment.exons[0].start);
+        let mut cache = self.transcripts.lock();
+        if let Some(placed) = cache.transcripts.get(&key) {
+            return Ok(placed.clone());
+        }
+        let moved_alignment = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, alignment);
+        let contig = self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
+        self.check_cambridge_sequence(&contig.key)?;
+        let alignment = moved_alignment.unwrap_or_else(|| alignment.clone());
+        let code =
+            if contig.key.as_str() == "MT" { GeneticCode::VertebrateMitochondrial } else { GeneticCode::Standard };
+        let translation = self
+            .count_reads(&contig.key, |sequence| {
+                sequence.map_or(Ok(None), |sequence| Translation::new(&alignment, sequence, code))
+            })
+            .map_err(|error| refuse(&format!("does not fit the reference, because {error}")))?;
+        cache.size += size_of::<PlacedTranscript>() + translation.as_ref().map_or(0, Translation::estimate_size);
+        if cache.size > MAX_TRANSLATION_CACHE_SIZE {
+            *cache = TranscriptCache::default();
+        }
+        Ok(cache
+            .transcripts
+            .entry(key)
+            .or_insert(Arc::new(PlacedTranscript { contig, alignment, translation }))
+            .clone())
+    }
+
+    /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
+    fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
+        let span = transcript.exons.iter().copied().reduce(Interval::enclose)?;
+        let region = self.list_pseudoautosomal_regions(contig).find(|region| region.on_y.contains(span))?;
+        Some(Transcript {
+            exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
+            coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),
+            ..*transcript
+        })
+    }
+
+    pub(super) fn map_change(
+        &self,
+        change: &TranscriptText<'_>,
+        transcript: &AnnotatedTranscript,
+    ) -> Result<ResolvedVariant, QueryError> {
+        let placed = self.place_transcript(transcript)?;
+        let variant = self.count_reads(&placed.contig.key, |sequence| change.normalize(&placed.alignment, sequence))?;
+        let resolved = self.create_locus(placed.contig.clone(), variant, None)?;
+        Ok(ResolvedVariant { transcript_id: Some(transcript.id.clone()), ..resolved })
+    }
+
+    /// Takes the stated or the main transcript if all `notations` agree there. Otherwise a gene alone stands for those
+    /// of its transcripts on which they do, and on which one of them confirms the change.
+    pub(super) async fn resolve_transcript_change(
+        &self,
+        change: &TranscriptText<'_>,
+        notations: &Notations<'_>,
+    ) -> Result<ResolvedVariant, QueryError> {
+        let Some(annotation) = self.open_transcripts().await? else {
+            return Err(TargetError::Unsupported("without a reference and an annotation_url, transcript HGVS").into());
+        };
+        let main_error = match self.resolve_on_main_transcript(&annotation, change, notations).await {
+            Err(error) if !error.is_transient() && !notations.is_empty() => error,
+            result => return result,
+        };
+        let (ids, genes) = partition_names(&annotation, &change.names);
+        let ([], [gene]) = (&ids[..], &genes[..]) else { return Err(main_error) };
+        let mut candidates = Vec::new();
+        let mut transcripts = self.list_gene_transcripts(&annotation, gene).unwrap_or_default();
+        prefer_primary_copies(&mut transcripts, |transcript| transcript.contig.clone());
+        for transcript in transcripts {
+            tokio::task::coop::consume_budget().await;
+            let Ok(variant) = self.map_change(change, transcript) else { continue };
+            match self.compare_notations(Reading { variant: &variant, transcript: Some(transcript) }, notations).await {
+                Ok(Agreement::Confirmed) => candidates.push(ResolvedVariant { is_confirmed: true, ..variant }),
+                Err(error) if error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        if candidates.is_empty() {
+            return Err(main_error);
+        }
+        select_only_variant(candidates, "the notations fit several transcripts of the gene, but not its main one")
+    }
+
+    async fn resolve_on_main_transcript(
+        &self,
+        annotation: &Annotation,
+        change: &TranscriptText<'_>,
+        notations: &Notations<'_>,
+    ) -> Result<ResolvedVariant, QueryError> {
+        let copies = self.find_transcript(annotation, &change.names)?;
+        let candidates = copies.iter().map(|copy| self.map_change(change, copy)).collect::<Result<_, _>>()?;
+        let variant = select_only_variant(candidates, "the transcript aligns to several locations")?;
+        let agreement =
+            self.compare_notations(Reading { variant: &variant, transcript: Some(copies[0]) }, notations).await?;
+        Ok(ResolvedVariant { is_confirmed: agreement == Agreement::Confirmed, ..variant })
+    }
+}
