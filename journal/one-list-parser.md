@@ -9,7 +9,7 @@ lost, and a specimen's ID was sent. Now a column without a role refuses the list
 | A column that the user ignores can still state an assembly or a transcript | Dropping it whole | The refusal leads users to ignore `Notes`, whose "hg19" would then give a wrong "absent". |
 | The crate depends only on `fedvar-syntax`, and joins documents as JSON | The API's types and the verdict function | Each change to those would outdate the committed module. The join repeats one rule: a list is absent only if each part is. |
 | Plain exports with JSON | wasm-bindgen | It needs another tool. The module has 854 kB, or 408 kB with gzip, and loads on first use. Smaller regex engines were not measured. |
-| A title's assembly counts for a cell at the row's position, or 1 base from an indel | Any indel within 100 bases | That refused valid lifted rows. The wider range now needs another row with an exact match, so a list of only shifted indels that states GRCh37 in no other way is read on the query's assembly. |
+| A title's assembly counts for a cell at the row's position, or 1 base from an indel | Any indel within 100 bases | That refused valid lifted rows. Within 100 bases, another row with an exact match or with a distant position decides. At first an undecided list was read on the query's assembly, which could give a wrong "absent"; it is now refused until the column has a role. A smaller distance was rejected, because it only moves the guess. |
 
 The property test found a fault that no example had: with a protein change after it, a substitution was not compared with the allele columns.
 It also showed the property's limits: a contig and a position without alleles are not compared, and an allele can be that of a transcript's other strand.

@@ -15,8 +15,11 @@ def test_name_in_the_gene_column(federation):
 
 
 def test_indel_near_its_position_on_another_assembly(federation):
-    entries = parse_list(federation, "Variant GRCh37_location", "1-500-GCA-G 1:580")
-    assert entries == ["1-500-GCA-G"]
+    lines = ["Variant GRCh37_location", "1-500-GCA-G 1:580"]
+    assert parse_list(federation, *lines, "1-700-A-G 1:780") == ["1-500-GCA-G", "1-700-A-G"]
+    # Alone, the row can also be one indel of GRCh37 at both ends of a repeat.
+    with pytest.raises(fedvar.ApiError, match="columns='GRCh37_location=ROLE'"):
+        parse_list(federation, *lines)
 
 
 def test_second_variant_with_a_legacy_name(federation):

@@ -16,7 +16,8 @@ from support.sample_data import write_reference
 )
 def test_change_in_lifted_transcript(federation, remap_status, exon_end, expected):
     """c.310 is at 3,010. The first exon has its original length only if it ends at 1,400."""
-    sequence = "".join(random.Random(1).choices("ACGT", k=4000))
+    # Without T, no frame has a stop codon.
+    sequence = "".join(random.Random(1).choices("ACG", k=4000))
     gene = f'gene_id "ENSG00000000001.1_1"; gene_name "GENE1"; remap_status "{remap_status}";'
     transcript = f'{gene} transcript_id "ENST00000000001.1_1"; tag "MANE_Select";'
     features = [

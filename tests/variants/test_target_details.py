@@ -97,7 +97,7 @@ def test_gene_of_a_list_is_refused_beside_a_transcript_on_which_it_differs(servi
     lines = [ANNOTATION.replace("NM_000001.2", "NM_000001.2;tag=MANE Select")]
     for index, start in [(2, 95), (3, 99)]:
         features = [f"mRNA 90 110 . + . ID=t{index};Parent=g1;transcript_id=NM_00000{index}.1"]
-        features += [f"exon 90 110 . + . Parent=t{index}", f"CDS {start} 110 . + 0 Parent=t{index}"]
+        features += [f"exon 90 110 . + . Parent=t{index}", f"CDS {start} {start + 11} . + 0 Parent=t{index}"]
         lines += [f"chr17 . {feature}\n".replace(" ", "\t") for feature in features]
     (tmp_path / "genes.gff3").write_text("".join(lines))
     assembly = {

@@ -42,6 +42,11 @@ pub enum ListError {
     )]
     AmbiguousPosition(String),
     #[error(
+        "column \"{0}\" has positions near the indels, so these can be on the assembly of its title; query that \
+         assembly, or give the column the role lifted"
+    )]
+    AmbiguousLift(String),
+    #[error(
         "row {0} indicates 0-based positions; convert them to 1-based VCF positions, and add \"(1-based)\" to their \
          column's title"
     )]
@@ -73,7 +78,7 @@ impl ListError {
         match self {
             Self::UnassignedColumns(names) => names,
             Self::RepeatedColumn(names) => names,
-            Self::AmbiguousPosition(name) => std::slice::from_ref(name),
+            Self::AmbiguousPosition(name) | Self::AmbiguousLift(name) => std::slice::from_ref(name),
             _ => &[],
         }
     }

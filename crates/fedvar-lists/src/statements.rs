@@ -75,6 +75,10 @@ pub(crate) struct Statements<'a> {
     shared: AssemblySet,
     /// The assemblies under whose title some row has its own position.
     matched: AssemblySet,
+    /// The assemblies under whose title some row has another position than its own.
+    lifted: AssemblySet,
+    /// The first column whose position near an indel can be that indel's own, and the assemblies of its title.
+    nearby_column: Option<(String, AssemblySet)>,
     list: TargetList,
     /// For each entry; `None` for an invalid row.
     assemblies: Vec<Option<RowAssemblies>>,
@@ -93,6 +97,8 @@ impl<'a> Statements<'a> {
             block: Default::default(),
             shared: AssemblySet::default(),
             matched: AssemblySet::default(),
+            lifted: AssemblySet::default(),
+            nearby_column: None,
             list: TargetList::default(),
             assemblies: Vec::new(),
             entry_size: 0,
@@ -191,8 +197,13 @@ impl<'a> Statements<'a> {
                 0 => exact |= stated,
                 _ if queried.text.ends_with(&format!("={position}")) => exact |= stated,
                 1 if can_differ => adjacent |= stated,
-                ..=MAX_POSITION_OFFSET if is_indel => assemblies.nearby |= stated,
-                _ => {}
+                ..=MAX_POSITION_OFFSET if is_indel => {
+                    assemblies.nearby |= stated;
+                    if !column.is_explicit && stated != self.expected {
+                        self.nearby_column.get_or_insert_with(|| (layout.name_column(index), stated));
+                    }
+                }
+                _ => self.lifted |= stated,
             }
         }
         // A position can be equal on several assemblies.
@@ -200,7 +211,7 @@ impl<'a> Statements<'a> {
         self.matched |= matched;
         assemblies.mentioned |= matched;
         if queried.kind < NotationKind::Genomic {
-            assemblies.mentioned = AssemblySet::default();
+            (assemblies.mentioned, assemblies.nearby) = Default::default();
         }
         assemblies
     }
@@ -240,6 +251,9 @@ impl<'a> Statements<'a> {
                 }
                 false => row.declared,
             };
+            if stated.is_empty() && !row.nearby.is_empty() {
+                self.check_nearby_column()?;
+            }
             match stated.list_names().at_most_one() {
                 Ok(Some("GRCh37")) if self.is_hg19 && HG19_MITOCHONDRIAL_VARIANT.is_match(entry) => *entry += " (hg19)",
                 Ok(Some(name)) if stated != self.expected => *entry += &format!(" ({name})"),
@@ -248,6 +262,16 @@ impl<'a> Statements<'a> {
             }
         }
         if list.entries.is_empty() { Err(ListError::Empty) } else { Ok(list) }
+    }
+
+    /// Refuses a list in which no row shows whether a titled position is the variant's own, or a lifted one.
+    fn check_nearby_column(&self) -> Result<(), ListError> {
+        match &self.nearby_column {
+            Some((name, assemblies)) if (*assemblies & self.lifted).is_empty() => {
+                Err(ListError::AmbiguousLift(name.clone()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_notes(&self) -> Result<AssemblySet, ListError> {

@@ -31,6 +31,7 @@ const OTHER_VARIANTS: &[&str] = &[
 ];
 const UNKNOWN_TITLES: &[&str] =
     &["Result", "Finding", "Var", "Notes", "Maternal", "Specimen", "ID", "Lead SNP", "A1", ""];
+const ALLELE_TITLES: &[&str] = &["Effect allele", "Allele"];
 const REFERENCE: Column = (&["Ref", "Reference allele"], "A", &["C", "AT", "rs12"]);
 const ALTERNATE: Column = (&["Alt"], "G", &["T", "G,T", "GT", "rs12"]);
 
@@ -40,8 +41,7 @@ const GROUPS: &[&[Column]] = &[
     &[REFERENCE, ALTERNATE],
     &[(&["Chr:Pos"], "chr17:101", &["chr17:102"]), (&["Ref/Alt"], "A/G", &["A/T", "C/G"])],
     &[(&["locus"], "17:101", &["13:101"]), (&["alleles"], "[\"A\",\"G\"]", &["[\"A\",\"T\"]"])],
-    // Beside a change on a transcript, one base can also be that of the other strand.
-    &[(&["Effect allele", "Allele"], "G", &["GT", "rs12", "c.8C>T"])],
+    &[(ALLELE_TITLES, "G", &["C", "T", "GT", "rs12", "c.8C>T"])],
     &[(&["rsID", "dbSNP", "SNP"], "rs11", OTHER_VARIANTS)],
     &[(&["Variant", "MarkerName"], "17:101:A:G", OTHER_VARIANTS)],
     &[(&["HGVSg", "HGVS (g.)"], "chr17:g.101A>G", OTHER_VARIANTS)],
@@ -88,7 +88,13 @@ fn changed_cell_changes_the_entry_or_refuses_the_list() {
         assert!(entries.iter().all(|entry| !entry.contains("Smith")), "seed {seed}: {entries:?}");
         for (index, column) in columns.iter().enumerate() {
             let mut changed_rows = rows.clone();
-            changed_rows.last_mut().unwrap()[index] = column.2.choose(&mut random).unwrap();
+            let cell = column.2.choose(&mut random).unwrap();
+            changed_rows.last_mut().unwrap()[index] = cell;
+            // Beside a queried change on a transcript, one base can be that of the other strand.
+            let is_change = entries[0].split(" ALSO=").next().unwrap().contains("c.7");
+            if is_change && column.0 == ALLELE_TITLES && cell.len() == 1 {
+                continue;
+            }
             let is_unchanged = parse_table(&changed_rows).as_ref() == Some(&entries);
             assert!(!is_unchanged, "seed {seed}, column {index}: {entries:?}\n{}", format_table(&changed_rows));
         }

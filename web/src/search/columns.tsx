@@ -51,8 +51,9 @@ export function ColumnPreview({ fileName, parsed, roles, isSent, onChange, onSen
           </tr>
         </thead>
         <tbody>
-          {parsed.columns.map(({ name, title, role, examples }, index) => {
+          {parsed.columns.map(({ name, title, role: parsedRole, examples }, index) => {
             const isUndecided = parsed.undecided_columns?.includes(name) ?? false;
+            const role = isUndecided && !roles[name] ? undefined : parsedRole;
             const defaultLabel = role ? "Automatic" : isUndecided ? "Choose a role" : "Not sent";
             return (
               <tr key={name}>

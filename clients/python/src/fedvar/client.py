@@ -37,6 +37,7 @@ class QueryOptions(TypedDict, total=False):
     regions: Sequence[str]
     gene: str
     feature: Literal["gene", "exon", "cds"]
+    transcript: str
     sites: Sequence[str]
     exclude_sites: Sequence[str]
     site_detail: Literal["all", "hits", "none"]

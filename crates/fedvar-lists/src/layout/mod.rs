@@ -37,7 +37,7 @@ pub(crate) struct Column {
     /// Those in `title`.
     pub assemblies: AssemblySet,
     /// The user gave `role`.
-    is_explicit: bool,
+    pub is_explicit: bool,
     /// How many variants the sampled cells state, and how directly.
     variant_score: usize,
 }

@@ -2,11 +2,12 @@
 //!
 //! All must agree. One that the assembly cannot resolve is not compared, because the variant does not depend on it.
 
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::{
     MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, PastedTarget, TargetError, TranscriptText, VariantSpelling,
-    parse_spelling, split_protein_change,
+    VariantText, parse_spelling, split_protein_change,
 };
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::transcript::Transcript;
@@ -178,7 +179,7 @@ impl TargetResolver<'_> {
         let (result, is_identifier) = match parse_spelling(located_text.as_deref().unwrap_or(text)) {
             Ok(VariantSpelling::Genomic(other)) => {
                 findings.protein_changes.extend(other.protein_change.map(str::to_owned));
-                (self.resolve_genomic_variant(other).map(|other| vec![other]), false)
+                (Ok(Vec::from_iter(self.resolve_compared_coordinates(text, other, variant)?)), false)
             }
             Ok(VariantSpelling::Identifier(identifier)) => (self.list_identified_variants(identifier).await, true),
             Ok(VariantSpelling::Transcript(mut change)) => {
@@ -214,6 +215,31 @@ impl TargetResolver<'_> {
         Ok(())
     }
 
+    /// Returns `None` if the assembly cannot resolve `other`, and an error if its contig or its REF already contradicts
+    /// `variant`. `text` is its spelling.
+    fn resolve_compared_coordinates(
+        &self,
+        text: &str,
+        other: VariantText<'_>,
+        variant: &ResolvedVariant,
+    ) -> Result<Option<ResolvedVariant>, QueryError> {
+        let (contig, position) = (other.contig, other.get_start());
+        let error = match self.resolve_genomic_variant(other) {
+            Ok(other) => return Ok(Some(other)),
+            Err(error) => error,
+        };
+        let key = self.resolve_key(contig).ok().filter(|key| is_primary_contig(key) && self.is_contig(contig));
+        let key = key.map(|key| self.move_to_x(&key, position).map_or(key, |_| ContigKey::new("X")));
+        let cause = match &*error.code {
+            "reference_mismatch" | "beyond_reference_end" => &error.message,
+            _ if key.is_some_and(|key| key != variant.contig.key) => "it is on another contig",
+            _ => return Ok(None),
+        };
+        let (text, variant) = (abbreviate_text(text), describe_variant(variant));
+        let message = format!("{text} is not {variant}: {cause}; check the assembly, or remove one notation");
+        Err(QueryError::unanswerable("ambiguous_variant", message))
+    }
+
     /// Returns the transcripts that the names of `change` can mean.
     fn list_named_transcripts<'a>(
         &self,
@@ -243,7 +269,8 @@ impl TargetResolver<'_> {
         (text, change): (&str, &TranscriptText<'_>),
         variant: &ResolvedVariant,
     ) -> Result<Vec<&'a AnnotatedTranscript>, QueryError> {
-        let (mut agreeing, mut first_other, mut is_contradicted) = (Vec::new(), None, false);
+        let (mut agreeing, mut first_other) = (Vec::new(), None);
+        let (mut is_contradicted, mut lacks_position) = (false, false);
         let is_consistent = |other: &ResolvedVariant| {
             other.contig.key == variant.contig.key && self.can_be_same_variant(variant, &other.locus, false)
         };
@@ -254,7 +281,7 @@ impl TargetResolver<'_> {
                 Ok(other) if is_consistent(&other) => agreeing.push(transcript),
                 Ok(other) => _ = first_other.get_or_insert(other),
                 Err(error) if error.code == "unmappable_position" => {
-                    is_contradicted |=
+                    lacks_position |=
                         placed.contig == variant.contig && can_describe_variant(&placed.alignment, change, variant);
                 }
                 Err(error) => is_contradicted |= error.code == "reference_mismatch",
@@ -263,14 +290,19 @@ impl TargetResolver<'_> {
         if let Some(other) = first_other.filter(|_| agreeing.is_empty()) {
             return Err(refuse_other_variant(text, &other, variant));
         }
-        if !agreeing.is_empty() || !is_contradicted {
+        if !agreeing.is_empty() || !(is_contradicted || lacks_position) {
             return Ok(agreeing);
         }
         for transcript in list_local_transcripts(annotation, variant) {
             tokio::task::coop::consume_budget().await;
-            agreeing.extend(self.map_change(change, transcript).ok().filter(is_consistent).and(Some(transcript)));
+            match self.map_change(change, transcript) {
+                Ok(other) if is_consistent(&other) => agreeing.push(transcript),
+                Ok(_) => is_contradicted = true,
+                Err(error) => is_contradicted |= error.code == "reference_mismatch",
+            }
         }
-        if agreeing.is_empty() {
+        // A position that no transcript has, such as a legacy number, cannot be resolved.
+        if agreeing.is_empty() && is_contradicted {
             let message = format!(
                 "{} is {} on no transcript at that position; check its bases and its transcript, or remove one notation",
                 abbreviate_text(text),

@@ -36,6 +36,9 @@ pub struct RequestArguments {
     /// The part of a gene: gene, exon or cds [default: gene].
     #[arg(long, value_parser = parse_api_name::<GeneFeature>)]
     feature: Option<GeneFeature>,
+    /// The transcript of a variant's c. or n. change [default: the gene's main one].
+    #[arg(long, value_name = "ID")]
+    transcript: Option<String>,
     /// Consults only these sites, separated by commas.
     #[arg(long, value_delimiter = ',')]
     sites: Option<Vec<String>>,
@@ -103,6 +106,7 @@ impl RequestArguments {
             variants,
             regions: regions.map(|list| list.entries),
             feature: self.feature,
+            transcript: self.transcript,
             sites: self.sites,
             exclude_sites: self.exclude_sites,
             site_detail: self.site_detail,
