@@ -1,5 +1,7 @@
 //! The mapping of HGVS `c.` and `n.` positions to the genome.
 
+use serde::{Deserialize, Serialize};
+
 use crate::interval::{Interval, MAX_POSITION};
 use crate::normalize::ContigSequence;
 use crate::strand::reverse_complement;
@@ -42,9 +44,9 @@ pub enum MappingError {
 }
 
 /// A transcript that aligns to its contig without gaps.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transcript {
-    /// Sorted and disjoint.
+    /// Sorted, disjoint and not empty.
     pub exons: Vec<Interval>,
     pub is_reverse: bool,
     /// From the first base of the coding sequence to its last, in the genome.
@@ -58,6 +60,11 @@ pub struct Transcript {
 }
 
 impl Transcript {
+    /// Returns the bases from the first exon to the last.
+    pub fn get_span(&self) -> Interval {
+        self.exons[0].enclose(self.exons[self.exons.len() - 1])
+    }
+
     /// Returns the genomic position of `position`. `sequence` is the transcript's contig.
     pub fn map_position(
         &self,

@@ -12,7 +12,7 @@ use fedvar_genome::target::{
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
-use fedvar_protein::{Agreement, ProteinChange};
+use fedvar_consequence::{Agreement, ProteinChange};
 use fedvar_reference::{AnnotatedTranscript, Annotation, TranscriptRank};
 use itertools::Itertools;
 
@@ -100,9 +100,8 @@ fn list_local_transcripts<'a>(annotation: &'a Annotation, variant: &ResolvedVari
 ///
 /// It would not for a promoter's position, or for a `c.*` position without a known stop codon.
 fn can_describe_variant(transcript: &Transcript, change: &TranscriptText<'_>, variant: &ResolvedVariant) -> bool {
-    let span = transcript.exons.iter().copied().reduce(Interval::enclose);
     (transcript.has_stop_codon || !change.needs_stop_codon())
-        && span.is_some_and(|span| span.contains(compute_site(&variant.locus)))
+        && transcript.get_span().contains(compute_site(&variant.locus))
 }
 
 impl TargetResolver<'_> {
@@ -282,7 +281,7 @@ impl TargetResolver<'_> {
                 Ok(other) => _ = first_other.get_or_insert(other),
                 Err(error) if error.code == "unmappable_position" => {
                     lacks_position |=
-                        placed.contig == variant.contig && can_describe_variant(&placed.alignment, change, variant);
+                        placed.contig == variant.contig && can_describe_variant(placed.model.get_transcript(), change, variant);
                 }
                 Err(error) => is_contradicted |= error.code == "reference_mismatch",
             }
@@ -329,10 +328,7 @@ impl TargetResolver<'_> {
         for transcript in transcripts.iter().sorted_by_key(|transcript| transcript.rank).rev() {
             tokio::task::coop::consume_budget().await;
             agreement = agreement.max(match self.place_transcript(transcript) {
-                Ok(placed) => placed
-                    .translation
-                    .as_ref()
-                    .map(|translation| change.compare_variant(translation, alleles, sequence)),
+                Ok(placed) => placed.model.get_protein().map(|_| change.compare_variant(&placed.model, alleles, sequence)),
                 // Most genes have incomplete transcripts, on which reports describe no variant.
                 Err(_) => (transcript.rank > TranscriptRank::Other).then_some(Agreement::Unknown),
             });

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
 use fedvar_genome::target::{TargetError, TranscriptText};
 use fedvar_genome::transcript::Transcript;
-use fedvar_protein::{Agreement, GeneticCode, Translation};
+use fedvar_consequence::{Agreement, GeneticCode, TranscriptModel};
 use fedvar_reference::{AnnotatedTranscript, Annotation};
 
 use super::gene::partition_names;
@@ -15,14 +14,13 @@ use super::variant::{ResolvedVariant, select_only_variant};
 use super::{TargetContig, TargetResolver, prefer_primary_copies};
 use crate::QueryError;
 
-/// Bounds the translations that one query keeps. Those of all main human transcripts take about 50 MiB.
-const MAX_TRANSLATION_CACHE_SIZE: usize = 64 << 20;
+/// Bounds the translations that one query keeps. Those of all main human transcripts take about 70 MiB.
+const MAX_TRANSLATION_CACHE_SIZE: usize = 96 << 20;
 
 /// A transcript whose positions map to the reference.
 pub(super) struct PlacedTranscript {
     pub contig: TargetContig,
-    pub alignment: Transcript,
-    pub translation: Option<Translation>,
+    pub model: Arc<TranscriptModel>,
 }
 
 #[derive(Default)]
@@ -30,6 +28,10 @@ pub(crate) struct TranscriptCache {
     /// By identifier, contig and first position.
     transcripts: foldhash::HashMap<(fedvar_protocol::Name, ContigKey, u64), Arc<PlacedTranscript>>,
     size: usize,
+}
+
+pub(super) fn select_genetic_code(contig: &ContigKey) -> GeneticCode {
+    if contig.as_str() == "MT" { GeneticCode::VertebrateMitochondrial } else { GeneticCode::Standard }
 }
 
 impl TargetResolver<'_> {
@@ -61,27 +63,25 @@ impl TargetResolver<'_> {
         let contig = self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
         self.check_cambridge_sequence(&contig.key)?;
         let alignment = moved_alignment.unwrap_or_else(|| alignment.clone());
-        let code =
-            if contig.key.as_str() == "MT" { GeneticCode::VertebrateMitochondrial } else { GeneticCode::Standard };
-        let translation = self
-            .count_reads(&contig.key, |sequence| {
-                sequence.map_or(Ok(None), |sequence| Translation::new(&alignment, sequence, code))
-            })
+        let code = select_genetic_code(&contig.key);
+        let model = self
+            .count_reads(&contig.key, |sequence| Some(TranscriptModel::new(alignment, sequence?, code)))
+            .ok_or(TargetError::ReferenceRequired)?
             .map_err(|error| refuse(&format!("does not fit the reference, because {error}")))?;
-        cache.size += size_of::<PlacedTranscript>() + translation.as_ref().map_or(0, Translation::estimate_size);
+        cache.size += size_of::<PlacedTranscript>() + model.estimate_size();
         if cache.size > MAX_TRANSLATION_CACHE_SIZE {
             *cache = TranscriptCache::default();
         }
         Ok(cache
             .transcripts
             .entry(key)
-            .or_insert(Arc::new(PlacedTranscript { contig, alignment, translation }))
+            .or_insert(Arc::new(PlacedTranscript { contig, model: model.into() }))
             .clone())
     }
 
     /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
     fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
-        let span = transcript.exons.iter().copied().reduce(Interval::enclose)?;
+        let span = transcript.get_span();
         let region = self.list_pseudoautosomal_regions(contig).find(|region| region.on_y.contains(span))?;
         Some(Transcript {
             exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
@@ -96,7 +96,7 @@ impl TargetResolver<'_> {
         transcript: &AnnotatedTranscript,
     ) -> Result<ResolvedVariant, QueryError> {
         let placed = self.place_transcript(transcript)?;
-        let variant = self.count_reads(&placed.contig.key, |sequence| change.normalize(&placed.alignment, sequence))?;
+        let variant = self.count_reads(&placed.contig.key, |sequence| change.normalize(placed.model.get_transcript(), sequence))?;
         let resolved = self.create_locus(placed.contig.clone(), variant, None)?;
         Ok(ResolvedVariant { transcript_id: Some(transcript.id.clone()), ..resolved })
     }

@@ -1,49 +1,11 @@
-use fedvar_genome::interval::Interval;
-use fedvar_genome::strand::reverse_complement;
-use fedvar_genome::target::{VariantSpelling, parse_spelling};
-use fedvar_genome::transcript::Transcript;
-use fedvar_genome::variant::Variant;
-use fedvar_protein::Agreement::{Confirmed, Contradicted, Unknown};
-use fedvar_protein::{GeneticCode, ProteinChange, ProteinEffect, Translation, TranslationError};
+//! The comparison of a stated protein change with a variant.
+
+use fedvar_consequence::Agreement::{Confirmed, Contradicted, Unknown};
+use fedvar_consequence::{GeneticCode, ProteinChange, ProteinEffect, TranslationError};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-/// Met Asp Lys Lys Lys Trp Tyr Leu Ala Glu Ter.
-const CODING_BASES: &str = "ATGGATAAAAAGAAATGGTACCTGGCTGAATAA";
-const TAIL_BASES: &str = "CCATGACTAGCTAACC";
-
-/// A gene whose first exon ends after 17 coding bases.
-struct Gene {
-    sequence: Vec<u8>,
-    transcript: Transcript,
-}
-
-impl Gene {
-    fn new(coding_bases: &str, is_reverse: bool) -> Self {
-        let (first, second) = coding_bases.split_at(17);
-        let bases = ["CCCCC", "GCACC", first, "GTAAGTCCCCCCTTTTTCAG", second, TAIL_BASES, "GGGGG"].concat();
-        let base_count = bases.len() as u64;
-        let orient = |start: u64, end: u64| match is_reverse {
-            true => Interval::new(base_count + 1 - end, base_count + 1 - start),
-            false => Interval::new(start, end),
-        };
-        let mut exons = vec![orient(6, 27), orient(48, base_count - 5)];
-        exons.sort();
-        let coding_span = Some(orient(11, 47 + second.len() as u64));
-        let transcript = Transcript { exons, is_reverse, coding_span, has_stop_codon: true, ..Transcript::default() };
-        Self { sequence: if is_reverse { reverse_complement(&bases) } else { bases }.into_bytes(), transcript }
-    }
-
-    fn translate(&self, code: GeneticCode) -> Result<Translation, TranslationError> {
-        Translation::new(&self.transcript, &self.sequence, code).map(Option::unwrap)
-    }
-
-    fn map_change(&self, change: &str) -> Option<Variant> {
-        let text = format!("GENE:{change}");
-        let Ok(VariantSpelling::Transcript(text)) = parse_spelling(&text) else { panic!("{change}") };
-        text.normalize(&self.transcript, Some(&self.sequence)).ok()
-    }
-}
+use crate::gene::{CODING_BASES, Gene, TAIL_BASES};
 
 #[test]
 fn protein_changes_are_compared_on_both_strands() {
@@ -68,13 +30,12 @@ fn protein_changes_are_compared_on_both_strands() {
         ("c.17+1G>A", "p.Trp6Cys p.Gly6fs", Contradicted),
     ];
     for gene in [false, true].map(|is_reverse| Gene::new(CODING_BASES, is_reverse)) {
-        let translation = gene.translate(GeneticCode::Standard).unwrap();
-        assert_eq!(translation.get_protein(), b"MDKKKWYLAE*");
+        let model = gene.translate(GeneticCode::Standard).unwrap();
+        assert_eq!(model.get_protein().unwrap(), b"MDKKKWYLAE*");
         for (change, texts, expected) in cases {
             let variant = gene.map_change(change).unwrap();
             for text in texts.split(' ') {
-                let actual =
-                    ProteinChange::parse(text).unwrap().compare_variant(&translation, &variant, &gene.sequence);
+                let actual = ProteinChange::parse(text).unwrap().compare_variant(&model, &variant, &gene.sequence);
                 assert_eq!(actual, expected, "{change} {text}");
             }
         }
@@ -92,23 +53,21 @@ fn change_without_a_statement_is_not_parsed() {
 fn unexplained_stop_or_partial_codon_is_refused_in_a_nuclear_transcript() {
     let mut gene = Gene::new(&CODING_BASES.replace("TAC", "TGA"), true);
     assert_eq!(gene.translate(GeneticCode::Standard).err(), Some(TranslationError::InternalStop { codon_number: 7 }));
-    assert_eq!(gene.translate(GeneticCode::VertebrateMitochondrial).unwrap().get_protein(), b"MDKKKWWLAE*");
+    assert_eq!(gene.translate(GeneticCode::VertebrateMitochondrial).unwrap().get_protein().unwrap(), b"MDKKKWWLAE*");
     gene.transcript.has_recoded_stop = true;
-    assert_eq!(gene.translate(GeneticCode::Standard).unwrap().get_protein(), b"MDKKKW?LAE*");
+    assert_eq!(gene.translate(GeneticCode::Standard).unwrap().get_protein().unwrap(), b"MDKKKW?LAE*");
     let mut gene = Gene::new(&CODING_BASES[..28], false);
     assert_eq!(gene.translate(GeneticCode::Standard).err(), Some(TranslationError::PartialCodon { base_count: 28 }));
     assert!(gene.translate(GeneticCode::VertebrateMitochondrial).is_ok());
     gene.transcript.has_incomplete_end = true;
-    assert_eq!(gene.translate(GeneticCode::Standard).unwrap().get_protein(), b"MDKKKWYLA");
+    assert_eq!(gene.translate(GeneticCode::Standard).unwrap().get_protein().unwrap(), b"MDKKKWYLA");
 }
 
-/// Translates each codon by itself, up to the first stop.
-fn translate_naively(bases: &str) -> Vec<u8> {
-    let span = Interval::new(1, 3);
-    let transcript = Transcript { exons: vec![span], coding_span: Some(span), ..Transcript::default() };
-    let translate_codon = |codon: &[u8]| {
-        Translation::new(&transcript, &codon.to_vec(), GeneticCode::Standard).unwrap().unwrap().get_protein()[0]
-    };
+/// Translates by NCBI's table 1, up to the first stop.
+pub fn translate_naively(bases: &str) -> Vec<u8> {
+    const RESIDUES: &[u8] = b"KNKNTTTTRSRSIIMIQHQHPPPPRRRRLLLLEDEDAAAAGGGGVVVV*Y*YSSSS*CWCLFLF";
+    let get_digit = |base: &u8| b"ACGT".iter().position(|other| other == base).unwrap();
+    let translate_codon = |codon: &[u8]| RESIDUES[codon.iter().fold(0, |index, base| 4 * index + get_digit(base))];
     let residues: Vec<_> = bases.as_bytes().chunks_exact(3).map(translate_codon).collect();
     residues.split_inclusive(|&residue| residue == b'*').next().unwrap().to_vec()
 }
@@ -128,7 +87,7 @@ fn effect_equals_the_translation_of_the_edited_transcript() {
         let Some(variant) = gene.map_change(&change) else { continue };
         let expected =
             translate_naively(&[&CODING_BASES[..start], &inserted, &CODING_BASES[end..], TAIL_BASES].concat());
-        let effects = gene.translate(GeneticCode::Standard).unwrap().list_effects(&variant, &gene.sequence);
+        let effects = gene.translate(GeneticCode::Standard).unwrap().list_protein_effects(&variant, &gene.sequence);
         let actual = effects.iter().find_map(|effect| match effect {
             ProteinEffect::Coding { protein, .. } => Some(protein),
             _ => None,

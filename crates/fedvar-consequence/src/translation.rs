@@ -6,8 +6,8 @@ use fedvar_genome::transcript::Transcript;
 
 use crate::residue::{GeneticCode, STOP, UNKNOWN};
 
-/// The bases after the coding sequence that are kept, for the residues that replace a lost stop codon.
-const TAIL_BASE_COUNT: u64 = 30;
+/// The bases after the coding sequence that are kept, for the new stop after a frameshift or a lost stop codon.
+const TAIL_BASE_COUNT: u64 = 3000;
 
 /// Shows that the transcript has bases that the reference lacks, or the reverse, so its positions do not map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,34 +16,36 @@ pub enum TranslationError {
     PartialCodon { base_count: usize },
     #[error("its codon {codon_number} is a stop in the reference, which the annotation does not explain")]
     InternalStop { codon_number: usize },
+    #[error("its coding sequence continues past the contig's end")]
+    BeyondContig,
 }
 
 #[derive(Clone, Debug)]
-pub struct Translation {
-    pub(crate) transcript: Transcript,
-    pub(crate) code: GeneticCode,
-    /// The index of `c.1` in the spliced transcript.
-    pub(crate) first_index: u64,
+pub(crate) struct Translation {
+    pub code: GeneticCode,
     /// From `c.1`, on the transcript's strand, with up to [`TAIL_BASE_COUNT`] further bases.
-    pub(crate) bases: Vec<u8>,
+    pub bases: Vec<u8>,
     /// With its stop, unless the transcript lacks one.
-    pub(crate) protein: Vec<u8>,
+    pub protein: Vec<u8>,
 }
 
 impl Translation {
-    /// `sequence` is the transcript's contig. Returns `None` for a transcript without a coding sequence.
+    /// `indexes` are those of the coding sequence in the spliced `transcript`, and `sequence` is its contig.
     pub fn new(
         transcript: &Transcript,
+        indexes: Interval,
         sequence: &dyn ContigSequence,
         code: GeneticCode,
-    ) -> Result<Option<Self>, TranslationError> {
-        let Some(indexes) = transcript.find_coding_indexes() else { return Ok(None) };
+    ) -> Result<Self, TranslationError> {
         let (base_count, is_nuclear) = (indexes.base_count() as usize, code == GeneticCode::Standard);
         // The poly(A) tail completes the stop codon of several mitochondrial genes.
-        if base_count % 3 != 0 && is_nuclear && !transcript.has_incomplete_end {
+        if base_count < 3 || base_count % 3 != 0 && is_nuclear && !transcript.has_incomplete_end {
             return Err(TranslationError::PartialCodon { base_count });
         }
         let bases = transcript.read_bases(Interval::new(indexes.start, indexes.end + TAIL_BASE_COUNT), sequence);
+        if bases.len() < base_count {
+            return Err(TranslationError::BeyondContig);
+        }
         let mut residues = code.translate_bases(bases.iter().copied());
         let mut protein: Vec<_> = residues.by_ref().take(base_count / 3).collect();
         // GTF leaves the stop codon out of the coding sequence.
@@ -58,15 +60,14 @@ impl Translation {
             }
             *residue = UNKNOWN;
         }
-        Ok(Some(Self { transcript: transcript.clone(), code, first_index: indexes.start, bases, protein }))
+        Ok(Self { code, bases, protein })
     }
 
-    /// Returns the residues as one-letter codes, with `*` for the stop and `?` for an unknown one.
-    pub fn get_protein(&self) -> &[u8] {
-        &self.protein
+    pub fn has_stop(&self) -> bool {
+        self.protein.last() == Some(&STOP)
     }
 
     pub fn estimate_size(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.transcript.exons) + self.bases.len() + self.protein.len()
+        self.bases.len() + self.protein.len()
     }
 }

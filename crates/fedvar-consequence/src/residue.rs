@@ -1,5 +1,7 @@
 //! Amino acids by their one-letter codes, and the codons that encode them.
 
+use serde::{Deserialize, Serialize};
+
 pub(crate) const STOP: u8 = b'*';
 /// The residue of a codon with an ambiguous base, or of a stop codon that the ribosome reads through.
 pub(crate) const UNKNOWN: u8 = b'?';
@@ -10,7 +12,7 @@ pub(crate) const NAMES: &str =
 const LETTERS: &[u8] = b"ARNDCQEGHILKMFPSTWYVU*";
 
 /// NCBI's translation tables 1 and 2.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GeneticCode {
     Standard,
     VertebrateMitochondrial,
@@ -18,12 +20,16 @@ pub enum GeneticCode {
 
 impl GeneticCode {
     /// Yields the residue of each whole codon of `bases`.
-    pub(crate) fn translate_bases(self, mut bases: impl Iterator<Item = u8>) -> impl Iterator<Item = u8> {
+    pub(crate) fn translate_bases(
+        self,
+        mut bases: impl Iterator<Item = u8> + Clone,
+    ) -> impl Iterator<Item = u8> + Clone {
         let table = match self {
             Self::Standard => b"FFLLSSSSYY**CC*WLLLLPPPPHHQQRRRRIIIMTTTTNNKKSSRRVVVVAAAADDEEGGGG",
             Self::VertebrateMitochondrial => b"FFLLSSSSYY**CCWWLLLLPPPPHHQQRRRRIIMMTTTTNNKKSS**VVVVAAAADDEEGGGG",
         };
-        let append_base = |index: usize, base: u8| Some(4 * index + b"TCAG".iter().position(|&other| other == base)?);
+        let append_base =
+            move |index: usize, base: u8| Some(4 * index + b"TCAG".iter().position(|&other| other == base)?);
         std::iter::from_fn(move || {
             let codon = [bases.next()?, bases.next()?, bases.next()?];
             Some(codon.into_iter().try_fold(0, append_base).map_or(UNKNOWN, |index| table[index]))
@@ -40,6 +46,10 @@ pub(crate) fn parse_residues(text: &str, code_length: usize) -> Option<Vec<u8>> 
     };
     let residues = codes.unwrap_or(text).as_bytes().chunks(code_length).map(parse_code);
     residues.chain(codes.map(|_| Some(STOP))).collect()
+}
+
+pub(crate) fn get_residue_name(residue: u8) -> &'static str {
+    LETTERS.iter().position(|&letter| letter == residue).map_or("Xaa", |index| &NAMES[4 * index..][..3])
 }
 
 pub(crate) fn can_be_equal(left: u8, right: u8) -> bool {

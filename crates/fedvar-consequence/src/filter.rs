@@ -1,0 +1,272 @@
+//! Selects variants by their consequences or their protein change.
+
+use std::sync::{Arc, OnceLock};
+
+use fedvar_genome::interval::{Interval, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::transcript::Transcript;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use serde::{Deserialize, Serialize};
+
+use crate::change::{Agreement, ProteinChange};
+use crate::effect::Effect;
+use crate::model::{FLANK_LENGTH, TranscriptModel};
+use crate::protein_edit::{CodingEffect, ProteinEdit};
+use crate::protein_target::ProteinTarget;
+use crate::residue::GeneticCode;
+use crate::term::Consequence::*;
+use crate::term::{ConsequenceSet, LENGTH_CHANGE, LOSS_OF_FUNCTION};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Match {
+    No,
+    /// On another transcript, in another placement, with a second variant in its codon, or if its sequence were known.
+    Possible,
+    Certain,
+}
+
+/// What a variant must do to a transcript. It must meet both fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub terms: ConsequenceSet,
+    pub protein_change: Option<ProteinChange>,
+}
+
+/// A [`Condition`] on the transcripts of one contig. It is sent without their sequences.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConsequenceFilter {
+    condition: Condition,
+    code: GeneticCode,
+    /// By their first position.
+    transcripts: Vec<FilterTranscript>,
+    /// The sorted exons and splice sites of the genes whose main transcript does not map to the reference.
+    unmapped_intervals: Vec<Interval>,
+    required_intervals: Vec<Interval>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct FilterTranscript {
+    transcript: Transcript,
+    /// Only such a transcript gives [`Match::Certain`].
+    is_main: bool,
+    /// The last position of this transcript and of the earlier ones.
+    max_end: u64,
+    #[serde(skip)]
+    prepared: OnceLock<PreparedTranscript>,
+}
+
+impl PartialEq for FilterTranscript {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.transcript, self.is_main) == (&other.transcript, other.is_main)
+    }
+}
+
+#[derive(Clone, Debug)]
+struct PreparedTranscript {
+    model: Arc<TranscriptModel>,
+    target: Option<ProteinTarget>,
+}
+
+impl Condition {
+    /// Returns false if the protein change states other residues than those of `model`.
+    pub fn fits_transcript(&self, model: &TranscriptModel) -> bool {
+        self.protein_change.is_none() || self.find_target(model).is_some()
+    }
+
+    fn find_target(&self, model: &TranscriptModel) -> Option<ProteinTarget> {
+        ProteinTarget::new(self.protein_change.as_ref()?, model.get_protein()?)
+    }
+
+    fn prepare_transcript(&self, model: Arc<TranscriptModel>) -> PreparedTranscript {
+        PreparedTranscript { target: self.find_target(&model), model }
+    }
+
+    /// Returns the types of the variants that can meet the condition.
+    pub fn get_types(&self) -> TypeSet {
+        let structural_terms = TranscriptAblation | TranscriptAmplification | FeatureElongation | FeatureTruncation;
+        let changes_length = self.protein_change.as_ref().map(ProteinChange::changes_length);
+        if structural_terms.is_superset(self.terms) {
+            TypeSet::STRUCTURAL
+        } else if (LENGTH_CHANGE | structural_terms).is_superset(self.terms) || changes_length == Some(Some(true)) {
+            TypeSet::SHORT_INDELS.union(TypeSet::STRUCTURAL)
+        } else if (Missense | Synonymous).is_superset(self.terms) || changes_length == Some(Some(false)) {
+            TypeSet::SUBSTITUTIONS
+        } else {
+            TypeSet::ALL
+        }
+    }
+}
+
+impl PreparedTranscript {
+    /// Returns the bases that a file must cover, and those that every variant overlaps that meets `terms` and the target.
+    fn list_intervals(&self, terms: ConsequenceSet) -> [Vec<Interval>; 2] {
+        if let Some(target) = &self.target {
+            return target.list_intervals(&self.model);
+        }
+        let searched = self.model.list_term_intervals(terms);
+        let required = match self.model.get_transcript().coding_span.filter(|_| terms == LOSS_OF_FUNCTION) {
+            Some(span) => intersect_intervals(&searched, &[span.extend_left(2).extend_right(2)]),
+            None => searched.clone(),
+        };
+        [required, searched]
+    }
+
+    fn meets_condition(&self, condition: &Condition, terms: ConsequenceSet, edit: Option<&ProteinEdit>) -> bool {
+        let meets_target = |target: &ProteinTarget| {
+            edit.zip(self.model.get_protein()).is_some_and(|(edit, protein)| target.matches(edit, terms, protein))
+        };
+        !terms.is_disjoint(condition.terms) && self.target.as_ref().is_none_or(meets_target)
+    }
+
+    /// `effect` is that of `variant`, and does not meet `condition`.
+    fn may_meet_condition(
+        &self,
+        condition: &Condition,
+        (variant, effect): (&Variant, &Effect<'_>),
+        sequence: &dyn ContigSequence,
+    ) -> bool {
+        let may_have_terms = |terms: ConsequenceSet| !terms.is_disjoint(condition.terms);
+        let is_possible = match (&condition.protein_change, &self.target) {
+            (Some(change), Some(target)) if effect.protein_edit.is_some() || !effect.possible_terms.is_empty() => {
+                let is_unknown = effect.protein_edit.is_none() && !effect.terms.contains(Frameshift) && {
+                    let [codons, _] = target.list_intervals(&self.model);
+                    overlaps_any(&codons, variant.span())
+                        && effect.possible_terms.contains(match effect.edit {
+                            Some(_) => Missense,
+                            None => InframeDeletion,
+                        })
+                };
+                // Annotators differ in the residue by which they name a frameshift.
+                may_have_terms(effect.terms | effect.possible_terms)
+                    && (is_unknown || change.compare_variant(&self.model, variant, sequence) == Agreement::Confirmed)
+            }
+            (Some(_), _) => false,
+            (None, _) => may_have_terms(effect.possible_terms - Intergenic),
+        };
+        is_possible || self.may_meet_in_split_codon(condition, effect)
+    }
+
+    /// The search for a person's nearby variants does not cross an intron, so each base beyond one counts as carried.
+    fn may_meet_in_split_codon(&self, condition: &Condition, effect: &Effect<'_>) -> bool {
+        let model = &self.model;
+        let Some(edit) = effect.edit.as_ref().filter(|edit| edit.deleted.len() == 1 && edit.inserted.len() == 1) else {
+            return false;
+        };
+        let span = edit.get_span(0);
+        let Some((offsets, coding)) = model.find_coding_offsets(&span).zip(model.coding.as_ref()) else { return false };
+        let (own_index, first_offset) = (offsets.start % 3, offsets.start / 3 * 3);
+        let Some(codon) = coding.translation.bases.get(first_offset..first_offset + 3) else { return false };
+        let is_beyond_intron = |&index: &usize| {
+            let base_index = coding.indexes.start + (first_offset + index) as i64;
+            model.map_indexes(base_index..base_index + 1).start.abs_diff(span.start) > 2
+        };
+        let meets_condition = |codon: [u8; 3]| {
+            let CodingEffect { terms, protein_edit, .. } =
+                model.describe_codons(first_offset..first_offset + 3, &codon);
+            self.meets_condition(condition, terms, protein_edit.as_ref())
+        };
+        (0..3).filter(is_beyond_intron).any(|index| {
+            b"ACGT".iter().filter(|&&base| base != codon[index]).any(|&base| {
+                let mut other_codon = [codon[0], codon[1], codon[2]];
+                other_codon[index] = base;
+                // A second variant that meets the condition alone would be a hit.
+                let is_sufficient = meets_condition(other_codon);
+                other_codon[own_index] = edit.inserted[0];
+                !is_sufficient && meets_condition(other_codon)
+            })
+        })
+    }
+}
+
+impl ConsequenceFilter {
+    /// Each of `transcripts` has whether it is its gene's main one, and must fit `condition`.
+    pub fn new(
+        condition: Condition,
+        code: GeneticCode,
+        mut transcripts: Vec<(Arc<TranscriptModel>, bool)>,
+        unmapped_intervals: Vec<Interval>,
+    ) -> Self {
+        transcripts.sort_by_key(|(model, _)| model.get_transcript().get_span());
+        let (mut max_end, mut required_intervals) = (0, Vec::new());
+        let create_entry = |(model, is_main): (Arc<TranscriptModel>, bool)| {
+            assert!(condition.fits_transcript(&model), "the transcript has the residues of the protein change");
+            let transcript = model.get_transcript().clone();
+            max_end = transcript.get_span().end.max(max_end);
+            let prepared = condition.prepare_transcript(model);
+            if is_main {
+                let [required, _] = prepared.list_intervals(condition.terms);
+                required_intervals.extend(required);
+            }
+            FilterTranscript { transcript, is_main, max_end, prepared: prepared.into() }
+        };
+        let transcripts = transcripts.into_iter().map(create_entry).collect();
+        required_intervals.extend(&unmapped_intervals);
+        required_intervals.extend(condition.terms.contains(Intergenic).then_some(Interval::WHOLE_CONTIG));
+        let [unmapped_intervals, required_intervals] = [unmapped_intervals, required_intervals].map(merge_intervals);
+        Self { condition, code, transcripts, unmapped_intervals, required_intervals }
+    }
+
+    pub fn get_condition(&self) -> &Condition {
+        &self.condition
+    }
+
+    /// Returns the sorted bases of the main transcripts in which the condition can be met. Only they support "absent".
+    pub fn get_required_intervals(&self) -> &[Interval] {
+        &self.required_intervals
+    }
+
+    /// Returns the sorted bases that every variant overlaps whose match is not [`Match::No`].
+    pub fn list_searched_intervals(&self, sequence: &dyn ContigSequence) -> Vec<Interval> {
+        let intervals = self.transcripts.iter().flat_map(|transcript| {
+            let [_, searched] = self.get_prepared(transcript, sequence).list_intervals(self.condition.terms);
+            searched
+        });
+        merge_intervals(intervals.chain(self.required_intervals.iter().copied()).collect())
+    }
+
+    fn get_prepared<'a>(&self, entry: &'a FilterTranscript, sequence: &dyn ContigSequence) -> &'a PreparedTranscript {
+        entry.prepared.get_or_init(|| {
+            let model = TranscriptModel::new(entry.transcript.clone(), sequence, self.code);
+            self.condition
+                .prepare_transcript(model.expect("the coordinator has translated it on this reference").into())
+        })
+    }
+
+    /// Yields the transcripts in whose flanks or span `variant` lies.
+    fn list_nearby(&self, variant: &Variant) -> impl Iterator<Item = &FilterTranscript> {
+        let reach = variant.span().extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH + 1);
+        let count = self.transcripts.partition_point(|entry| entry.transcript.get_span().start <= reach.end);
+        let entries = self.transcripts[..count].iter().rev().take_while(move |entry| entry.max_end >= reach.start);
+        entries.filter(move |entry| entry.transcript.get_span().overlaps(reach))
+    }
+
+    /// Returns whether `variant` meets the condition on a main transcript. `sequence` is the filter's contig.
+    pub fn matches(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> bool {
+        let mut is_intergenic = !overlaps_any(&self.unmapped_intervals, variant.span());
+        for entry in self.list_nearby(variant).filter(|entry| entry.is_main) {
+            let prepared = self.get_prepared(entry, sequence);
+            let effect = prepared.model.predict_effect(variant, attributes, sequence);
+            if prepared.meets_condition(&self.condition, effect.terms - Intergenic, effect.protein_edit.as_ref()) {
+                return true;
+            }
+            is_intergenic &= effect.terms == Intergenic;
+        }
+        is_intergenic && self.condition.terms.contains(Intergenic) && self.condition.protein_change.is_none()
+    }
+
+    pub fn classify(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> Match {
+        if self.matches(variant, attributes, sequence) {
+            return Match::Certain;
+        }
+        let may_match = |entry: &FilterTranscript| {
+            let prepared = self.get_prepared(entry, sequence);
+            let effect = prepared.model.predict_effect(variant, attributes, sequence);
+            prepared.meets_condition(&self.condition, effect.terms - Intergenic, effect.protein_edit.as_ref())
+                || prepared.may_meet_condition(&self.condition, (variant, &effect), sequence)
+        };
+        let is_unmapped = overlaps_any(&self.unmapped_intervals, attributes.extend_span(variant.span()))
+            && self.condition.get_types().contains(VariantClass::from_variant(variant, attributes).into());
+        if is_unmapped || self.list_nearby(variant).any(may_match) { Match::Possible } else { Match::No }
+    }
+}
