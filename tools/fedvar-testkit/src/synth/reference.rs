@@ -45,39 +45,54 @@ fn format_sequence(contig: &Contig) -> String {
     text
 }
 
-/// Writes a GFF3 file with one transcript for each gene. Every exon but the last is coding.
+/// Writes a GFF3 file with two transcripts for each gene.
+///
+/// The sequence is random, so the transcript with the gene's whole exons, of which all but the last are coding, is marked
+/// as incomplete. The main one keeps an open reading frame of each coding exon.
 pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
     let mut text = "##gff-version 3\n".to_owned();
     for (gene, number) in model.genes.iter().zip(1..) {
-        let name = &gene.name;
-        let mut features = vec![
-            ("gene", gene.span, format!("ID=gene:{name};Name={name}")),
-            ("mRNA", gene.span, format!("ID=transcript:{name};Parent=gene:{name};transcript_id=NM_9{number:05}.1")),
-        ];
-        for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", gene.get_coding_exons())] {
-            features.extend(exons.iter().map(|&exon| (feature_type, exon, format!("Parent=transcript:{name}"))));
-        }
-        for (feature_type, span, mut attributes) in features {
-            let contig = &model.contigs[gene.contig_index];
-            if feature_type == "CDS" {
-                attributes += &format_recoded_stops(contig, span);
+        let (name, contig, coding_exons) = (&gene.name, &model.contigs[gene.contig_index], gene.get_coding_exons());
+        let last_index = coding_exons.len() - 1;
+        let find_frame = |(index, &exon)| find_reading_frame(contig, exon, index == 0, index == last_index);
+        let frames: Vec<_> = coding_exons.iter().enumerate().map(find_frame).collect();
+        let mut main_exons = [&frames[..], &gene.exons[last_index + 1..]].concat();
+        (main_exons[0].start, main_exons[last_index].end) = (gene.span.start, coding_exons[last_index].end);
+        let mut features = vec![("gene", gene.span, format!("ID=gene:{name};Name={name}"))];
+        for (prefix, tag, exons, coding_parts) in
+            [("NM", "MANE_Select", &main_exons, &frames[..]), ("XM", "cds_start_NF", &gene.exons, coding_exons)]
+        {
+            let id = format!("{prefix}_9{number:05}.1");
+            features.push(("mRNA", gene.span, format!("ID={id};Parent=gene:{name};transcript_id={id};tag={tag}")));
+            for (feature_type, parts) in [("exon", &exons[..]), ("CDS", coding_parts)] {
+                features.extend(parts.iter().map(|&part| (feature_type, part, format!("Parent={id}"))));
             }
-            let contig_name = &contig.name;
+        }
+        for (feature_type, Interval { start, end }, attributes) in features {
             let phase = if feature_type == "CDS" { "0" } else { "." };
-            let (start, end) = (span.start, span.end);
-            writeln!(text, "{contig_name}\tfedvar\t{feature_type}\t{start}\t{end}\t.\t+\t{phase}\t{attributes}")?;
+            writeln!(text, "{}\tfedvar\t{feature_type}\t{start}\t{end}\t.\t+\t{phase}\t{attributes}", contig.name)?;
         }
     }
     Ok(fs::write(path, text)?)
 }
 
-/// The sequence is random, so each stop codon of a coding `exon` is declared as translated.
-fn format_recoded_stops(contig: &Contig, exon: Interval) -> String {
-    let is_stop =
-        |&start: &u64| ["TAA", "TAG", "TGA"].iter().any(|codon| codon.chars().eq(contig.iter_bases(start, 3)));
-    let starts = (exon.start..exon.end).step_by(3).filter(is_stop);
-    let exceptions: Vec<_> = starts.map(|start| format!("(pos:{start}..{}%2Caa:OTHER)", start + 2)).collect();
-    if exceptions.is_empty() { String::new() } else { format!(";transl_except={}", exceptions.join(",")) }
+/// Returns the longest run of codons without an internal stop that leaves room for both splice sites in `exon`.
+/// If there is one, it starts with ATG in the first coding exon, and ends with a stop in the last.
+fn find_reading_frame(contig: &Contig, exon: Interval, is_first: bool, is_last: bool) -> Interval {
+    const SPLICE_SITE_LENGTH: u64 = 2;
+    let first_position = exon.start + SPLICE_SITE_LENGTH;
+    let bases: String = contig.iter_bases(first_position, exon.base_count() - 2 * SPLICE_SITE_LENGTH).collect();
+    let is_stop = |codon: &[u8]| matches!(codon, b"TAA" | b"TAG" | b"TGA");
+    let measure_frame = |offset: usize| {
+        let codons = bases.as_bytes()[offset..].chunks_exact(3);
+        let codon_count = codons.clone().take_while(|codon| !is_stop(codon)).count();
+        let has_stop = is_last && (1..codons.len()).contains(&codon_count);
+        let has_start = is_first && bases[offset..].starts_with("ATG");
+        (has_stop, has_start, codon_count + usize::from(has_stop), offset)
+    };
+    let (.., codon_count, offset) = (0..bases.len()).map(measure_frame).max().expect("an exon has bases");
+    let start = first_position + offset as u64;
+    Interval::new(start, start + 3 * codon_count as u64 - 1)
 }
 
 /// Writes the targets of an exome `dataset` as a BED file.
