@@ -40,6 +40,7 @@ def test_change_on_another_transcript_is_compared(tmp_path):
         "rs501 ALSO=GENE1 c.20210A>G": "present",
         # In the promoter of the main transcript. On the other, this position is 81.
         "rs101 ALSO=GENE1 c.-200A>G": "present",
+        "rs101 ALSO=GENE1 c.-196A>G": "ambiguous_variant",
     }
     with start_federation(tmp_path) as federation:
         positions = [101, 501, 601]

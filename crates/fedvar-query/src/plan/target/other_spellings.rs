@@ -17,6 +17,7 @@ use fedvar_reference::{AnnotatedTranscript, Annotation, TranscriptRank};
 use itertools::Itertools;
 
 use super::gene::{format_choices, partition_names};
+use super::transcript_change::PlacedTranscript;
 use super::variant::ResolvedVariant;
 use super::{Locus, TargetResolver, format_locus, is_primary_contig};
 use crate::QueryError;
@@ -279,6 +280,9 @@ impl TargetResolver<'_> {
             match self.map_change(change, transcript) {
                 Ok(other) if is_consistent(&other) => agreeing.push(transcript),
                 Ok(other) => _ = first_other.get_or_insert(other),
+                Err(_) if placed.contig == variant.contig && self.is_flank_change(&placed, change, variant) => {
+                    agreeing.push(transcript)
+                }
                 Err(error) if error.code == "unmappable_position" => {
                     lacks_position |=
                         placed.contig == variant.contig && can_describe_variant(placed.model.get_transcript(), change, variant);
@@ -310,6 +314,16 @@ impl TargetResolver<'_> {
             return Err(QueryError::unanswerable("ambiguous_variant", message));
         }
         Ok(agreeing)
+    }
+
+    /// Returns whether `change` is `variant` if its numbers continue beyond the transcript, as reports give a promoter's.
+    fn is_flank_change(&self, placed: &PlacedTranscript, change: &TranscriptText<'_>, variant: &ResolvedVariant) -> bool {
+        let (mut transcript, site) = (placed.model.get_transcript().clone(), compute_site(&variant.locus));
+        let Interval { start, end } = transcript.get_span().enclose(site);
+        transcript.exons[0].start = start;
+        transcript.exons.last_mut().expect("a transcript has an exon").end = end;
+        let other = self.count_reads(&placed.contig.key, |sequence| change.normalize(&transcript, sequence));
+        other.ok() == variant.locus.variant
     }
 
     /// Returns whether `text` is the effect of `variant` on one of `transcripts`, and an error if it is on none.
