@@ -49,6 +49,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target
 - [placement](placement.md): Which reader gets a task
 - [planning](planning.md): Planning: byte ranges at the worker, ownership by normalized position
+- [protein-changes](protein-changes.md): A protein change is compared by the protein that it gives
 - [query-cost](query-cost.md): 2,000 interactive queries a second
 - [questions](questions.md): Checking and timing the questions
 - [range-sizes](range-sizes.md): Small against merged ranges

@@ -280,6 +280,7 @@ def test_python_names_each_row_of_a_repeated_invalid_entry(client, tmp_path):
         ("Abc1 c.7A>G", "target"),
         ("ABC1 NM_000001.2:c.7A>G", "target"),
         ("ABC1 p.Thr3Ala", "target"),
+        ("BRAF V600E", "target"),
         ("17 101 . A G (hg38)", "target"),
         ("chr17:0.1-0.2 kb", "target"),
         ("ABC1 GRCh38", "target"),

@@ -89,7 +89,7 @@ impl TranscriptModel {
             if let Some(offsets) = offsets {
                 let effect =
                     coding_effect.get_or_insert_with(|| self.describe_codons(offsets, &edit.get_inserted(shift)));
-                terms = terms - (CodingSequence | StartLost | StopLost) | effect.terms;
+                terms = (terms - (CodingSequence | StartLost | StopLost)) | effect.terms;
                 all_terms |= effect.possible_terms;
             }
             if is_deletion {
@@ -151,7 +151,7 @@ impl TranscriptModel {
                 let offsets = self.find_coding_offsets(&span).filter(|_| terms.is_disjoint(StartLost | StopLost));
                 let terms = match &offsets {
                     Some(offsets) => {
-                        terms - CodingSequence | if offsets.len() % 3 == 0 { InframeDeletion } else { Frameshift }
+                        (terms - CodingSequence) | if offsets.len() % 3 == 0 { InframeDeletion } else { Frameshift }
                     }
                     None => terms,
                 };

@@ -165,7 +165,7 @@ impl Translation {
                 return CodingEffect::new(StartRetained, ProteinEdit::Silent(codons));
             }
             let residue = residues.clone().next().filter(|_| length_change == 0);
-            return CodingEffect::new(length_terms & Frameshift | StartLost, ProteinEdit::StartLost(residue));
+            return CodingEffect::new((length_terms & Frameshift) | StartLost, ProteinEdit::StartLost(residue));
         }
         // The whole codons that take the place of `codons`.
         let new_count = (3 * codons.len()).saturating_add_signed(length_change) / 3;

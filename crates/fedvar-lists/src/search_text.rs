@@ -15,7 +15,8 @@ declare_patterns! {
     TARGET_WORD = "^(?:[acgtn]+|(?:chr)?(?:[xy]|xy|mt?)|chr|chromosome|build|to|bp|k|[km]bp?|del|dup|ins|inv|delins|fs|p\
         |het|hom|hemi|[a-z]+zygous|mosaic)$";
     DATE = "^(?:[0-9]{4}[-./][0-9]{1,2}[-./][0-9]{1,2}|[0-9]{1,2}[-./][0-9]{1,2}[-./](?:[0-9]{2}){1,2})$";
-    CHANGE_PREFIX = "^[(]?[cnpr][.]";
+    /// HGVS, or a protein change without its prefix.
+    CHANGE = "^[(]?[cnpr][.]|^{protein_edit}$";
     /// A gene is in upper case, or has a digit.
     NAME_BEFORE_TRANSCRIPT = "^[^0-9 ]*(?-i:[a-z])[^0-9 ]* ";
     REGION_CELLS = "^[^ ]+ [0-9,]+ [0-9,]+$";
@@ -46,7 +47,7 @@ pub fn is_table_row(text: &str) -> bool {
 fn is_other_word(words: &[&str], index: usize) -> bool {
     let word = words[index].trim_start_matches(['(', '"', '\'']).trim_end_matches([')', '"', '\'', ',', '.', ':', ';']);
     let next_word = words.get(index + 1).copied().unwrap_or_default();
-    let is_gene = CHANGE_PREFIX.is_match(next_word) || words.len() == 2 && ASSEMBLY_CELL.is_match(next_word);
+    let is_gene = CHANGE.is_match(next_word) || words.len() == 2 && ASSEMBLY_CELL.is_match(next_word);
     let has_only_letters = word.starts_with(char::is_alphabetic)
         && word.chars().all(|character| character.is_alphabetic() || matches!(character, '\'' | '-'));
     has_only_letters && !TARGET_WORD.is_match(word) && !is_gene || DATE.is_match(word)

@@ -2,6 +2,7 @@
 //!
 //! All must agree. One that the assembly cannot resolve is not compared, because the variant does not depend on it.
 
+use fedvar_consequence::{Agreement, ProteinChange};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -12,7 +13,6 @@ use fedvar_genome::target::{
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
-use fedvar_consequence::{Agreement, ProteinChange};
 use fedvar_reference::{AnnotatedTranscript, Annotation, TranscriptRank};
 use itertools::Itertools;
 
@@ -230,7 +230,7 @@ impl TargetResolver<'_> {
         };
         let key = self.resolve_key(contig).ok().filter(|key| is_primary_contig(key) && self.is_contig(contig));
         let key = key.map(|key| self.move_to_x(&key, position).map_or(key, |_| ContigKey::new("X")));
-        let cause = match &*error.code {
+        let cause = match error.code {
             "reference_mismatch" | "beyond_reference_end" => &error.message,
             _ if key.is_some_and(|key| key != variant.contig.key) => "it is on another contig",
             _ => return Ok(None),
@@ -284,8 +284,8 @@ impl TargetResolver<'_> {
                     agreeing.push(transcript)
                 }
                 Err(error) if error.code == "unmappable_position" => {
-                    lacks_position |=
-                        placed.contig == variant.contig && can_describe_variant(placed.model.get_transcript(), change, variant);
+                    lacks_position |= placed.contig == variant.contig
+                        && can_describe_variant(placed.model.get_transcript(), change, variant);
                 }
                 Err(error) => is_contradicted |= error.code == "reference_mismatch",
             }
@@ -317,7 +317,12 @@ impl TargetResolver<'_> {
     }
 
     /// Returns whether `change` is `variant` if its numbers continue beyond the transcript, as reports give a promoter's.
-    fn is_flank_change(&self, placed: &PlacedTranscript, change: &TranscriptText<'_>, variant: &ResolvedVariant) -> bool {
+    fn is_flank_change(
+        &self,
+        placed: &PlacedTranscript,
+        change: &TranscriptText<'_>,
+        variant: &ResolvedVariant,
+    ) -> bool {
         let (mut transcript, site) = (placed.model.get_transcript().clone(), compute_site(&variant.locus));
         let Interval { start, end } = transcript.get_span().enclose(site);
         transcript.exons[0].start = start;
@@ -342,7 +347,9 @@ impl TargetResolver<'_> {
         for transcript in transcripts.iter().sorted_by_key(|transcript| transcript.rank).rev() {
             tokio::task::coop::consume_budget().await;
             agreement = agreement.max(match self.place_transcript(transcript) {
-                Ok(placed) => placed.model.get_protein().map(|_| change.compare_variant(&placed.model, alleles, sequence)),
+                Ok(placed) => {
+                    placed.model.get_protein().map(|_| change.compare_variant(&placed.model, alleles, sequence))
+                }
                 // Most genes have incomplete transcripts, on which reports describe no variant.
                 Err(_) => (transcript.rank > TranscriptRank::Other).then_some(Agreement::Unknown),
             });

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use fedvar_consequence::{Agreement, GeneticCode, TranscriptModel};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::target::{TargetError, TranscriptText};
 use fedvar_genome::transcript::Transcript;
-use fedvar_consequence::{Agreement, GeneticCode, TranscriptModel};
 use fedvar_reference::{AnnotatedTranscript, Annotation};
 
 use super::gene::partition_names;
@@ -72,11 +72,7 @@ impl TargetResolver<'_> {
         if cache.size > MAX_TRANSLATION_CACHE_SIZE {
             *cache = TranscriptCache::default();
         }
-        Ok(cache
-            .transcripts
-            .entry(key)
-            .or_insert(Arc::new(PlacedTranscript { contig, model: model.into() }))
-            .clone())
+        Ok(cache.transcripts.entry(key).or_insert(Arc::new(PlacedTranscript { contig, model: model.into() })).clone())
     }
 
     /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
@@ -96,7 +92,8 @@ impl TargetResolver<'_> {
         transcript: &AnnotatedTranscript,
     ) -> Result<ResolvedVariant, QueryError> {
         let placed = self.place_transcript(transcript)?;
-        let variant = self.count_reads(&placed.contig.key, |sequence| change.normalize(placed.model.get_transcript(), sequence))?;
+        let variant =
+            self.count_reads(&placed.contig.key, |sequence| change.normalize(placed.model.get_transcript(), sequence))?;
         let resolved = self.create_locus(placed.contig.clone(), variant, None)?;
         Ok(ResolvedVariant { transcript_id: Some(transcript.id.clone()), ..resolved })
     }
