@@ -150,7 +150,7 @@ def test_line_without_genotype_is_inconclusive_after_a_withdrawal(federation):
         federation.run_command(*SUMMARIZE, *options)
         federation.add_dataset("--summary", "summary", *SHEET)
         check_answers(options)
-    federation.write_table("samples.tsv", "sample withdrawn")
+    federation.write_table("samples.tsv", "sample withdrawn", "P1 no")
     federation.run_command(*SUMMARIZE, *SHEET)
     federation.add_dataset("--summary", "summary")
     assert federation.get_result(variant="chr1:500:A:G")["verdict"] == "present"

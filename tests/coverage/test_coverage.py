@@ -239,7 +239,7 @@ def test_junction_of_a_withdrawn_person_is_not_related(federation):
     name = federation.write_vcf("cohort", "A B", ["chr1 10000 . A A[chr1:90000[ . PASS SVTYPE=BND GT 0/1 0/0"])
     for source in write_sources(federation, [name]):
         for person, expected in [("A", "absent"), ("B", "inconclusive")]:
-            federation.write_table("samples.tsv", "sample withdrawn", f"{person} yes")
+            federation.write_table("samples.tsv", "sample withdrawn", *(f"{name} {name == person}" for name in "AB"))
             assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
             result = federation.get_result(region="chr1:60000-61000", filter={"variant_types": ["SV"]})
             assert result["verdict"] == expected, source

@@ -80,7 +80,7 @@ def test_whole_genome_is_needed_again_only_for_other_files_or_targets(federation
             assert process.returncode == 0, process.stderr
             assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == expected_count
     federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary", "--samples", "samples.tsv")
-    process = register_source(federation, ["--summary", "summary"], "--samples", "samples.tsv", whole_genome=False)
+    process = federation.add_dataset("--summary", "summary", "--samples", "samples.tsv", whole_genome=False)
     assert process.returncode == 0, process.stderr
     assert register_source(federation, names[:2]).returncode == 0
     assert "--whole-genome" in register_source(federation, names, whole_genome=False).stderr

@@ -33,9 +33,12 @@ def test_sites_only_file_is_withdrawn_with_its_person(federation):
         ("P1", ["absent", "present"]),
         ("P3", ["present", "absent"]),
     ]:
-        federation.write_table("samples.tsv", "sample withdrawn", f"{withdrawn_name} yes" if withdrawn_name else "")
+        rows = [f"{name} {name == withdrawn_name}" for name in ("P1", "P3")]
+        federation.write_table("samples.tsv", "sample withdrawn", *rows)
         if withdrawn_name:
             assert federation.is_refused("--summary", "summary", *SHEET)
+            document = federation.run_query(region="chr1:500-600")
+            assert (document["state"], document["result"]["verdict"]) == ("partial", "inconclusive")
         federation.run_command(*SUMMARIZE, *SHEET)
         assert "is up to date" in federation.run_command(*SUMMARIZE).stdout
         for source in (["--manifest", "files.tsv"], ["--summary", "summary"]):
@@ -139,6 +142,6 @@ def test_renamed_ungenotyped_person_stays_withdrawn(federation, samples, record)
         federation.write_table("files.tsv", "path person", "cohort.vcf.gz ", f"own.vcf.gz {person}")
         federation.write_table("samples.tsv", "sample withdrawn", f"{withdrawn_name} yes")
         process = federation.run_command(*SUMMARIZE, *SHEET, check=person == withdrawn_name)
-        assert ("now has another person" in process.stderr) == (person != withdrawn_name)
+        assert ("have no row in the sample sheet" in process.stderr) == (person != withdrawn_name)
         federation.add_dataset("--summary", "summary", *SHEET)
         assert get_verdict(federation, 500) == "absent"

@@ -54,13 +54,15 @@ def test_restored_cluster_confirms_no_sample_name(source):
 def test_restored_cluster_keeps_withdrawals_and_refuses_shared_files(source, is_summary):
     paths = [source.write_vcf(f"P{index}", f"P{index}", [format_snv(100)]) for index in range(4)]
     source.write_table("sheet.tsv", "sample withdrawn", "P1 yes")
+    source.write_table("later.tsv", "sample withdrawn", "P3 ")
     summary = summarize_files(source, "summary", *paths[:3])
     source.add_dataset(*(summary if is_summary else paths[:3]), "--samples", "sheet.tsv")
     with restore_backup(source) as restored:
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
         copy = paths[:1] if is_summary else summary
         assert "already in dataset" in restored.add_dataset(*copy, dataset_id="copy", check=False).stderr
-        restored.add_dataset(*(summarize_files(source, "summary", *paths) if is_summary else paths))
+        release = summarize_files(source, "summary", *paths) if is_summary else paths
+        restored.add_dataset(*release, "--samples", "later.tsv")
         assert get_changes(restored) == (1, 0)
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 3
 
@@ -78,7 +80,7 @@ def test_restored_datasets_with_equal_file_identities_are_registered_again(sourc
         source.add_dataset(*summaries[name], dataset_id=name)
     with restore_backup(source) as restored:
         source.run_command("summarize", "--manifest", "B/files.tsv", "--root", "B", "--output", "B/copy")
-        for options, expected_error in [([], "changes summary_path"), (["--replace"], "already in dataset")]:
+        for options, expected_error in [([], "would remove 1 of"), (["--replace"], "already in dataset")]:
             process = restored.add_dataset("--summary", "B/copy", *options, dataset_id="A", check=False)
             assert expected_error in process.stderr
         (source.directory / "A/summary").rename(source.directory / "A/own")

@@ -73,6 +73,12 @@ class Federation:
         options = ["--site", site_id, *["--whole-genome"] * whole_genome]
         return self.run_command("dataset", "add", dataset_id, *options, *arguments, check=check)
 
+    def forget_withdrawals(self):
+        """Removes the dataset if it has a withdrawal, which would outlast a replacement."""
+        datasets = self.service.administer("GET", "/v1/datasets", None)["datasets"]
+        if any(dataset["id"] == "lab" and dataset.get("withdrawn_count") for dataset in datasets):
+            self.run_command("dataset", "remove", "lab")
+
     def is_refused(self, *arguments, **options):
         """Registers a dataset, and returns whether that failed."""
         return self.add_dataset(*arguments, **options, check=False).returncode != 0

@@ -11,6 +11,7 @@ def write_sources(federation, names, *summarize_options):
 
 
 def register_source(federation, source, *options, targets="none", whole_genome=True):
+    federation.forget_withdrawals()
     arguments = [*source, "--replace", "--targets", targets, *(options or ["--samples", "none"])]
     return federation.add_dataset(*arguments, whole_genome=whole_genome, check=False)
 

@@ -1,17 +1,18 @@
-"""An update of a summary keeps a withdrawal after a renaming, and after the deletion of a version."""
+"""A withdrawal holds after a renaming, an edit of the sheet, and the deletion or registration of a summary version."""
 
 import pytest
 from support.federation import format_snv, start_federation
 
 SUMMARIZE = ["summarize", "--manifest", "files.tsv", "--output", "summary"]
 SHEET = ["--samples", "samples.tsv"]
+MISSING_ROW = "have no row in the sample sheet"
 
 
 @pytest.fixture
 def federation(tmp_path):
     with start_federation(tmp_path) as federation:
         federation.write_table("files.tsv", "cohort.vcf.gz")
-        federation.write_table("samples.tsv", "sample withdrawn", "K yes")
+        federation.write_table("samples.tsv", "sample withdrawn", "K yes", *(f"{name} no" for name in "DEFG"))
         write_cohort(federation, "A K B C")
         yield federation
 
@@ -22,39 +23,65 @@ def write_cohort(federation, samples):
     federation.write_vcf("cohort", samples, [format_snv(500, calls)])
 
 
-def count_carriers(federation, *options):
-    federation.add_dataset("--summary", "summary", *options)
+def count_carriers(federation, *options, path="summary", check=True):
+    federation.add_dataset("--summary", path, "--replace", *options, check=check)
     return federation.get_result(variant="chr1:500:A:G")["carrier_count"]
 
 
-@pytest.mark.parametrize("samples", ["A X B C", "A B C X", "A X B C D", "A X B", "X D C B A", "D E X F G"])
-def test_former_name_of_a_renamed_column_is_refused(federation, samples):
+@pytest.mark.parametrize("samples", ["A X B C", "A B C X", "A B C D X", "A X B", "X D C B A", "D E X F G"])
+def test_renamed_column_needs_a_row(federation, samples):
     federation.run_command(*SUMMARIZE, *SHEET)
     write_cohort(federation, samples)
     for options in (SHEET, [], ["--rebuild", *SHEET]):
-        assert "now has another person" in federation.run_command(*SUMMARIZE, *options, check=False).stderr
-    federation.write_table("renamed.tsv", "sample withdrawn", "X yes")
-    federation.run_command(*SUMMARIZE, "--samples", "renamed.tsv")
-    assert "now has another person" in federation.add_dataset("--summary", "summary", *SHEET, check=False).stderr
-    assert count_carriers(federation, "--samples", "renamed.tsv") == 0
+        message = federation.run_command(*SUMMARIZE, *options, check=False).stderr
+        assert MISSING_ROW in message
+    assert f'count: 1; first: sample {samples.split().index("X") + 1} of file "cohort.vcf.gz"' in message
+    with (federation.directory / "samples.tsv").open("a") as sheet:
+        sheet.write("X\tyes\n")
+    federation.run_command(*SUMMARIZE, *SHEET)
+    assert count_carriers(federation, *SHEET) == 0
 
 
-@pytest.mark.parametrize("samples", ["A B C", "C B A", "A B C D E"])
+def test_registration_refuses_a_renamed_column_that_was_summarized_without_the_sheet(federation):
+    federation.run_command(*SUMMARIZE)
+    assert count_carriers(federation) == 1
+    write_cohort(federation, "A B C D X")
+    federation.run_command(*SUMMARIZE)
+    assert MISSING_ROW in federation.add_dataset("--summary", "summary", *SHEET, check=False).stderr
+    assert federation.get_result(variant="chr1:500:A:G")["carrier_count"] == 0
+
+
+def test_withdrawn_person_who_is_renamed_in_one_of_two_files(federation):
+    federation.write_table("files.tsv", "cohort.vcf.gz", federation.write_vcf("single", "K", [format_snv(500)]))
+    for samples in ("A K", "A X"):
+        write_cohort(federation, samples)
+        federation.run_command(*SUMMARIZE, *SHEET, check=False)
+        assert count_carriers(federation, *SHEET) == 0
+
+
+def test_former_name_cannot_be_withdrawn_and_the_refusal_names_only_its_line(federation):
+    for samples in ("A former1 B former2", "A X B"):
+        write_cohort(federation, samples)
+        federation.run_command(*SUMMARIZE)
+    assert count_carriers(federation) == 1
+    federation.write_table("samples.tsv", "sample withdrawn", "A no", "former1 yes", "B no", "former2 yes")
+    for process in (
+        federation.run_command(*SUMMARIZE, *SHEET, check=False),
+        federation.add_dataset("--summary", "summary", *SHEET, check=False),
+    ):
+        assert "line 3, 5 is not in the dataset" in process.stderr
+        assert "former" not in process.stderr
+    federation.write_table("samples.tsv", "sample withdrawn", "X yes", "former2 erased", "unknown ERASED")
+    federation.run_command(*SUMMARIZE, *SHEET)
+    assert count_carriers(federation, *SHEET) == 0
+
+
+@pytest.mark.parametrize("samples", ["A B C", "C B A", "A D B C", "A B C D E"])
 def test_erased_column_can_stay_in_the_sheet(federation, samples):
     for release in ("A K B C", samples, f"{samples} F"):
         write_cohort(federation, release)
         federation.run_command(*SUMMARIZE, *SHEET)
         assert count_carriers(federation, *SHEET) == 0
-
-
-def test_replaced_column_is_accepted_without_its_line(federation):
-    federation.run_command(*SUMMARIZE, *SHEET)
-    assert count_carriers(federation, *SHEET) == 0
-    write_cohort(federation, "A D B C")
-    assert "delete its line" in federation.run_command(*SUMMARIZE, *SHEET, check=False).stderr
-    federation.write_table("samples.tsv", "sample withdrawn")
-    federation.run_command(*SUMMARIZE, *SHEET)
-    assert count_carriers(federation, *SHEET) == 0
 
 
 def test_update_needs_a_sheet_after_the_newest_version_is_deleted(federation):
@@ -69,30 +96,28 @@ def test_update_needs_a_sheet_after_the_newest_version_is_deleted(federation):
     assert count_carriers(federation) == 0
 
 
-def test_refusals_name_the_lines_of_the_sheet(federation):
-    for samples in ("K A dropped1 dropped2 dropped3", "K A B", "K A B C"):
-        write_cohort(federation, samples)
-        federation.run_command(*SUMMARIZE)
-    federation.write_table("samples.tsv", "sample withdrawn", "K yes", "dropped3 yes", "dropped2 no", "dropped1 yes")
-    for process in (
-        federation.run_command(*SUMMARIZE, *SHEET, check=False),
-        federation.add_dataset("--summary", "summary", *SHEET, check=False),
-    ):
-        assert "line 3, 5 of the sample sheet" in process.stderr
-        assert "dropped" not in process.stderr
-    federation.write_table("copy.tsv", "sample withdrawn", "K yes", "dropped2 no")
-    assert count_carriers(federation, "--samples", "copy.tsv") == 0
-
-
-def test_remedy_keeps_the_withdrawal_in_an_older_version(federation):
+@pytest.mark.parametrize("options", [[], SHEET])
+def test_older_version_and_source_files_keep_a_withdrawal_without_its_row(federation, options):
     federation.run_command(*SUMMARIZE)
-    assert count_carriers(federation, *SHEET) == 0
-    write_cohort(federation, "A D B C")
-    message = federation.run_command(*SUMMARIZE, *SHEET, check=False).stderr
-    assert "copy of the sheet" in message
-    assert "an older version only with the original sheet" in message
-    federation.write_table("copy.tsv", "sample withdrawn")
-    federation.run_command(*SUMMARIZE, "--samples", "copy.tsv")
-    for version, sheet in [("00000001", "samples.tsv"), ("00000002", "copy.tsv")]:
-        federation.add_dataset("--summary", f"summary/{version}.fvs", "--samples", sheet)
-        assert federation.get_result(variant="chr1:500:A:G")["carrier_count"] == 0
+    federation.run_command(*SUMMARIZE, *SHEET)
+    assert count_carriers(federation, *options) == 0
+    federation.write_table("samples.tsv", "sample withdrawn")
+    assert count_carriers(federation, path="summary/00000001.fvs") == 0
+    assert count_carriers(federation, "--samples", "none") == 0
+    federation.add_dataset("cohort.vcf.gz")
+    assert federation.get_result(variant="chr1:500:A:G")["carrier_count"] == 0
+
+
+def test_source_files_keep_the_withdrawal_of_a_summary(federation):
+    federation.run_command(*SUMMARIZE, *SHEET)
+    assert count_carriers(federation) == 0
+    federation.add_dataset("cohort.vcf.gz")
+    assert federation.get_result(variant="chr1:500:A:G")["carrier_count"] == 0
+
+
+def test_dataset_without_a_sheet_follows_the_sheet_of_its_summary(federation):
+    for samples, row, expected in [("A K", "K yes", 0), ("A K D", "K ", 0), ("A K D", "K no", 1)]:
+        write_cohort(federation, samples)
+        federation.write_table("samples.tsv", "sample withdrawn", row, "D ")
+        federation.run_command(*SUMMARIZE, *SHEET)
+        assert count_carriers(federation) == expected

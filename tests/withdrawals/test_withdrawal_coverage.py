@@ -1,4 +1,4 @@
-"""A withdrawal exempts the active dataset's files from the check for undeclared panels, and no other file."""
+"""The coverage after a withdrawal, and the check for undeclared panels beside one."""
 
 import shutil
 
@@ -12,7 +12,7 @@ SHEET_OPTIONS = ["--samples", "samples.tsv"]
 @pytest.fixture
 def federation(tmp_path):
     with start_federation(tmp_path) as federation:
-        federation.write_table("samples.tsv", "sample withdrawn", "A yes")
+        federation.write_table("samples.tsv", "sample withdrawn", "A yes", "D no", "E no")
         yield federation
 
 
@@ -54,7 +54,7 @@ def test_panel_that_loses_its_targets_is_refused(federation, register_rows):
     names = [write_panel(federation, name) for name in "AB"]
     register_rows([f"{name} panel.bed" for name in names])
     assert "--whole-genome" in register_rows(names, *SHEET_OPTIONS)
-    assert count_carriers(federation) == 2
+    assert count_carriers(federation) == 1
 
 
 def test_withdrawal_from_sparse_files_can_add_a_genome_but_no_panel(federation, register_rows):
@@ -74,23 +74,18 @@ def test_genome_beside_sparse_files_cannot_become_a_panel(federation, register_r
     assert "--whole-genome" in register_rows(names, *SHEET_OPTIONS)
 
 
-def test_withdrawal_can_drop_a_column_of_a_sparse_file(federation, register_rows):
-    names = [federation.write_vcf("cohort", "A B C", [format_snv(100, "0/1 0/1 0/1")])]
-    register_rows(names, whole_genome=True)
-    federation.write_vcf("cohort", "B C", [format_snv(100, "0/1 0/1")])
-    assert "--whole-genome" not in register_rows(names, *SHEET_OPTIONS)
+def test_sparse_file_that_loses_a_column_is_checked_after_the_withdrawal(federation, register_rows):
+    register_rows([write_joint_file(federation, "panel", "A B C D", [100])], whole_genome=True)
+    names = [write_joint_file(federation, "rewritten", "B C", [100])]
+    assert "--whole-genome" in register_rows(names, *SHEET_OPTIONS)
+    assert count_carriers(federation) == 3
+    assert "error" not in register_rows(names, *SHEET_OPTIONS, whole_genome=True)
     assert count_carriers(federation) == 2
 
 
 def write_joint_file(federation, name, samples, positions):
     calls = " ".join("0/1" for _ in samples.split())
     return federation.write_vcf(name, samples, [format_snv(position, calls) for position in positions])
-
-
-def test_withdrawal_can_drop_another_column_of_a_sparse_file(federation, register_rows):
-    register_rows([write_joint_file(federation, "panel", "A B C D", [100])], whole_genome=True)
-    assert "error" not in register_rows([write_joint_file(federation, "panel", "B C", [100])], *SHEET_OPTIONS)
-    assert count_carriers(federation) == 2
 
 
 @pytest.mark.parametrize("rewritten_name", ["genome", "panel"])
@@ -100,15 +95,14 @@ def test_column_can_be_erased_from_one_of_two_joint_files(federation, register_r
     names = [write_joint_file(federation, name, "A B C D", positions[name]) for name in positions]
     names.append(write_joint_file(federation, "E", "E", range(100, 600_000, 100)))
     assert "error" not in register_rows(names)
-    write_joint_file(federation, "genome", "B C", positions["genome"])
-    assert "Nobody was withdrawn" in register_rows(names, *SHEET_OPTIONS)
     for name in positions:
         write_joint_file(federation, name, "B C D" if name == rewritten_name else "A B C D", positions[name])
     assert "--whole-genome" in register_rows(names)
-    for _ in range(2):
-        assert "error" not in register_rows(names, *SHEET_OPTIONS)
+    for whole_genome in (False, True):
+        error = register_rows(names, *SHEET_OPTIONS, whole_genome=whole_genome)
         assert count_carriers(federation) == 4
         assert federation.get_result(variant="chr1:500001:A:G")["sample_count"] == 1
+    assert "error" not in error
 
 
 def test_rewritten_file_of_an_old_summary_is_checked(federation):
@@ -122,20 +116,25 @@ def test_rewritten_file_of_an_old_summary_is_checked(federation):
         assert (process.returncode != 0, "--whole-genome" in process.stderr) == (is_refused, is_refused)
 
 
-@pytest.mark.parametrize(("write_file", "expected"), [(write_panel, "inconclusive"), (write_genome, "absent")])
-def test_panel_that_replaces_an_old_summary_in_a_new_directory_is_unverified(federation, write_file, expected):
+def test_old_summary_whose_genomes_all_become_panels_is_refused(federation):
+    shutil.copytree(FIXTURE_DIRECTORY / "summaries-0.2" / "two-genomes", federation.directory / "summary")
+    federation.add_dataset("--summary", "summary", whole_genome=False)
+    federation.write_table("files.tsv", *(write_panel(federation, name) for name in "AB"))
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    process = federation.add_dataset("--summary", "summary", *SHEET_OPTIONS, whole_genome=False, check=False)
+    assert process.returncode != 0 and "--whole-genome" in process.stderr
+    assert count_carriers(federation) == 1
+
+
+def test_panel_that_replaces_an_old_summary_in_a_new_directory_is_refused(federation):
     shutil.copytree(FIXTURE_DIRECTORY / "summaries-0.2" / "two-genomes", federation.directory / "old")
     federation.add_dataset("--summary", "old", whole_genome=False)
-    names = [write_genome(federation, "A"), write_file(federation, "B"), write_genome(federation, "C")]
+    names = [write_genome(federation, "A"), write_panel(federation, "B"), write_genome(federation, "D")]
     federation.run_command("summarize", "--manifest", federation.write_table("files.tsv", *names), "--output", "new")
-    for people in ("A", "AC"):
-        federation.write_table("samples.tsv", "sample withdrawn", *(f"{person} yes" for person in people))
-        process = federation.add_dataset("--summary", "new", *SHEET_OPTIONS, whole_genome=False)
-        assert count_carriers(federation) == 3 - len(people)
-        assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == expected
-        assert ("--whole-genome" in process.stdout + process.stderr) == (expected == "inconclusive")
-    federation.add_dataset("--summary", "new")
-    assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == "absent"
+    process = federation.add_dataset("--summary", "new", *SHEET_OPTIONS, whole_genome=False, check=False)
+    assert process.returncode != 0 and "--whole-genome" in process.stderr
+    assert count_carriers(federation) == 1
+    assert federation.get_result(variant="chr1:100050:A:G")["verdict"] == "inconclusive"
 
 
 @pytest.mark.parametrize("person", ["W", "A"])
@@ -199,11 +198,21 @@ def test_panel_whose_person_loses_a_genome_is_refused(federation, register_rows)
     names = [federation.write_vcf("panel", "C", [format_snv(100)]), *(write_genome(federation, name) for name in "ABC")]
     assert "error" not in register_rows(names)
     error = register_rows(names[:-1], *SHEET_OPTIONS)
-    assert "--whole-genome" in error and "Nobody was withdrawn" in error
-    assert count_carriers(federation) == 3
+    assert "--whole-genome" in error and "are in force" in error
+    assert count_carriers(federation) == 2
 
 
-def test_withdrawn_name_of_a_renamed_column_is_refused(federation):
-    federation.add_dataset(federation.write_vcf("cohort", "A B", [format_snv(100, "0/1 0/1")]))
-    name = federation.write_vcf("cohort", "Z B", [format_snv(100, "0/1 0/1")])
-    assert "is not in the dataset" in federation.add_dataset(name, "--replace", *SHEET_OPTIONS, check=False).stderr
+@pytest.mark.parametrize("has_gvcf", [False, True])
+def test_withdrawal_of_a_refused_registration_opens_the_same_gaps(federation, register_rows, has_gvcf):
+    positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
+    names = [federation.write_vcf(name, name, map(format_snv, positions)) for name in "BCD"]
+    names.append(federation.write_vcf("A", "A", map(format_snv, range(150, 1_000_000, 2000))))
+    if has_gvcf:
+        names.append(federation.write_vcf("G", "G", ["chr1 1 . A <NON_REF> . . END=5000 GT:DP 0/0:9"]))
+    register_rows(names, whole_genome=True)
+    assert federation.get_result(variant="chr1:500001:A:G")["verdict"] == "absent"
+    assert federation.is_refused("missing.vcf.gz", *SHEET_OPTIONS)
+    counts = collect_counts(federation)
+    assert federation.get_result(variant="chr1:500001:A:G")["verdict"] == "inconclusive"
+    assert "error" not in register_rows(names, *SHEET_OPTIONS, whole_genome=True)
+    assert counts == collect_counts(federation)

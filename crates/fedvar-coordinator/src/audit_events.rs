@@ -1,5 +1,6 @@
 //! Adds admin actions and refused tokens to the audit log.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, MatchedPath, Request, State};
@@ -9,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEvent, AuditEventKind, DatasetState};
 use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use fedvar_ledger::{LedgerResult, QueryId};
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::request_order::RequestArrival;
 use fedvar_results::EventDraft;
 use parking_lot::Mutex;
@@ -111,11 +113,27 @@ pub async fn record_registration_outcome(
     arrival: Option<RequestArrival>,
     outcome: Result<u64, &ApiError>,
 ) {
-    let (status, mut resource) = match outcome {
+    let (status, resource) = match outcome {
         Ok(version) => (StatusCode::OK, json!({"id": id, "state": DatasetState::Active, "version": version})),
         // The message can name a person.
         Err(error) => (error.status, json!({"id": id, "state": DatasetState::Rejected, "error": {"code": error.code}})),
     };
+    record_registration_event(state, id, arrival, status, resource).await;
+}
+
+/// Records that the registration with `arrival` has withdrawn people from the active `dataset`.
+pub async fn record_withdrawal(state: SharedState, dataset: Arc<Dataset>, arrival: Option<RequestArrival>) {
+    let resource = json!({"id": dataset.id, "version": dataset.version, "withdrawn_count": dataset.withdrawn_count});
+    record_registration_event(&state, &dataset.id, arrival, StatusCode::OK, resource).await;
+}
+
+async fn record_registration_event(
+    state: &SharedState,
+    id: &str,
+    arrival: Option<RequestArrival>,
+    status: StatusCode,
+    mut resource: Value,
+) {
     resource["registration_id"] = json!(arrival.map(format_registration_id));
     let event = AuditEvent {
         event: AuditEventKind::AdminAction,

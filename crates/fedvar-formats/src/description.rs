@@ -18,11 +18,6 @@ use crate::{FormatError, Result};
 
 const TARGETED_MARKER: u8 = 2;
 
-pub const RENAMED_WITHDRAWAL: &str = "the file of a withdrawn sample now has another person, sample_prefix or sample name; \
-    replace the former name in the sample sheet by the new one or, in a copy of the sheet, delete its line if no file \
-    has that person any more. Use the copy only to summarize, and to register the resulting version by its .fvs path. \
-    Register an older version only with the original sheet, because it can still hold that person";
-
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a summary has one description")]
@@ -78,9 +73,12 @@ pub struct DatasetDescription {
     /// The sorted numbers of the withdrawn people, with or without files. `None` in version 3.
     #[serde(default)]
     pub withdrawn_people: Option<Vec<u32>>,
-    /// The numbers of the excluded people whose files are still in the dataset, under another name.
+    /// The sites-only files without `person`. `None` before version 5.
     #[serde(default)]
-    pub renamed_people: Vec<u32>,
+    pub ownerless_files: Option<Vec<OwnerlessFile>>,
+    /// The hashes of the heads of the last versions whose withdrawals this one inherited, newest first.
+    #[serde(default)]
+    pub ancestor_head_digests: Vec<Digest>,
     /// The [`identify_file`] of each source file with records, and the [`mark_targeted_identity`] of each one with its
     /// own targets. `None` in version 3.
     #[serde(default)]
@@ -105,24 +103,60 @@ pub struct DatasetDescription {
     pub earlier_head_digests: Vec<Digest>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OwnerlessFile {
+    pub path_hash: NameHash,
+    /// The [`identify_file`] of its whole path.
+    pub identity: NameHash,
+}
+
+impl DatasetDescription {
+    /// Version 3 does not tell the withdrawn people from the removed ones, so it returns both.
+    pub fn iter_withdrawn_people(&self) -> impl Iterator<Item = &NameHash> {
+        let numbers = self.withdrawn_people.as_ref().unwrap_or(&self.excluded_people);
+        numbers.iter().filter_map(|&number| self.people.get(number as usize))
+    }
+
+    /// Returns the path hash of each of `ownerless_files`. A version without that list returns the identities of all
+    /// its files with records, or else their path hashes.
+    pub fn list_ownerless_hashes(&self) -> Vec<NameHash> {
+        match &self.ownerless_files {
+            Some(files) => files.iter().map(|file| file.path_hash).collect(),
+            None => self.file_identities.as_ref().unwrap_or(&self.file_hashes).clone(),
+        }
+    }
+}
+
+impl OwnerlessFile {
+    /// `is_previous` tests the [`DatasetDescription::list_ownerless_hashes`] of the previous release. Returns the
+    /// hash to compare with them.
+    pub fn select_hash(&self, is_previous: impl Fn(&NameHash) -> bool) -> NameHash {
+        if is_previous(&self.identity) { self.identity } else { self.path_hash }
+    }
+}
+
 /// A source file that registration can refuse.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FaultyFile {
     pub manifest_index: usize,
     /// The [`identify_file`] of its whole path.
     pub identity: NameHash,
-    pub column_count: u32,
     pub faults: FileFaults,
     #[serde(default)]
     pub call_set: Option<CallSetId>,
-    /// Without these people, the file has the same people as a whole genome's file, and so no fault.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub differing_people: Option<Vec<u32>>,
 }
 
 /// Identifies a source file without its path, which can name a patient.
 pub fn hash_path(path: &str) -> NameHash {
     fedvar_protocol::inspection::hash_person_name(path)
+}
+
+/// Names the file at `path` if `is_listed` selects its [`hash_path`], or the first of its `people` that it selects.
+pub fn describe_listed_file(path: &str, people: &[NameHash], is_listed: impl Fn(&NameHash) -> bool) -> Option<String> {
+    match people.iter().position(&is_listed) {
+        Some(index) => Some(format!("sample {} of file {path:?}", index + 1)),
+        None => is_listed(&hash_path(path)).then(|| format!("file {path:?}")),
+    }
 }
 
 /// Identifies a source file whatever directory its `path` is relative to, by one hash for each suffix of the path.

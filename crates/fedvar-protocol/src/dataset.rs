@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence_version::EvidenceVersion;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
+use crate::person_directory::PersonDirectory;
 use crate::request_order::RequestArrival;
 use crate::{Digest, Name};
 use fedvar_coverage::{Assay, CallSet};
@@ -108,6 +109,9 @@ pub struct Dataset {
     /// The people whom the sample sheet withdraws.
     #[serde(default)]
     pub withdrawn_count: u32,
+    /// The summary holds a withdrawn person's file without genotypes, whose records it cannot tell from the others.
+    #[serde(default)]
+    pub has_withdrawn_owner: bool,
     /// The size of the files that this registration read whole.
     #[serde(default)]
     pub scanned_size: u64,
@@ -138,7 +142,7 @@ impl Dataset {
     /// Returns whether evidence without genotypes can be that of a withdrawn person, so that answers must omit it.
     pub fn hides_uncounted_evidence(&self) -> bool {
         let lacks_owners = self.summary_path.is_some() && self.evidence_version == EvidenceVersion::BEFORE_0_3;
-        lacks_owners && self.excluded_count > 0
+        (lacks_owners && self.excluded_count > 0) || self.has_withdrawn_owner
     }
 
     /// Returns whether the dataset is unverified for some type.
@@ -235,6 +239,9 @@ pub struct DatasetFiles {
     /// What the next registration needs to skip unchanged files and to count its changes. Workers do not get it.
     #[serde(default)]
     pub registration_record: Bytes,
+    /// `None` if version 0.3 registered the dataset. Workers do not get it.
+    #[serde(default)]
+    pub person_directory: Option<PersonDirectory>,
     /// Of the request that registered the dataset. Workers do not get it.
     #[serde(default)]
     pub arrival: Option<RequestArrival>,

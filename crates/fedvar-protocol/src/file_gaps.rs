@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use fedvar_coverage::CallSetAssignment;
 use fedvar_coverage::file_gaps::{CoverageResolver, FileOutline, ResolvedCoverage};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
@@ -19,12 +18,15 @@ impl DatasetFiles {
         &mut self,
         dataset: &Dataset,
         assembly: &Assembly,
-        assignment: &CallSetAssignment,
         measurements: &[Option<FileMeasurements>],
     ) -> ResolvedCoverage {
         let mut resolver = CoverageResolver::default();
         for (index, (entry, measurements)) in self.files.iter().zip(measurements).enumerate() {
             let Some(FileMeasurements { is_verified: true, survey, .. }) = measurements else { continue };
+            // A file that version 0.3 registered has no call set, and keeps its gaps until it is read again.
+            let Some(call_set) = dataset.call_sets.iter().find(|call_set| Some(call_set.id) == entry.call_set) else {
+                continue;
+            };
             let covers_small = survey.kinds.to_content().covers_small;
             let distributions = survey
                 .contigs
@@ -41,7 +43,7 @@ impl DatasetFiles {
                 distributions: distributions.collect(),
                 mixed_distributions: mixed_distributions.collect(),
             };
-            resolver.add_file(index, file, assignment.get_call_set(index), |person| {
+            resolver.add_file(index, file, call_set, |person| {
                 self.withdrawn.binary_search(&person).is_ok()
             });
         }

@@ -14,6 +14,7 @@ use fedvar_coverage::{Assay, Signature, check_call_set_name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::targets_format::TargetsFormat;
+use fedvar_people::withdrawal::AGGREGATE_OWNER;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
@@ -80,7 +81,8 @@ impl FileDefinition {
 
     /// Returns the [`hash_person_name`] of `person`, who owns the file even if it has no sample column.
     pub fn identify_owner(&self) -> Option<NameHash> {
-        self.person.as_ref().map(|person| self.identify_person(person))
+        let owner = self.person.as_ref().filter(|person| !person.trim().eq_ignore_ascii_case(AGGREGATE_OWNER));
+        owner.map(|person| self.identify_person(person))
     }
 }
 

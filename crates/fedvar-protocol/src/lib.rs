@@ -17,6 +17,7 @@ pub mod inspection;
 pub mod method;
 pub mod monitoring;
 pub mod network;
+pub mod person_directory;
 pub mod placement;
 pub mod protocol;
 pub mod request_order;

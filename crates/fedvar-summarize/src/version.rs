@@ -28,8 +28,6 @@ pub struct Version {
     pub description: DatasetDescription,
     /// Empty if the summary has another evidence version or [`crate::state::STATE_VERSION`].
     pub files: Vec<FileState>,
-    /// Empty in version 4.
-    pub version_3_files: Vec<Version3File>,
 }
 
 fn read_head_bytes(file: &File) -> Result<Bytes> {
@@ -62,27 +60,28 @@ impl Version {
             bail!("it is the summary of one file");
         };
         let state = read_page(&file, &head.update_state)?;
-        let mut version_3_files = Vec::new();
         if head.evidence_version == EvidenceVersion::BEFORE_0_3 {
             // Version 3 shows a withdrawal only as an excluded person who has a file.
             let files = decode_version_3_files(&state, head.number_count)?;
             let people: SampleSet = files.iter().flat_map(Version3File::iter_people).map(|person| person.0).collect();
             let excluded_people = description.excluded_people.iter().copied();
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
-            version_3_files = files;
         }
         let files = if head.evidence_version == EvidenceVersion::CURRENT { decode_files(&state)? } else { Vec::new() };
-        Ok(Self { path: path.into(), file, head, description, files, version_3_files })
+        Ok(Self { path: path.into(), file, head, description, files })
     }
 
-    /// Returns [`DatasetDescription::earlier_head_digests`] for the next version, which knows `person_count` people.
-    pub fn list_head_digests(&self, person_count: usize) -> Result<Vec<Digest>> {
-        if person_count > self.description.people.len() {
-            return Ok(Vec::new());
+    /// Sets the head digests of `next`, the description of the following version, which has its `people`.
+    pub fn link_next_version(&self, next: &mut DatasetDescription) -> Result<()> {
+        let digest: Digest = blake3::hash(&read_head_bytes(&self.file)?).into();
+        let prepend_digest = |digests: &[Digest]| {
+            std::iter::once(&digest).chain(digests).copied().take(MAX_EARLIER_HEAD_COUNT).collect()
+        };
+        next.ancestor_head_digests = prepend_digest(&self.description.ancestor_head_digests);
+        if next.people.len() == self.description.people.len() {
+            next.earlier_head_digests = prepend_digest(&self.description.earlier_head_digests);
         }
-        let digest = blake3::hash(&read_head_bytes(&self.file)?).into();
-        let digests = std::iter::once(digest).chain(self.description.earlier_head_digests.iter().copied());
-        Ok(digests.take(MAX_EARLIER_HEAD_COUNT).collect())
+        Ok(())
     }
 
     pub fn read_page(&self, location: &PageLocation) -> Result<Bytes> {

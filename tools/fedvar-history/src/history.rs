@@ -109,6 +109,11 @@ pub enum Event {
     ReadErrors {
         count: u64,
     },
+    /// A hospital's registration was refused, which can leave the withdrawals of its `week` in force.
+    RefusedUpdate {
+        dataset: String,
+        week: u32,
+    },
     /// Unrecorded clients send more queries than the cluster can answer.
     Overload,
     /// A node exited by itself, or the cluster did not serve again after the faults.

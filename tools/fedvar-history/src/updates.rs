@@ -29,10 +29,26 @@ fn get_batches(model: &Model, cohort: usize) -> &[Dataset] {
     &model.datasets[find_start(cohort)..find_start(cohort + 1)]
 }
 
-/// Returns the people of `cohort` whom no answer may count in `week`.
-pub(crate) fn iter_excluded_people(model: &Model, cohort: usize, week: u32) -> impl Iterator<Item = usize> {
+/// A registration commits its withdrawals first, so they can be those of a later week than the files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Weeks {
+    pub file_week: u32,
+    pub withdrawal_week: u32,
+}
+
+impl Weeks {
+    /// Returns the state of week `file_week` after a registration of `later_week` has committed only its withdrawals.
+    pub fn new(file_week: u32, later_week: u32) -> Self {
+        Self { file_week, withdrawal_week: file_week.max(later_week) }
+    }
+}
+
+/// Returns the people of `cohort` whom no answer may count.
+pub(crate) fn iter_excluded_people(model: &Model, cohort: usize, weeks: Weeks) -> impl Iterator<Item = usize> {
     get_batches(model, cohort).iter().flat_map(move |batch| {
-        let is_excluded = move |&person: &u32| is_withdrawn(person, week) || !has_file(batch, person, week);
+        let is_excluded = move |&person: &u32| {
+            is_withdrawn(person, weeks.withdrawal_week) || !has_file(batch, person, weeks.file_week)
+        };
         batch.people.clone().filter(is_excluded).map(|person| person as usize)
     })
 }

@@ -36,7 +36,7 @@ impl DatasetDraft {
         &mut self,
         definitions: &[FileDefinition],
         files: &mut [InspectedFile],
-    ) -> ApiResult<CallSetAssignment> {
+    ) -> ApiResult<()> {
         let facts = Vec::from_iter(definitions.iter().zip(&*files).map(collect_facts));
         let mut assignment = CallSetAssignment::infer(&facts).map_err(reject_dataset)?;
         self.set_call_sets(&assignment.call_sets)?;
@@ -48,7 +48,7 @@ impl DatasetDraft {
                 entry.content = call_set.derive_content(measurements.survey.kinds);
             }
         }
-        Ok(assignment)
+        Ok(())
     }
 
     /// Stores the inferred `call_sets`, with the dataset's settings and the classes of the active registration.

@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
+use fedvar_people::withdrawal::{ConsentSheet, Release};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 
+use super::active::{ActivePeople, ActiveRegistration};
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
-use super::record::{Pseudonym, RegistrationRecord};
+use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
 use super::validation::reject_dataset;
 use crate::error::{ApiError, ApiResult};
@@ -23,16 +26,14 @@ pub struct DatasetDraft {
     pub files: DatasetFiles,
     pub record: RegistrationRecord,
     pub sources: SourceHashes,
-    pub sheet: Option<SampleSheet>,
+    pub sheet: Option<Arc<SampleSheet>>,
+    consents: ConsentSheet<Pseudonym>,
     pub coverage_checker: CoverageChecker,
     pub coverage_fault: Option<CoverageFault>,
-    /// Refuses the registration unless it withdraws somebody. The targets that it names then cover nothing.
-    pub empty_targets_error: Option<ApiError>,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
     pub previous_record: Option<RegistrationRecord>,
-    /// The people whom `fedvar summarize --samples` has withdrawn.
-    pub summary_withdrawals: Vec<Pseudonym>,
-    pub withdrawn_people: Vec<Pseudonym>,
+    /// Empty without `previous`.
+    pub previous_people: ActivePeople,
     /// See [`fedvar_formats::description::DatasetDescription::earlier_head_digests`].
     pub earlier_head_digests: Vec<Digest>,
 }
@@ -43,14 +44,16 @@ impl DatasetDraft {
         catalog: &Catalog,
         assembly: Arc<Assembly>,
         dataset: Dataset,
-        sheet: Option<SampleSheet>,
+        active: Option<ActiveRegistration>,
+        sheet: Option<Arc<SampleSheet>>,
         coverage_checker: CoverageChecker,
     ) -> Self {
-        let previous = catalog.datasets.get(&dataset.id).cloned().zip(catalog.dataset_files.get(&dataset.id).cloned());
-        let previous_record =
-            previous.as_ref().and_then(|(_, files)| RegistrationRecord::decode(&files.registration_record));
+        let (previous, previous_record, previous_people) = active
+            .map(|active| (Some((active.dataset, active.files)), active.record, active.people))
+            .unwrap_or_default();
         let record = RegistrationRecord::new(previous_record.as_ref(), &catalog.sites[&dataset.site].url);
-        let (files, sources, withdrawn_people) = Default::default();
+        let consents = sheet.as_ref().map(|sheet| sheet.index_consents(&record)).unwrap_or_default();
+        let (files, sources) = Default::default();
         Self {
             assembly,
             dataset,
@@ -60,23 +63,12 @@ impl DatasetDraft {
             sheet,
             coverage_checker,
             coverage_fault: None,
-            empty_targets_error: None,
             previous,
             previous_record,
-            summary_withdrawals: Vec::new(),
             earlier_head_digests: Vec::new(),
-            withdrawn_people,
+            consents,
+            previous_people,
         }
-    }
-
-    /// Sets `empty_targets_error`, or fails with `error` if the registration can withdraw nobody.
-    pub fn defer_empty_targets_error(&mut self, error: Option<ApiError>) -> ApiResult<()> {
-        let Some(error) = error else { return Ok(()) };
-        if self.previous.is_none() {
-            return Err(error);
-        }
-        self.empty_targets_error.get_or_insert(error);
-        Ok(())
     }
 
     /// Sets the gaps and the ignored contigs, once the dataset has its contigs with records.
@@ -85,20 +77,13 @@ impl DatasetDraft {
         let dataset = &mut self.dataset;
         dataset.ignored_contigs = survey.ignored_contigs.iter().cloned().collect();
         if let Some((targets, path)) = dataset.targets.as_ref().zip(dataset.targets_path.as_ref()) {
-            if !dataset.contigs.is_empty()
-                && !targets.is_empty()
-                && !dataset.contigs.keys().any(|key| targets.contains_key(key))
-            {
+            if !dataset.contigs.is_empty() && !dataset.contigs.keys().any(|key| targets.contains_key(key)) {
                 let cause = "no interval is on a contig where the dataset has a record";
                 return Err(reject_dataset(format!("targets_path {path:?}: {cause}")));
             }
             return Ok(());
         }
-        for (key, contig) in dataset.contigs.iter_mut().filter(|(key, _)| is_surveyed(key)) {
-            if let Some(distribution) = survey.contigs.get(key).and_then(|contig| contig.survey.distribution.as_ref()) {
-                contig.gaps = distribution.find_gaps(self.assembly.get_reference_length(key));
-            }
-        }
+        set_gaps(dataset, &self.assembly, survey, is_surveyed);
         Ok(())
     }
 
@@ -110,81 +95,69 @@ impl DatasetDraft {
     }
 
     pub fn is_withdrawn(&self, person: &NameHash) -> bool {
-        self.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person))
+        self.previous_people.directory.withdrawals.is_withdrawn(&self.consents, &self.record.create_pseudonym(person))
     }
 
-    /// Returns whether the sheet or the summary withdraws somebody whose records the active dataset has.
-    pub fn withdraws_somebody(&self) -> bool {
-        let Some((dataset, files)) = &self.previous else { return false };
-        let withdrawn_people: HashSet<_> = self.withdrawn_people.iter().chain(&self.summary_withdrawals).collect();
-        let has_withdrawn_person = match self.previous_record.as_ref().filter(|record| !record.lacks_people(dataset)) {
-            Some(record) => record.people.iter().any(|person| withdrawn_people.contains(person)),
-            None => {
-                withdrawn_people.len() > dataset.withdrawn_count as usize
-                    || self.files.withdrawn.iter().any(|number| files.withdrawn.binary_search(number).is_err())
-            }
-        };
-        // The people of a file without genotypes are in no record. Their withdrawal empties the file.
-        let emptied_files = self.files.files.iter().zip(&self.record.measurements).filter(|(_, file)| file.is_none());
-        let emptied_paths: HashSet<_> = emptied_files.map(|(file, _)| &file.data.path).collect();
-        has_withdrawn_person
-            || self.dataset.withdrawn_count > dataset.withdrawn_count
-            || files.files.iter().any(|file| !file.contigs.is_empty() && emptied_paths.contains(&file.data.path))
+    /// Returns those of the sheet and of the summary, once the people are set.
+    fn list_withdrawn_people(&self) -> Vec<Pseudonym> {
+        self.files.person_directory.iter().flat_map(PersonDirectory::iter_withdrawn_people).collect()
     }
 
     /// Returns false if the draft's summary can be that of another cohort with equal file identities.
     fn continues_previous_summary(&self, files: &DatasetFiles, record: &RegistrationRecord) -> bool {
         let Some((previous, summary)) = files.summary.as_ref().zip(self.files.summary.as_ref()) else { return true };
-        let people: HashSet<_> = self.record.people.iter().chain(&self.withdrawn_people).collect();
+        let people: HashSet<_> = self.record.people.iter().copied().chain(self.list_withdrawn_people()).collect();
         previous.head_digest == summary.head_digest
             || self.earlier_head_digests.contains(&previous.head_digest)
             || record.people.iter().any(|person| people.contains(person))
     }
 
-    /// Applies the sample sheet to `people`, which are by person number. `excluded_numbers` are in no answer anyway.
-    /// `other_people` can be withdrawn too, and have no number.
+    /// Applies the withdrawals and the sample sheet to `people`, which are by person number, and to `owners`.
+    ///
+    /// `directory` has the fields that follow from the data alone. `compared_files` is its `ownerless_files` as the
+    /// previous release would identify them. `describe_first` names the first file with one of some people or paths.
     pub fn set_people(
         &mut self,
         people: &[NameHash],
-        excluded_numbers: &[u32],
-        other_people: &[NameHash],
+        owners: &[NameHash],
+        mut directory: PersonDirectory,
+        compared_files: HashSet<Pseudonym>,
+        describe_first: impl Fn(&RegistrationRecord, &HashSet<Pseudonym>) -> Option<String>,
     ) -> ApiResult<()> {
+        self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, owners)).transpose()?;
+        let mut release = Release { people: HashSet::new(), ownerless_files: compared_files };
+        release.people.extend(directory.file_owners.iter().map(|owner| owner.person));
+        release.people.extend(&directory.summary_withdrawals);
         for (number, person) in (0..).zip(people) {
-            let is_excluded = excluded_numbers.binary_search(&number).is_ok();
-            if self.is_withdrawn(person) {
-                self.withdrawn_people.push(self.record.create_pseudonym(person));
-                self.files.withdrawn.extend((!is_excluded).then_some(number));
-            } else if !is_excluded {
+            let (pseudonym, is_withdrawn) = (self.record.create_pseudonym(person), self.is_withdrawn(person));
+            self.dataset.withdrawn_count += u32::from(is_withdrawn);
+            if directory.uncounted_numbers.binary_search(&number).is_ok() {
+                continue;
+            }
+            release.people.insert(pseudonym);
+            if is_withdrawn {
+                self.files.withdrawn.push(number);
+            } else {
                 self.sources.people.push(*person);
-                self.record.people.push(self.record.create_pseudonym(person));
+                self.record.people.push(pseudonym);
             }
         }
-        let erased_people = self.list_erased_people();
-        let other_people = [other_people, &erased_people].concat();
-        self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, &other_people)).transpose()?;
+        let previous_release = self.previous.as_ref().map(|_| &self.previous_people.release);
+        let withdrawals =
+            self.previous_people.directory.withdrawals.accept_release(&self.consents, previous_release, &release);
+        directory.withdrawals = withdrawals
+            .map_err(|error| reject_dataset(error.format_message(|ids| describe_first(&self.record, ids))))?;
+        directory.uncounted_numbers.extend(&self.files.withdrawn);
+        directory.uncounted_numbers.sort_unstable();
         self.dataset.sample_count = people.len() as u32;
-        self.dataset.excluded_count = (people.len() - self.record.people.len()) as u32;
-        self.dataset.withdrawn_count = self.withdrawn_people.len() as u32;
-        self.withdrawn_people.extend(erased_people.iter().map(|person| self.record.create_pseudonym(person)));
+        self.dataset.excluded_count = directory.uncounted_numbers.len() as u32;
+        self.files.person_directory = Some(directory);
         Ok(())
-    }
-
-    /// Returns the withdrawn people whom the active dataset has, and the draft's files lack. It is empty if the draft
-    /// adds a person, who can be one of them under another name.
-    fn list_erased_people(&self) -> Vec<NameHash> {
-        let Some((sheet, record)) = self.sheet.as_ref().zip(self.previous_record.as_ref()) else { return Vec::new() };
-        let mut previous_people: HashSet<_> = record.people.iter().collect();
-        if !self.record.people.iter().all(|person| previous_people.contains(person)) {
-            return Vec::new();
-        }
-        self.withdrawn_people.iter().for_each(|person| _ = previous_people.remove(person));
-        let is_erased = |person: &NameHash| previous_people.contains(&record.create_pseudonym(person));
-        sheet.iter_withdrawn_people().copied().filter(is_erased).collect()
     }
 
     pub fn finish(mut self, limits_removals: bool) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let previous = self.previous.as_ref().map(|(dataset, files)| (&**dataset, &**files));
-        let changes = self.record.count_changes(&self.withdrawn_people, previous, self.previous_record.as_ref());
+        let changes = self.record.count_changes(&self.list_withdrawn_people(), previous, self.previous_record.as_ref());
         let previous_count = previous.map_or(0, |(dataset, _)| dataset.count_people());
         if limits_removals && changes.removed_person_count > previous_count / 10 {
             let message = format!(
@@ -213,13 +186,24 @@ impl DatasetDraft {
                 && self.sources.has_only_identities_of(record, files);
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
-        if let Some(error) = self.empty_targets_error.take().filter(|_| !self.withdraws_somebody()) {
-            return Err(error);
-        }
         self.check_coverage_fault()?;
         self.record.header_hashes =
             self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();
         self.files.registration_record = self.record.encode();
         Ok((self.dataset, self.files, self.sources))
+    }
+}
+
+/// Sets the gaps of a dataset without targets, on the contigs that `is_surveyed` selects.
+pub fn set_gaps(
+    dataset: &mut Dataset,
+    assembly: &Assembly,
+    survey: &DatasetSurvey,
+    is_surveyed: impl Fn(&ContigKey) -> bool,
+) {
+    for (key, contig) in dataset.contigs.iter_mut().filter(|(key, _)| is_surveyed(key)) {
+        if let Some(distribution) = survey.contigs.get(key).and_then(|contig| contig.survey.distribution.as_ref()) {
+            contig.gaps = distribution.find_gaps(assembly.get_reference_length(key));
+        }
     }
 }

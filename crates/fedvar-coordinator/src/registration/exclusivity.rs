@@ -7,8 +7,9 @@ use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::person_directory::Pseudonym;
 
-use super::record::{Pseudonym, RegistrationRecord};
+use super::record::RegistrationRecord;
 use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
 use crate::error::ApiResult;
 

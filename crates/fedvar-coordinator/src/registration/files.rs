@@ -1,24 +1,29 @@
 //! Derives a dataset from the inspections of its files.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use fedvar_coverage::survey::DatasetSurvey;
-use fedvar_formats::description::hash_path;
+use fedvar_formats::description::{describe_listed_file, hash_path};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval_link::{IntervalLink, MAX_LINK_COUNT, join_links};
 use fedvar_genome::possible_interval::IntervalSource;
-use fedvar_protocol::dataset::Targets;
+use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, Targets};
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash, TargetsSource};
+use fedvar_protocol::file::FileEntry;
+use fedvar_protocol::inspection::{FileDefinition, FileMeasurements, FileRequest, InspectedFile, NameHash, TargetsSource};
+use fedvar_protocol::person_directory::{FileOwner, PersonDirectory, Pseudonym};
 use fedvar_protocol::{Digest, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
 use super::call_sets::{check_sample_names, list_uncompared_files};
+use super::active::list_ownerless_files;
 use super::clusters::extend_clusters;
-use super::draft::DatasetDraft;
+use super::draft::{DatasetDraft, set_gaps};
 use super::inspection::{InspectedFiles, inspect_files};
+use super::record::RegistrationRecord;
 use super::sources::read_targets;
 use super::validation::{Validator, check_exclusive_paths, reject_dataset};
 use crate::error::ApiResult;
@@ -33,6 +38,7 @@ pub async fn add_files(
     definitions: Vec<FileDefinition>,
 ) -> ApiResult<DatasetDraft> {
     validator.attempt.set_file_count(definitions.len())?;
+    draft.previous_people.directory.adopt_summary_withdrawals();
     let target_digests = read_file_targets(validator, &mut draft, &definitions).await?;
     let catalog = validator.catalog.clone();
     let prepare_requests = move || {
@@ -69,7 +75,12 @@ pub async fn add_files(
             }
         }
         check_sample_names(&definitions, &mut inspected)?;
-        let assignment = draft.assign_call_sets(&definitions, &mut inspected.files)?;
+        draft.assign_call_sets(&definitions, &mut inspected.files)?;
+        if let Some((_, active_files)) = &draft.previous
+            && draft.previous_people.directory.is_incomplete
+        {
+            draft.previous_people.identify_people(&draft.record, active_files, iter_file_people(&inspected));
+        }
         let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
         limit_links(&mut inspected.files);
@@ -84,7 +95,7 @@ pub async fn add_files(
             draft.files.files.push(file.entry);
         }
         let coverage =
-            draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &assignment, &draft.record.measurements);
+            draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
         draft.coverage_fault = draft.find_file_coverage_fault(&coverage);
         draft.sources.set_files(&draft.files);
         Ok(draft)
@@ -112,8 +123,7 @@ async fn read_file_targets(
     };
     let mut reads = stream::iter(paths).map(read_path).buffer_unordered(CONCURRENT_TARGETS_READ_COUNT);
     let (mut digests, mut total_count) = (HashMap::new(), 0);
-    while let Some((path, (targets, empty_targets_error))) = reads.try_next().await? {
-        draft.defer_empty_targets_error(empty_targets_error)?;
+    while let Some((path, targets)) = reads.try_next().await? {
         let (set_count, target_count) = (draft.files.targets.len(), targets.values().map(Vec::len).sum::<usize>());
         digests.insert(path, insert_targets(draft, targets));
         total_count += target_count * (draft.files.targets.len() - set_count);
@@ -166,20 +176,39 @@ fn restrict_targets(draft: &mut DatasetDraft, file: &mut InspectedFile) -> ApiRe
     Ok(())
 }
 
+/// Returns each file with its samples or its owner.
+fn iter_file_people(inspected: &InspectedFiles) -> impl Iterator<Item = (&FileEntry, &[NameHash])> {
+    inspected.files.iter().map(|file| (&file.entry, &*inspected.sample_lists[&file.entry.sample_list_digest]))
+}
+
+/// Names the first file whose path, or the first sample whose person, is in `pseudonyms`.
+fn describe_first_file(
+    inspected: &InspectedFiles,
+    record: &RegistrationRecord,
+    pseudonyms: &HashSet<Pseudonym>,
+) -> Option<String> {
+    let is_listed = |hash: &NameHash| pseudonyms.contains(&record.create_pseudonym(hash));
+    iter_file_people(inspected).find_map(|(file, people)| describe_listed_file(&file.data.path, people, is_listed))
+}
+
 /// Numbers the people of the files. Empties the files without genotypes whose people are withdrawn, and returns
 /// their indexes.
 fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> ApiResult<BTreeSet<usize>> {
     let (mut numberer, mut other_people, mut withdrawn_file_indexes) =
         (SampleNumberer::default(), Vec::new(), BTreeSet::new());
+    let (mut directory, mut stored_digests) = (PersonDirectory::default(), Vec::new());
     for (index, InspectedFile { entry, measurements, .. }) in inspected.files.iter_mut().enumerate() {
         let people = &inspected.sample_lists[&entry.sample_list_digest];
         if entry.has_people() {
-            entry.sample_list_digest = draft.record.hash_with_key(&entry.sample_list_digest);
-            numberer.add_sample_list(entry.sample_list_digest, people);
+            let digest = draft.record.hash_with_key(&entry.sample_list_digest);
+            numberer.add_sample_list(digest, people);
+            stored_digests.push(digest);
             continue;
         }
-        entry.sample_list_digest = Digest::default();
-        numberer.add_sample_list(entry.sample_list_digest, &[]);
+        numberer.add_sample_list(Digest::default(), &[]);
+        stored_digests.push(Digest::default());
+        let owners = people.iter().map(|person| draft.record.create_pseudonym(person));
+        directory.file_owners.extend(owners.map(|person| FileOwner { person, file_index: Some(index as u32) }));
         other_people.extend(people);
         let is_withdrawn = |person: &NameHash| draft.is_withdrawn(person);
         if people.iter().any(is_withdrawn) {
@@ -194,7 +223,14 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
             withdrawn_file_indexes.insert(index);
         }
     }
-    draft.set_people(&numberer.people, &[], &other_people)?;
+    directory.ownerless_files = list_ownerless_files(&draft.record, inspected.files.iter().map(|file| &file.entry));
+    let compared_files = directory.ownerless_files.iter().copied().collect();
+    draft.set_people(&numberer.people, &other_people, directory, compared_files, |record, pseudonyms| {
+        describe_first_file(inspected, record, pseudonyms)
+    })?;
+    for (file, digest) in inspected.files.iter_mut().zip(stored_digests) {
+        file.entry.sample_list_digest = digest;
+    }
     draft.sources.header_hashes = inspected.header_hashes.iter().copied().collect();
     draft.files.sample_numberings = numberer.numberings;
     Ok(withdrawn_file_indexes)
@@ -244,6 +280,33 @@ fn survey_remaining_files(draft: &DatasetDraft, inspected: &InspectedFiles) -> D
         survey.add_file(&file.measurements.survey, file.entry.targets.is_some());
     }
     survey
+}
+
+/// Derives the gaps of a registered dataset again, once `files.withdrawn` has grown.
+pub fn update_gaps(
+    dataset: &mut Dataset,
+    files: &mut DatasetFiles,
+    assembly: &Assembly,
+    measurements: &[Option<FileMeasurements>],
+) {
+    let (mut survey, mut unverified_keys) = (DatasetSurvey::default(), BTreeSet::new());
+    for (file, measurements) in files.files.iter().zip(measurements) {
+        let Some(measurements) = measurements else { continue };
+        let is_counted = |column| {
+            let person = files.sample_numberings[&file.sample_list_digest].get_person(column);
+            files.withdrawn.binary_search(&person.0).is_err()
+        };
+        if !file.has_people() || (0..file.sample_count).any(is_counted) {
+            survey.add_file(&measurements.survey, file.targets.is_some());
+        }
+        if !measurements.is_verified {
+            unverified_keys.extend(file.contigs.iter().map(|contig| contig.key.clone()));
+        }
+    }
+    if dataset.targets.is_none() {
+        set_gaps(dataset, assembly, &survey, |key| !unverified_keys.contains(key));
+    }
+    files.resolve_coverage(dataset, assembly, measurements);
 }
 
 /// Returns whether the gaps can depend on clusters that the previous record omitted, because the files that made

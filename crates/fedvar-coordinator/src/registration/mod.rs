@@ -1,9 +1,11 @@
 //! Registration of a dataset: validation through its site's readers, and then one commit.
 //!
-//! A validation that ends within the request's wait changes the catalog only if it succeeds. A
+//! The sheet's [`withdrawal`]s are committed first. Apart from them, a
+//! validation that ends within the request's wait changes the catalog only if it succeeds. A
 //! longer one is first committed as a [`Registration`], which a later `PUT` replaces, a `DELETE`
 //! removes, and another coordinator takes over if this one disappears.
 
+mod active;
 mod attempts;
 mod call_sets;
 mod clusters;
@@ -22,7 +24,9 @@ mod sources;
 mod summary;
 mod takeover;
 mod validation;
+mod withdrawal;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,10 +35,11 @@ use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
 use fedvar_protocol::file::FileEntry;
+use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 use fedvar_protocol::request_order::RequestArrival;
 use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, ready, select};
 use tokio::time::{sleep, timeout};
 
 use self::attempts::Attempt;
@@ -47,9 +52,11 @@ use self::file_contigs::FileContigLimit;
 use self::readers::SiteReaders;
 use self::record::RegistrationRecord;
 pub use self::redaction::redact_sample_names;
+use self::sheet::SampleSheet;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
-use crate::audit_events::record_registration_outcome;
+use self::withdrawal::commit_withdrawals;
+use crate::audit_events::{record_registration_outcome, record_withdrawal};
 use crate::auth::Caller;
 use crate::catalog::{Commit, check_not_superseded, resolve_site};
 use crate::error::{ApiError, ApiResult};
@@ -74,6 +81,8 @@ struct ValidatedDataset {
     assembly: Arc<Assembly>,
     /// Those of the replaced dataset, when the registration started.
     inherited_restrictions: Restrictions,
+    /// Those of the replaced dataset, when its files began to be validated.
+    inherited_withdrawals: BTreeSet<Pseudonym>,
     /// Accounts for the memory of `files`.
     _attempt: Arc<Attempt>,
 }
@@ -84,6 +93,11 @@ type Restrictions = (Dataset, Option<Digest>);
 fn get_restrictions(catalog: &Catalog, id: &str) -> Restrictions {
     let sheet = catalog.dataset_files.get(id).and_then(|files| files.sheet.as_ref());
     (extract_settings(catalog.datasets.get(id).map(Arc::as_ref)), sheet.map(|sheet| sheet.digest))
+}
+
+fn collect_withdrawals(files: Option<&Arc<DatasetFiles>>) -> BTreeSet<Pseudonym> {
+    let directory = files.and_then(|files| files.person_directory.as_ref());
+    directory.into_iter().flat_map(PersonDirectory::iter_withdrawn_people).collect()
 }
 
 type Validation = BoxFuture<'static, ApiResult<ValidatedDataset>>;
@@ -107,9 +121,10 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
 /// A later validation is a change even if its body is equal, because it can read a newer sample sheet.
 fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, equals_active: bool) -> ApiResult<()> {
     let list_entries = |catalog: &Catalog| {
-        let dataset = catalog.datasets.get(id).map(|dataset| (dataset.version, catalog.dataset_files[id].arrival));
+        // A withdrawal changes the dataset's version, and keeps its `arrival`.
+        let dataset = catalog.dataset_files.get(id).map(|files| (None, files.arrival));
         let registration = catalog.registrations.get(id);
-        [dataset, registration.map(|registration| (registration.attempt, registration.arrival))]
+        [dataset, registration.map(|registration| (Some(registration.attempt), registration.arrival))]
     };
     let known_entries = list_entries(&caller.catalog);
     let mut new_entries = list_entries(catalog)
@@ -142,7 +157,7 @@ fn check_site_quota(catalog: &Catalog, site: &Name, id: &Name, file_count: u32) 
 
 async fn validate_dataset(
     state: SharedState,
-    catalog: Arc<Catalog>,
+    mut catalog: Arc<Catalog>,
     definition: Definition,
     attempt: Arc<Attempt>,
     arrival: Option<RequestArrival>,
@@ -151,6 +166,17 @@ async fn validate_dataset(
     let assembly = resolve_assembly(&catalog, &definition.dataset.assembly)?.clone();
     let inherited_restrictions = get_restrictions(&catalog, &definition.dataset.id);
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
+    let Dataset { id, samples_path, queryable_columns, .. } = &definition.dataset;
+    let (mut sheet, mut withdrawal_version) = (None, None);
+    if let Some(path) = samples_path {
+        let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, queryable_columns.clone()).await?));
+        (catalog, withdrawal_version) = commit_withdrawals(&state, catalog, id, sheet).await?;
+    }
+    if let Some(version) = withdrawal_version {
+        tracing::info!(dataset = %id, version, "committed withdrawals");
+        tokio::spawn(record_withdrawal(state.clone(), catalog.datasets[id].clone(), arrival));
+    }
+    let inherited_withdrawals = collect_withdrawals(catalog.dataset_files.get(id));
     let file_contig_limit = FileContigLimit::new(&catalog, &definition.dataset);
     let validator = Validator {
         state: &state,
@@ -161,7 +187,12 @@ async fn validate_dataset(
         attempt: &attempt,
         file_contig_limit,
     };
-    let (dataset, files, sources) = validator.validate_definition(definition).await?;
+    let (dataset, files, sources) = validator.validate_definition(definition, sheet).await.map_err(|mut error| {
+        if withdrawal_version.is_some() {
+            error.message += "\nThe sheet's withdrawals of people in the active registration are in force.";
+        }
+        error
+    })?;
     let files = Arc::new(DatasetFiles { arrival, ..files });
     Ok(ValidatedDataset {
         dataset: Arc::new(dataset),
@@ -170,6 +201,7 @@ async fn validate_dataset(
         site,
         assembly,
         inherited_restrictions,
+        inherited_withdrawals,
         _attempt: attempt,
     })
 }
@@ -184,6 +216,7 @@ fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
         withdrawn,
         sheet,
         registration_record: _,
+        person_directory: _,
         arrival: _,
     } = first;
     let is_same_file = |(file, other): (&FileEntry, &FileEntry)| {
@@ -206,12 +239,13 @@ impl ValidatedDataset {
         };
         **active == Dataset { version, changes, scanned_size, ..Dataset::clone(&self.dataset) }
             && have_same_content(files, &self.files)
+            && collect_withdrawals(Some(files)).len() == collect_withdrawals(Some(&self.files)).len()
             && RegistrationRecord::decode(&files.registration_record).is_some_and(has_same_people)
     }
 
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
-        let Self { dataset, files, sources, site, assembly, inherited_restrictions, .. } = self;
+        let Self { dataset, files, sources, site, assembly, inherited_restrictions, inherited_withdrawals, .. } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let check_catalog = |catalog: &Catalog| {
             let current_site = resolve_site(catalog, &site.id)?;
@@ -221,7 +255,9 @@ impl ValidatedDataset {
                 let message = "the site's url or the assembly's reference changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
-            if get_restrictions(catalog, &dataset.id) != *inherited_restrictions && !self.equals_active(catalog) {
+            let is_current = get_restrictions(catalog, &dataset.id) == *inherited_restrictions
+                && collect_withdrawals(catalog.dataset_files.get(&dataset.id)).is_subset(inherited_withdrawals);
+            if !is_current && !self.equals_active(catalog) {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
@@ -288,11 +324,14 @@ pub async fn register_dataset(
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
-    state
-        .commit_checked_changes(vec![change], |catalog| {
-            check_request(catalog).and(check_order(catalog, &id, caller, false))
-        })
-        .await?;
+    let commit = state.commit_checked_changes(vec![change], |catalog| {
+        check_request(catalog).and(check_order(catalog, &id, caller, false))
+    });
+    // The validation must be polled meanwhile, because its commit of withdrawals can hold the catalog's lock.
+    let validation = match select(commit.boxed(), validation).await {
+        Either::Left((commit, validation)) => commit.map(|_| validation)?,
+        Either::Right((result, commit)) => commit.await.map(|_| ready(result).boxed())?,
+    };
     tracing::info!(actor = %caller.principal.user, dataset = %id, "started a registration");
     tokio::spawn(finish_registration(state.clone(), id, attempt, validation));
     Ok(RegistrationOutcome::Validating(registration))

@@ -9,6 +9,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles, REGISTRATION_RECORD_VERSION};
 use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
+use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +20,6 @@ const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
 /// The files share this many sampled positions, which a later registration compares with its targets.
 const SAMPLED_POSITION_COUNT: usize = 1 << 16;
 const MIN_FILE_POSITION_COUNT: usize = 32;
-
-/// A keyed hash of a person's name or of a path.
-pub type Pseudonym = [u8; 8];
 
 /// It is stored with its field names. The catalog converts the records of earlier releases.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,8 +41,7 @@ pub struct RegistrationRecord {
     pub coverage_fault_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
-    /// See [`fedvar_formats::description::DatasetDescription::file_identities`]. It also has the
-    /// [`Self::identify_columns`] of each multi-sample file with a coverage fault.
+    /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
     pub file_identities: Option<Vec<Pseudonym>>,
     /// See [`super::exclusivity::SourceHashes::header_hashes`].
     pub header_hashes: Vec<Pseudonym>,
@@ -112,11 +109,6 @@ impl RegistrationRecord {
 
     pub fn create_pseudonym(&self, hash: &[u8]) -> Pseudonym {
         *self.hash_with_key(hash).first_chunk().expect("a digest has 32 bytes")
-    }
-
-    /// Returns a pseudonym that states that the file with `path_hash` has `column_count` columns.
-    pub fn identify_columns(&self, path_hash: &[u8], column_count: u32) -> Pseudonym {
-        self.create_pseudonym(&[path_hash, &column_count.to_le_bytes()].concat())
     }
 
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::CatalogChange;
+use fedvar_protocol::person_directory::PersonDirectory;
 
 use super::record::RegistrationRecord;
 
@@ -12,6 +13,7 @@ pub fn redact_sample_names(change: &mut CatalogChange) {
     let CatalogChange::PutDataset(dataset, files) = change else { return };
     let files = Arc::make_mut(files);
     files.registration_record = RegistrationRecord::remove_people(&files.registration_record);
+    files.person_directory.iter_mut().for_each(PersonDirectory::remove_people);
     // Only the equality of these digests matters, so they get a key that is not stored.
     let key: Digest = rand::random();
     let replace_digest = |digest: Digest| Digest::from(blake3::keyed_hash(&key, &digest));

@@ -3,28 +3,30 @@
 use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
-use fedvar_formats::tables::{Sheet, SheetRow, parse_new_sheet};
+use fedvar_formats::tables::{Sheet, SheetRow, check_misplaced_withdrawals, parse_sheet};
+use fedvar_people::withdrawal::{ConsentRow, ConsentSheet};
 use fedvar_protocol::dataset::PinnedSheet;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
+use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::{Digest, Name};
 use itertools::Itertools;
 
 use super::readers::SiteReaders;
+use super::record::RegistrationRecord;
 use super::sources::{read_file, reject_file};
 use crate::error::ApiResult;
 
 /// A column with more values could identify a person.
 const MAX_VALUE_COUNT: usize = 64;
-const MAX_NAMED_LINE_COUNT: usize = 100;
 const MAX_DIGIT_COUNT: usize = 20;
 
 pub struct SampleSheet {
     object: PinnedObject,
     digest: Digest,
-    /// The person and the line number of each row.
-    rows: Vec<(NameHash, u64)>,
-    withdrawn_people: HashSet<NameHash>,
+    rows: Vec<(NameHash, ConsentRow)>,
+    /// Refuses the registration, but not the withdrawals.
+    fault: Option<String>,
     /// Those that are ambiguous for some datasets.
     suspect_rows: Vec<SheetRow>,
     /// The samples of digits only, with their line numbers, if queries can use the sheet.
@@ -35,15 +37,17 @@ impl SampleSheet {
     pub async fn read(readers: &SiteReaders<'_>, path: &str, queryable_columns: Vec<Name>) -> ApiResult<Self> {
         let pinned_path = path.to_owned();
         let parse = move |bytes: Bytes| {
-            let sheet = parse_new_sheet(&bytes).map_err(|error| error.to_string())?;
-            queryable_columns.iter().try_for_each(|column| check_queryable_column(&sheet, column))?;
-            let withdrawn_rows = sheet.rows.iter().filter(|row| row.is_withdrawn);
+            let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
+            let fault = check_misplaced_withdrawals(&sheet)
+                .map_err(|error| error.to_string())
+                .and_then(|()| queryable_columns.iter().try_for_each(|column| check_queryable_column(&sheet, column)))
+                .err();
             let version = ObjectVersion { size: bytes.len() as u64, etag: None, last_modified: None };
             Ok::<_, String>(Self {
                 object: PinnedObject { path: pinned_path, version },
                 digest: blake3::hash(&bytes).into(),
-                rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.line_number)).collect(),
-                withdrawn_people: withdrawn_rows.map(|row| hash_person_name(&row.sample)).collect(),
+                rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
+                fault,
                 numeric_rows: (sheet.rows.iter().filter(|_| !queryable_columns.is_empty()))
                     .filter(|row| row.sample.bytes().all(|byte| byte.is_ascii_digit()))
                     .map(|row| (Name::new(&row.sample), row.line_number))
@@ -58,37 +62,25 @@ impl SampleSheet {
         read_file(readers, "samples_path", path, parse).await
     }
 
-    pub fn is_withdrawn(&self, person: &NameHash) -> bool {
-        self.withdrawn_people.contains(person)
+    pub fn check_content(&self) -> ApiResult<()> {
+        self.fault.as_ref().map_or(Ok(()), |cause| Err(reject_file("samples_path", &self.object.path, cause)))
     }
 
-    pub fn iter_withdrawn_people(&self) -> impl Iterator<Item = &NameHash> {
-        self.withdrawn_people.iter()
+    pub fn has_withdrawals(&self) -> bool {
+        self.rows.iter().any(|(_, row)| row.consent.is_withdrawn())
     }
 
-    /// Returns the first [`MAX_NAMED_LINE_COUNT`] line numbers of `people`, separated by commas.
-    pub fn format_line_numbers(&self, people: &HashSet<&NameHash>) -> String {
-        let rows = self.rows.iter().filter(|(person, _)| people.contains(person));
-        rows.map(|(_, line_number)| line_number).take(MAX_NAMED_LINE_COUNT).join(", ")
+    pub fn index_consents(&self, record: &RegistrationRecord) -> ConsentSheet<Pseudonym> {
+        self.rows.iter().map(|(person, row)| (record.create_pseudonym(person), *row)).collect()
     }
 
-    /// Fails if a withdrawn person is neither in `people`, which are by number, nor in `other_people`.
+    /// `people` are by number, and `other_people` have none.
     pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
         let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();
         numbers.extend(people.iter().zip((0..).map(Some)));
         let has_person = |name: &str| numbers.contains_key(&hash_person_name(name));
         if let Some(row) = self.suspect_rows.iter().find(|row| row.is_ambiguous(has_person)) {
             return Err(reject_file("samples_path", &self.object.path, row.describe_wrong_delimiter().to_string()));
-        }
-        let unknown_rows =
-            self.rows.iter().filter(|(person, _)| self.is_withdrawn(person) && !numbers.contains_key(person));
-        let line_numbers = unknown_rows.map(|(_, line_number)| line_number).take(MAX_NAMED_LINE_COUNT).join(", ");
-        if !line_numbers.is_empty() {
-            let cause = format!(
-                "the withdrawn sample of line {line_numbers} is not in the dataset; spell it as the files do, with any \
-                 sample_prefix or as their person, or delete the line if its files were removed"
-            );
-            return Err(reject_file("samples_path", &self.object.path, cause));
         }
         let listed_people: HashSet<_> = self.rows.iter().map(|(person, _)| person).collect();
         for (sample, line_number) in &self.numeric_rows {

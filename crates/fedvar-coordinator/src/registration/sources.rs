@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::tables::{EMPTY_TARGETS_REMEDY, MAX_TEXT_SIZE, parse_manifest, parse_targets};
+use fedvar_formats::tables::{MAX_TEXT_SIZE, parse_manifest, parse_targets};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::targets_format::TargetsFormat;
 use fedvar_protocol::catalog::Assembly;
@@ -76,25 +76,22 @@ pub async fn list_files(readers: &SiteReaders<'_>, prefix: String) -> ApiResult<
     spawn_blocking(select_files).await?
 }
 
-/// A file that includes no locus gives empty targets, and a [`super::draft::DatasetDraft::empty_targets_error`].
 pub async fn read_targets(
     readers: &SiteReaders<'_>,
     assembly: &Arc<Assembly>,
     path: &str,
     format: Option<TargetsFormat>,
-) -> ApiResult<(Targets, Option<ApiError>)> {
+) -> ApiResult<Targets> {
     let assembly = assembly.clone();
     let parse = move |bytes: Bytes| {
         let resolve_key = |name: &str| assembly.resolve_alias(fedvar_genome::contig::ContigKey::new(name));
         match parse_targets(&bytes, format.as_ref(), resolve_key, HumanAssembly::from_name(&assembly.id)) {
-            Ok(targets) if targets.keys().any(|key| assembly.can_have_contig(key)) => Ok((targets, None)),
+            Ok(targets) if targets.keys().any(|key| assembly.can_have_contig(key)) => Ok(targets),
             Ok(_) => Err(format!("no interval is on a contig of the reference of assembly {}", assembly.id)),
-            Err(error) if error.is_empty_targets() => Ok((Targets::new(), Some(error))),
             Err(error) => Err(error.to_string()),
         }
     };
-    let (targets, error) = read_file(readers, "targets_path", path, parse).await?;
-    Ok((targets, error.map(|cause| reject_file("targets_path", path, format!("{cause}; {EMPTY_TARGETS_REMEDY}")))))
+    read_file(readers, "targets_path", path, parse).await
 }
 
 #[cfg(test)]

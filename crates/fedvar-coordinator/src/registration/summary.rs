@@ -1,9 +1,7 @@
 //! Derives a dataset from its summary, which replaces its files.
 
-use std::collections::HashSet;
-
 use fedvar_coverage::survey::check_declared_length;
-use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
+use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
@@ -14,6 +12,7 @@ use fedvar_protocol::dataset::{DatasetContig, Targets};
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, NameHash};
 use tokio::task::spawn_blocking;
 
+use super::active::create_summary_directory;
 use super::draft::DatasetDraft;
 use super::sources::reject_file;
 use super::validation::{Validator, check_exclusive_paths};
@@ -30,22 +29,34 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
     let assemble_dataset = move || {
         let description = read_description(&summary, &draft.assembly);
         let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
+        inherit_summary_withdrawals(&mut draft, &summary, &description);
         if description.ungenotyped_people.iter().any(|person| draft.is_withdrawn(person)) {
             let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; run \
                          `fedvar summarize` again, with this sheet as --samples";
             return Err(reject_file("summary_path", &request.path, cause));
         }
-        let former_names =
-            description.renamed_people.iter().filter_map(|&number| description.people.get(number as usize));
-        let withdrawn_names: HashSet<_> = former_names.filter(|person| draft.is_withdrawn(person)).collect();
-        if let Some(sheet) = draft.sheet.as_ref().filter(|_| !withdrawn_names.is_empty()) {
-            let line_numbers = sheet.format_line_numbers(&withdrawn_names);
-            let cause = format!("line {line_numbers} of the sample sheet: {RENAMED_WITHDRAWAL}");
-            return Err(reject_file("summary_path", &request.path, cause));
-        }
         apply_description(&mut draft, summary, description).map(|()| draft)
     };
     spawn_blocking(assemble_dataset).await?
+}
+
+/// `fedvar summarize` has applied the withdrawals of the active version to each of its descendants. Any other version
+/// can have those people.
+fn inherit_summary_withdrawals(draft: &mut DatasetDraft, summary: &InspectedSummary, description: &DatasetDescription) {
+    let active_digest = draft.previous.as_ref().and_then(|(_, files)| Some(files.summary.as_ref()?.head_digest));
+    let mut digests = description.ancestor_head_digests.iter().chain([&summary.pin.head_digest]);
+    if !digests.any(|&digest| Some(digest) == active_digest) {
+        draft.previous_people.directory.adopt_summary_withdrawals();
+    }
+}
+
+fn set_people(draft: &mut DatasetDraft, description: &DatasetDescription) -> ApiResult<()> {
+    let (record, previous_files) = (&draft.record, &draft.previous_people.release.ownerless_files);
+    let hashes = (description.ownerless_files.iter().flatten())
+        .map(|file| file.select_hash(|hash| previous_files.contains(&record.create_pseudonym(hash))));
+    let compared_files = hashes.map(|hash| record.create_pseudonym(&hash)).collect();
+    let directory = create_summary_directory(record, description);
+    draft.set_people(&description.people, &[], directory, compared_files, |_, _| None)
 }
 
 /// Returns the description of `summary`, if it was made for `assembly`.
@@ -143,20 +154,12 @@ fn apply_description(
         target_contigs.remove(&draft.assembly.resolve_alias(ContigKey::new(name)));
     }
     draft.add_target_contigs(target_contigs);
-    draft.set_people(&description.people, &description.excluded_people, &[])?;
-    let withdrawn_numbers = description.withdrawn_people.iter().flatten();
-    let withdrawn_people = withdrawn_numbers.filter_map(|&number| description.people.get(number as usize));
-    draft.summary_withdrawals = withdrawn_people.map(|person| draft.record.create_pseudonym(person)).collect();
+    set_people(draft, &description)?;
     draft.coverage_fault = draft.find_summary_coverage_fault(&description);
     let create_pseudonyms =
         |hashes: &Vec<NameHash>| hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
     (draft.record.paths, draft.record.file_identities) =
         (create_pseudonyms(&description.file_hashes), description.file_identities.as_ref().map(create_pseudonyms));
-    for file in description.faulty_files.iter().flatten().filter(|file| file.column_count > 1) {
-        let path_hash = description.file_hashes.get(file.manifest_index);
-        let pseudonym = path_hash.map(|hash| draft.record.identify_columns(hash, file.column_count));
-        draft.record.file_identities.get_or_insert_default().extend(pseudonym);
-    }
     (draft.sources.paths, draft.sources.identities) = (description.file_hashes, description.file_identities);
     draft.sources.header_hashes = description.header_hashes;
     draft.earlier_head_digests = description.earlier_head_digests;

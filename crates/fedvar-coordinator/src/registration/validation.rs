@@ -9,6 +9,7 @@ use fedvar_protocol::inspection::{InspectSummary, InspectionOptions};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
+use super::active::ActiveRegistration;
 use super::attempts::Attempt;
 use super::coverage::CoverageChecker;
 use super::definition::{Definition, FileSource};
@@ -31,7 +32,7 @@ pub fn reject_dataset(message: impl ToString) -> ApiError {
 
 pub struct Validator<'a> {
     pub state: &'a Coordinator,
-    /// The catalog at the start of the registration.
+    /// The catalog at the start of the registration, with the sheet's withdrawals.
     pub catalog: Arc<Catalog>,
     pub readers: SiteReaders<'a>,
     pub assembly: Arc<Assembly>,
@@ -44,23 +45,20 @@ impl Validator<'_> {
     pub async fn validate_definition(
         &self,
         definition: Definition,
+        sheet: Option<Arc<SampleSheet>>,
     ) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let Definition { mut dataset, source, is_whole_genome, limits_removals, .. } = definition;
-        let mut empty_targets_error = None;
         if let Some(path) = &dataset.targets_path {
-            let (targets, error) =
-                sources::read_targets(&self.readers, &self.assembly, path, dataset.targets_format.clone()).await?;
-            (dataset.targets, empty_targets_error) = (Some(targets), error);
+            let format = dataset.targets_format.clone();
+            dataset.targets = Some(sources::read_targets(&self.readers, &self.assembly, path, format).await?);
         }
-        let sheet = match &dataset.samples_path {
-            Some(path) => Some(SampleSheet::read(&self.readers, path, dataset.queryable_columns.clone()).await?),
-            None => None,
-        };
+        sheet.iter().try_for_each(|sheet| sheet.check_content())?;
+        let active = ActiveRegistration::load(self.state, &self.catalog, &dataset.id).await?;
         let coverage_checker = self.create_coverage_checker(is_whole_genome).await?;
         let (catalog, assembly) = (self.catalog.clone(), self.assembly.clone());
-        let mut draft =
-            spawn_blocking(move || DatasetDraft::new(&catalog, assembly, dataset, sheet, coverage_checker)).await?;
-        draft.defer_empty_targets_error(empty_targets_error)?;
+        let draft =
+            spawn_blocking(move || DatasetDraft::new(&catalog, assembly, dataset, active, sheet, coverage_checker))
+                .await?;
         let draft = match source {
             FileSource::Summary(path) => summary::add_summary(self, draft, path).await?,
             FileSource::List(files) => files::add_files(self, draft, files).await?,

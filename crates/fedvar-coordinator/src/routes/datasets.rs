@@ -11,7 +11,6 @@ use fedvar_api::admin::{
 };
 use fedvar_api::error::ErrorDetail;
 use fedvar_api::query::QueryKind;
-use fedvar_formats::tables::EMPTY_TARGETS_REMEDY;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, DatasetFiles, Registration, RegistrationState, Targets};
@@ -77,7 +76,8 @@ fn describe_changes(changes: dataset::DatasetChanges) -> DatasetChanges {
     DatasetChanges { added_person_count, removed_person_count, added_file_count, removed_file_count }
 }
 
-/// The catalog lacks the paths of the files' own targets, so their warning names the first such data file.
+/// Version 0.3 could register empty targets. The catalog lacks the paths of the files' own targets, so their warning
+/// names the first such data file.
 fn describe_empty_targets(dataset: &Dataset, files: Option<&DatasetFiles>) -> Vec<String> {
     let mut subjects = Vec::new();
     if dataset.targets.as_ref().is_some_and(Targets::is_empty) {
@@ -94,7 +94,7 @@ fn describe_empty_targets(dataset: &Dataset, files: Option<&DatasetFiles>) -> Ve
         }
     }
     let format_warning =
-        |subject| format!("{subject} includes no locus, so its files cover nothing; {EMPTY_TARGETS_REMEDY}");
+        |subject| format!("{subject} includes no locus, so its files cover nothing; write the covered intervals to it");
     subjects
         .into_iter()
         .map(format_warning)

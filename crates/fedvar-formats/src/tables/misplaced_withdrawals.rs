@@ -20,7 +20,7 @@ pub(super) fn is_true(text: &str) -> bool {
 }
 
 pub(super) fn is_true_word(text: &str) -> bool {
-    is_any(text, &["true", "yes"])
+    is_any(text, &["true", "yes", "erased"])
 }
 
 fn is_false_word(text: &str) -> bool {

@@ -8,14 +8,11 @@ mod targets;
 use std::io::Read;
 
 pub use self::manifest::parse_manifest;
-pub use self::sheet::{Sheet, SheetRow, parse_new_sheet, parse_sheet};
+pub use self::sheet::{Sheet, SheetRow, check_misplaced_withdrawals, parse_new_sheet, parse_sheet};
 pub use self::targets::parse_targets;
 
 /// The largest manifest, sample sheet or BED file, also after decompression.
 pub const MAX_TEXT_SIZE: u64 = 48 << 20;
-
-/// Ends each message about a [`TableError::is_empty_targets`].
-pub const EMPTY_TARGETS_REMEDY: &str = "write the covered intervals to the targets file, or name another one";
 
 /// Bounds the memory of one row. A spreadsheet has at most 16,384 columns.
 const MAX_DELIMITER_COUNT: usize = 100_000;
@@ -35,13 +32,6 @@ pub enum TableError {
     TargetCount(usize),
     #[error("line {line_number} {cause}")]
     Line { line_number: u64, cause: String },
-}
-
-impl TableError {
-    /// Returns whether the table is a well-formed targets file that includes no locus.
-    pub fn is_empty_targets(&self) -> bool {
-        matches!(self, Self::TargetCount(0) | Self::Bed(fedvar_genome::bed::BedError::ONLY_ZERO_DEPTHS))
-    }
 }
 
 /// Decodes text that can be gzip. It is UTF-8, UTF-16 with a byte order mark, or else Windows-1252.

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 
 use fedvar_genome::Name;
+use fedvar_people::withdrawal::{Consent, ConsentRow};
 
 use super::misplaced_withdrawals::{
     ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, is_true_word, list_withdrawn_prefixes,
@@ -30,7 +31,7 @@ pub struct Sheet {
 pub struct SheetRow {
     pub line_number: u64,
     pub sample: String,
-    pub is_withdrawn: bool,
+    pub consent: Consent,
     /// `sample` may hold a withdrawal behind another delimiter.
     may_be_withdrawal: bool,
     has_withdrawn_cell: bool,
@@ -43,6 +44,10 @@ pub struct SheetRow {
 }
 
 impl SheetRow {
+    pub fn to_consent_row(&self) -> ConsentRow {
+        ConsentRow { consent: self.consent, line_number: self.line_number }
+    }
+
     /// Returns whether the row may be a withdrawal with another delimiter, and must be refused. `has_person` tells
     /// whether the dataset has a sample name.
     pub fn is_ambiguous(&self, has_person: impl Fn(&str) -> bool) -> bool {
@@ -66,6 +71,10 @@ impl SheetRow {
 /// As [`parse_sheet`], for a sheet that is not registered yet. It also refuses a withdrawal in another column.
 pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
     let sheet = parse_sheet(bytes)?;
+    check_misplaced_withdrawals(&sheet).map(|()| sheet)
+}
+
+pub fn check_misplaced_withdrawals(sheet: &Sheet) -> Result<(), TableError> {
     if let Some(title) = sheet.columns.iter().find(|title| !sheet.has_withdrawn_column && resembles_withdrawn(title)) {
         let cause = format!("has the column {title:?}; name it \"withdrawn\"");
         return Err(TableError::Line { line_number: sheet.title_line_number, cause });
@@ -102,7 +111,7 @@ pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
             return Err(TableError::Line { line_number: row.line_number, cause: cause.into() });
         }
     }
-    Ok(sheet)
+    Ok(())
 }
 
 /// Parses a TSV or CSV file with the column `sample`, an optional column `withdrawn`, and any others.
@@ -137,10 +146,15 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         }
         let get_cell = |index: Option<usize>| index.and_then(|index| row.cells.get(index)).map_or("", String::as_str);
         let (sample, values) = (get_cell(sample_index).to_owned(), list_values(&row));
-        let is_withdrawn = match get_cell(withdrawn_index).to_ascii_lowercase().as_str() {
-            value if is_true(value) => true,
-            "false" | "no" | "0" | "" => false,
-            _ => return Err(row.describe_error("has a value of withdrawn that is not true, false, yes, no, 1 or 0")),
+        let consent = match get_cell(withdrawn_index).to_ascii_lowercase().as_str() {
+            "" => Consent::Unstated,
+            "false" | "no" | "0" => Consent::Given,
+            "erased" => Consent::Erased,
+            value if is_true(value) => Consent::Withdrawn,
+            _ => {
+                let cause = "has a value of withdrawn that is not true, false, yes, no, 1, 0 or erased";
+                return Err(row.describe_error(cause));
+            }
         };
         if sample.is_empty() {
             return Err(row.describe_error("has no sample"));
@@ -153,7 +167,7 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         let new_row = SheetRow {
             line_number: row.line_number,
             sample,
-            is_withdrawn,
+            consent,
             may_be_withdrawal,
             has_withdrawn_cell,
             has_swallowed_withdrawal,
@@ -161,9 +175,12 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
             is_title_row: is_title_row(&row),
             values,
         };
-        match sheet.rows.get(row_index) {
+        match sheet.rows.get_mut(row_index) {
             None => sheet.rows.push(new_row),
-            Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &new_row.values) => {
+            Some(earlier)
+                if (earlier.consent.is_withdrawn(), &earlier.values) == (consent.is_withdrawn(), &new_row.values) =>
+            {
+                earlier.consent = earlier.consent.max(consent);
                 if !has_withdrawn_cell {
                     sheet.duplicate_rows.entry((row_index, ends_early, has_swallowed_withdrawal)).or_insert(new_row);
                 }
@@ -206,7 +223,7 @@ mod tests {
         for bytes in [clean.into(), utf16, clean.replace('\t', ",").replace('\n', "\r\n").into(), spreadsheet] {
             let sheet = parse_sheet(&bytes).unwrap();
             let rows: Vec<_> =
-                sheet.rows.iter().map(|row| (&*row.sample, row.is_withdrawn, row.get_value(0))).collect();
+                sheet.rows.iter().map(|row| (&*row.sample, row.consent.is_withdrawn(), row.get_value(0))).collect();
             assert_eq!(sheet.columns, ["sex"]);
             assert_eq!(rows, [("#1", true, Some("f")), ("Zo\u{eb}", false, None)]);
         }

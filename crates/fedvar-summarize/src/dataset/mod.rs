@@ -3,6 +3,7 @@
 mod batches;
 mod people;
 mod sources;
+mod withdrawals;
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
@@ -17,8 +18,9 @@ use fedvar_reference::Reference;
 use itertools::Itertools;
 
 use self::batches::BatchReader;
-use self::people::{People, Withdrawals, collect_people, iter_run_files, select_kept_data, select_withdrawn};
+use self::people::{People, collect_people, iter_run_files, select_kept_data};
 use self::sources::{Sources, read_table, require_no_faults};
+use self::withdrawals::VersionWithdrawals;
 use crate::assembly::Assembly;
 use crate::merge::{KeptData, LongIntervals, Merge, RowClusters};
 use crate::run::Run;
@@ -34,7 +36,8 @@ pub struct DatasetOptions<'a> {
     pub output_directory: &'a Path,
     /// The reference of the assembly that the dataset will be registered with, if it has one.
     pub reference: Option<&'a Reference>,
-    /// A sample sheet, whose withdrawn people are left out. Without one, those of the previous version are.
+    /// A sample sheet, whose withdrawn people are left out. So are those of the previous version,
+    /// unless it reinstates them.
     pub samples_path: Option<&'a Path>,
     /// Reads every file, and takes nothing from earlier invocations.
     pub rebuilds: bool,
@@ -57,7 +60,6 @@ pub struct DatasetOutcome {
     pub call_sets: Vec<CallSet>,
     /// The contigs with records that the reference lacks or contradicts.
     pub ignored_contigs: Vec<String>,
-    pub warnings: Vec<String>,
 }
 
 /// How the files of a manifest differ from those of the newest version.
@@ -117,8 +119,7 @@ pub fn summarize_dataset(
     };
 
     let mut people = People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone()));
-    let withdrawn_before = previous.as_ref().map(select_withdrawn).unwrap_or_default();
-    let withdrawals = Withdrawals::new(&people, &withdrawn_before, sheet.as_ref());
+    let withdrawals = VersionWithdrawals::new(previous.as_ref().map(|version| &version.description), sheet);
     let (manifest_file_count, faults) = (sources.files.len(), sources.faults.clone().into());
     let reader = BatchReader { options, pool, manifest_file_count, report_progress: &report_progress, faults };
     let reusable_version = previous.as_ref().filter(|_| !options.rebuilds);
@@ -129,13 +130,11 @@ pub fn summarize_dataset(
         read_inputs(reader, &sources, reusable_version, &mut people, &withdrawals)?;
     people.check_names(&runs, &sources.files)?;
 
-    let withdrawn_people =
-        sheet.as_ref().map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(sheet).collect())?;
     let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
+    let ownerless_files =
+        withdrawals.check_files(kept_files().chain(iter_run_files(&runs)), &sources.files, &people.names)?;
+    let withdrawn_people = people.number_people(&withdrawals.names);
     people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
-    let files = kept_files().chain(iter_run_files(&runs)).collect_vec();
-    let renamed_people = previous.as_ref().map_or(Vec::new(), |version| people.list_renamed_people(version, &files));
-    people.check_renamed_withdrawals(&renamed_people, &withdrawn_people, sheet.as_ref())?;
     let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =
@@ -169,17 +168,16 @@ pub fn summarize_dataset(
         Some(version) => directory.write_pointer(&version.path).map(|()| version.path.clone()),
         None => {
             let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
-            let head_digests = previous.as_ref().map(|version| version.list_head_digests(people.names.len()));
-            let description = DatasetDescription {
-                earlier_head_digests: head_digests.transpose()?.unwrap_or_default(),
+            let mut description = DatasetDescription {
                 reference_digest: sources.reference_digest,
                 people: people.names,
                 excluded_people: excluded_numbers,
                 withdrawn_people: withdrawn_numbers,
                 reference_lengths,
-                renamed_people,
+                ownerless_files: Some(ownerless_files),
                 ..DatasetDescription::default()
             };
+            previous.iter().try_for_each(|version| version.link_next_version(&mut description))?;
             let describe_summary =
                 |clusters, intervals| build_metadata(&merge, &sources, description, clusters, intervals);
             let file = merge.write_summary(&work_directory, describe_summary, &report_progress);
@@ -198,7 +196,6 @@ pub fn summarize_dataset(
         ignored_contigs: list_ignored_contigs(&merge).collect(),
         person_count: included_people.count_samples(),
         record_count: merge.iter_files().flat_map(|file| &file.contigs).map(|contig| contig.record_count).sum(),
-        warnings: sources.warnings,
     })
 }
 
@@ -214,7 +211,7 @@ fn read_inputs<'a>(
     sources: &Sources,
     previous: Option<&'a Version>,
     people: &mut People,
-    withdrawals: &Withdrawals,
+    withdrawals: &VersionWithdrawals,
 ) -> Result<Inputs<'a>> {
     let (mut unread_fingerprints, mut runs, mut read_file_count) = (sources.collect_fingerprints(), Vec::new(), 0);
     for mut run in Run::recover_runs(&VersionDirectory(reader.options.output_directory).get_work_directory())? {

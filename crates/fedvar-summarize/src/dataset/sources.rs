@@ -1,6 +1,5 @@
 //! The files that a manifest names.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_formats::summary::TargetSets;
-use fedvar_formats::tables::{EMPTY_TARGETS_REMEDY, TableError, parse_manifest, parse_new_sheet, parse_targets};
+use fedvar_formats::tables::{TableError, parse_manifest, parse_targets};
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::FileDefinition;
 use fedvar_reference::Reference;
@@ -37,8 +36,6 @@ pub struct Sources {
     pub reference_digest: Option<Digest>,
     /// One message for each file that is not in `files`, because it cannot be found.
     pub faults: Vec<String>,
-    /// One message for each targets file that includes no locus.
-    pub warnings: Vec<String>,
 }
 
 pub fn read_table<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, TableError>) -> Result<T> {
@@ -84,29 +81,12 @@ impl Sources {
             bail!("{manifest} names {path:?} twice");
         }
         let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());
-        let has_withdrawal = LazyCell::new(|| {
-            let sheet = options.samples_path.and_then(|path| read_table(path, parse_new_sheet).ok());
-            sheet.is_some_and(|sheet| sheet.rows.iter().any(|row| row.is_withdrawn))
-        });
-        let mut warnings = Vec::new();
         for source in definitions.iter().filter_map(FileDefinition::get_targets_source).unique() {
             let (path, format) = &source;
-            let parse = |bytes: &[u8]| match parse_targets(
-                bytes,
-                format.as_ref(),
-                |name| assembly.resolve_key(name),
-                assembly.find_human_assembly(),
-            ) {
-                Err(error) if error.is_empty_targets() => Ok((Default::default(), Some(error))),
-                outcome => outcome.map(|intervals| (intervals, None)),
+            let parse = |bytes: &[u8]| {
+                parse_targets(bytes, format.as_ref(), |name| assembly.resolve_key(name), assembly.find_human_assembly())
             };
-            let (intervals, empty_targets_error) = read_table(&options.root_directory.join(path), parse)?;
-            if let Some(error) = empty_targets_error {
-                ensure!(*has_withdrawal, "targets_path {path:?}: {error}; {EMPTY_TARGETS_REMEDY}");
-                warnings.push(format!(
-                    "targets_path {path:?} includes no locus, so its files cover nothing; {EMPTY_TARGETS_REMEDY}"
-                ));
-            }
+            let intervals = read_table(&options.root_directory.join(path), parse)?;
             let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
             digests.insert(source, digest);
             targets.insert(digest, intervals);
@@ -124,7 +104,7 @@ impl Sources {
         let outcomes: Vec<Result<Source, String>> = definitions.into_par_iter().map(find_file).collect();
         let (files, faults): (Vec<_>, Vec<_>) = outcomes.into_iter().partition_result();
         ensure!(!files.is_empty(), "no file of {manifest} exists; its paths are relative to --root: {}", faults[0]);
-        Ok(Self { files, targets, reference_digest, faults, warnings })
+        Ok(Self { files, targets, reference_digest, faults })
     }
 
     /// Without a reference, the files that `version` has stay unchanged, whichever reference it was made for.

@@ -227,11 +227,7 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
     }
     lines.extend(dataset.call_sets.iter().map(format_call_set));
     lines.extend(format_ignored_contigs(&dataset.ignored_contigs));
-    if !dataset.is_verified && dataset.summary_path.is_some() {
-        lines.push(
-            "A file seems to be a panel or an exome, so answers name the dataset in unverified_datasets, and are never \
-             \"absent\". Register it again with --targets or --whole-genome.".into());
-    } else if !dataset.is_verified {
+    if !dataset.is_verified {
         lines.push("Not every file was read whole, so answers name the dataset in unverified_datasets.".into());
     }
     if let Some(cost) = dataset.cost.filter(|_| dataset.summary_path.is_none()) {

@@ -129,7 +129,6 @@ fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
         HumanCount(outcome.file_count as u64),
         HumanCount(outcome.read_file_count as u64),
     );
-    outcome.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}."));
     let call_sets = outcome.call_sets.iter().map(|call_set| format_call_set(&describe_call_set(call_set)));
     call_sets.chain(format_ignored_contigs(&outcome.ignored_contigs)).for_each(|line| eprintln!("{line}"));
     if !outcome.is_new_version {

@@ -89,7 +89,7 @@ async fn dataset_add_keeps_restrictions_and_people_unless_told_otherwise() {
         (9, "", 1, "remove 2 of the dataset's 10 people", &restrictions, 10),
         (10, "", 0, "removed 1 person and 1 file", &restrictions, 9),
         (2, "--replace", 0, "removed 8 people and 8 files", &restrictions, 1),
-        (2, resets, 0, "Added 1 person and 0 files", &defaults, 2),
+        (2, resets, 0, "Withdrawn people: 1", &defaults, 1),
     ] {
         let (exit_code, stderr, settings, sample_count) = add_dataset(&paths[..file_count], options).await;
         assert!(exit_code == expected_code && stderr.contains(expected_text), "{options}: {stderr}");
@@ -217,6 +217,7 @@ async fn withdrawal_removes_a_line_without_genotype_from_the_file_of_one_person(
                 assert_eq!(count_target(&cluster, "test", target).await, expected, "{target} in {body}");
             }
         }
+        cluster.client.delete_resource("datasets", "lab").await.unwrap();
     }
 }
 
@@ -227,9 +228,10 @@ async fn sheet_withdraws_a_file_without_genotypes_and_limits_its_queryable_colum
     write_records(&site, "structural", "", "patient0", &["chr1 5000 A <DEL> END=9000 ./."]);
     let rows: String = (1..=65).map(|number| format!("patient{number},,{number}\n")).collect();
     fs::write(site.directory.join("samples.csv"), format!("sample,withdrawn,birth\npatient0,1\n{rows}")).unwrap();
+    fs::write(site.directory.join("consent.csv"), "sample,withdrawn\npatient0,no\n").unwrap();
     let mut body = build_dataset_body("s1", &["patient0", "patient1", "structural"]);
     for (samples_path, expected) in
-        [(json!("samples.csv"), json!(["absent", 0, 1])), (json!(null), json!(["present", null, 2]))]
+        [(json!("samples.csv"), json!(["absent", 0, 1])), (json!("consent.csv"), json!(["present", null, 2]))]
     {
         body["samples_path"] = samples_path;
         admin.fetch_document(PUT_DATASET, body.clone()).await;

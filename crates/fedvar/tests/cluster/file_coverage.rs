@@ -328,9 +328,9 @@ async fn withdrawal_under_a_former_name_is_refused() {
         fixture.write_sources("file", "");
     }
     let body = Fixture::build_body(SOURCES[2], &json!({"samples_path": "samples.csv"}));
-    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "former name").await;
+    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "line 2 is not in the dataset").await;
     let output = fixture.write_sources("file", "--samples samples.csv");
-    assert!(output.contains("former name"), "{output}");
+    assert!(output.contains("line 2 is not in the dataset"), "{output}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

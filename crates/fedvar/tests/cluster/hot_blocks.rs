@@ -170,13 +170,14 @@ async fn no_change_leaves_a_stale_answer() {
     write_calls(&second_site, "one", ["0/1", "0/0"]);
     write_calls(&second_site, "two", ["0/1", "0/1"]);
     std::fs::write(second_site.directory.join("sheet"), "sample\twithdrawn\nA\tyes\n").unwrap();
+    std::fs::write(second_site.directory.join("consent"), "sample\twithdrawn\nA\tno\n").unwrap();
     register_dataset(&cluster, "first", "a", &["none"], json!({})).await;
     check_carriers(0).await;
     for (path, fields, expected) in [
         ("one", json!({}), 1),
         ("two", json!({}), 2),
         ("two", json!({"samples_path": "sheet"}), 1),
-        ("two", json!({"samples_path": null, "groups": ["others"]}), 0),
+        ("two", json!({"samples_path": "consent", "groups": ["others"]}), 0),
         ("two", json!({"groups": null}), 2),
     ] {
         register_dataset(&cluster, "second", "b", &[path], fields).await;

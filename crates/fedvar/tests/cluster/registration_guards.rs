@@ -74,7 +74,7 @@ async fn withdrawal_removes_a_file_without_genotypes_or_is_refused() {
     write_sheet("A,yes");
     assert_refusal(&test, fields.clone(), "no genotypes that show whose").await;
     assert_refusal(&test, summary_fields, "caller does not genotype").await;
-    for (rows, expected) in [("A,yes\nB,yes", "absent"), ("A,no", "present")] {
+    for (rows, expected) in [("A,yes\nB,yes", "absent"), ("A,no\nB,no", "present")] {
         write_sheet(rows);
         register_dataset(&test, fields.clone()).await.unwrap();
         let result = test.fetch_result(json!({"kind": "exists", "assembly": "test", "variant": "chr1:200:A:G"})).await;

@@ -19,14 +19,14 @@ use super::queries::QueryHistory;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event};
 use crate::scenario::{COHORT_COUNT, DATASETS, FIRST_HOSPITAL_COHORT, SITES};
-use crate::updates::{WEEK_COUNT, iter_excluded_people};
+use crate::updates::{WEEK_COUNT, Weeks, iter_excluded_people};
 
 /// For each dataset at a complete site: that site, and the cohorts that the dataset may hold.
 type Candidates<'a> = Vec<(&'a SiteResult, Vec<Content>)>;
 /// A cohort, and its week if it is a hospital.
-type Content = (usize, Option<u32>);
+type Content = (usize, Option<Weeks>);
 /// The site index and the week of each included cohort.
-type OracleKey = ([Option<usize>; COHORT_COUNT], [Option<u32>; COHORT_COUNT]);
+type OracleKey = ([Option<usize>; COHORT_COUNT], [Option<Weeks>; COHORT_COUNT]);
 
 pub(super) struct AnswerChecker<'a> {
     model: &'a Model,
@@ -126,8 +126,9 @@ impl<'a> AnswerChecker<'a> {
         let mut candidates = Vec::new();
         for (site, dataset) in listed_datasets() {
             let values = self.catalog.list_possible_values(dataset, period);
-            let cohorts = values.iter().flatten().filter(|value| value.site == site.id && is_selected(&site.id));
-            let cohorts = cohorts.map(|value| (value.cohort, value.week)).unique().collect_vec();
+            let contents = self.catalog.list_possible_contents(dataset, period).into_iter();
+            let contents = contents.filter(|(value, _)| value.site == site.id && is_selected(&site.id));
+            let cohorts = contents.map(|(value, weeks)| (value.cohort, weeks)).unique().collect_vec();
             ensure!(!cohorts.is_empty(), "dataset {dataset} is at site {}, expected one of {values:?}", site.id);
             candidates.extend((site.state == SiteState::Complete).then_some((site, cohorts)));
         }
@@ -198,8 +199,10 @@ impl<'a> AnswerChecker<'a> {
 fn list_all_candidates(document: &QueryDocument) -> Candidates<'_> {
     let list_cohorts = |id: &str| {
         let placements = DATASETS.iter().filter(|plan| plan.id == id).flat_map(|plan| plan.placements);
-        let list_weeks =
-            |cohort| (0..WEEK_COUNT).map(move |week| (cohort, (cohort >= FIRST_HOSPITAL_COHORT).then_some(week)));
+        let list_weeks = |cohort| {
+            (0..WEEK_COUNT)
+                .map(move |week| (cohort, (cohort >= FIRST_HOSPITAL_COHORT).then_some(Weeks::new(week, week))))
+        };
         placements.flat_map(|&(_, cohort)| list_weeks(cohort)).unique().collect()
     };
     let sites = document.sites.iter().filter(|site| site.state == SiteState::Complete);

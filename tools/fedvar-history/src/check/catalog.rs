@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use super::queries::QueryHistory;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event, Registration};
+use crate::updates::Weeks;
 
 struct Change<'a> {
     start_us: u64,
@@ -15,12 +16,20 @@ struct Change<'a> {
 }
 
 /// The changes of each dataset. One writer makes them, so they do not overlap.
-pub(super) struct CatalogHistory<'a>(BTreeMap<&'a str, Vec<Change<'a>>>);
+pub(super) struct CatalogHistory<'a> {
+    changes: BTreeMap<&'a str, Vec<Change<'a>>>,
+    /// The start and the week of each [`Event::RefusedUpdate`].
+    refused_updates: BTreeMap<&'a str, Vec<(u64, u32)>>,
+}
 
 impl<'a> CatalogHistory<'a> {
     pub(super) fn new(entries: &'a [Entry]) -> Self {
         let mut datasets: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut refused_updates: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for entry in entries {
+            if let Event::RefusedUpdate { dataset, week } = &entry.event {
+                refused_updates.entry(dataset.as_str()).or_default().push((entry.start_us, *week));
+            }
             if let Event::ChangeDataset { dataset, registration, is_acknowledged } = &entry.event {
                 let acknowledgement_us = if *is_acknowledged { entry.end_us } else { u64::MAX };
                 let change =
@@ -28,11 +37,11 @@ impl<'a> CatalogHistory<'a> {
                 datasets.entry(dataset.as_str()).or_default().push(change);
             }
         }
-        Self(datasets)
+        Self { changes: datasets, refused_updates }
     }
 
     pub(super) fn iter_dataset_ids(&self) -> impl Iterator<Item = &'a str> {
-        self.0.keys().copied()
+        self.changes.keys().copied()
     }
 
     /// Returns what a query during `period` may see of `dataset`: the last change that was
@@ -42,10 +51,39 @@ impl<'a> CatalogHistory<'a> {
         dataset: &str,
         period: &RangeInclusive<u64>,
     ) -> Vec<Option<&'a Registration>> {
-        let changes = self.0.get(dataset).map_or(&[][..], Vec::as_slice);
+        self.list_possible_changes(dataset, period).iter().map(|change| change.registration).collect()
+    }
+
+    /// Returns each registration of [`Self::list_possible_values`], alone and with the withdrawals of each later request
+    /// that can have started before the registration was replaced.
+    pub(super) fn list_possible_contents(
+        &self,
+        dataset: &str,
+        period: &RangeInclusive<u64>,
+    ) -> Vec<(&'a Registration, Option<Weeks>)> {
+        let (changes, mut contents) = (self.list_possible_changes(dataset, period), Vec::new());
+        for (index, change) in changes.iter().enumerate() {
+            let (Some(registration), next_change) = (change.registration, changes.get(index + 1)) else { continue };
+            let Some(week) = registration.week else {
+                contents.push((registration, None));
+                continue;
+            };
+            let lifetime = change.start_us..=next_change.map_or(*period.end(), |next| next.start_us);
+            let refused_updates = self.refused_updates.get(dataset).into_iter().flatten();
+            let refused_weeks =
+                refused_updates.filter(|(start_us, _)| lifetime.contains(start_us)).map(|&(_, week)| week);
+            let later_weeks = refused_weeks.chain(next_change.and_then(|next| next.registration?.week));
+            let weeks = [week].into_iter().chain(later_weeks).map(|later_week| Weeks::new(week, later_week));
+            contents.extend(weeks.map(|weeks| (registration, Some(weeks))));
+        }
+        contents
+    }
+
+    fn list_possible_changes(&self, dataset: &str, period: &RangeInclusive<u64>) -> Vec<&Change<'a>> {
+        let changes = self.changes.get(dataset).map_or(&[][..], Vec::as_slice);
         let first_index = changes.partition_point(|change| change.acknowledgement_us < *period.start());
         let changes = changes[first_index.saturating_sub(1)..].iter();
-        changes.take_while(|change| change.start_us <= *period.end()).map(|change| change.registration).collect()
+        changes.take_while(|change| change.start_us <= *period.end()).collect()
     }
 }
 

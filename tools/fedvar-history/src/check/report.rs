@@ -82,6 +82,7 @@ impl Report {
             Event::ReadRows { outcome, .. } => self.count_outcome("Reads of all rows", outcome),
             Event::ChangeDataset { registration: Some(_), .. } => self.add_count("Changes", "registrations", 1),
             Event::ChangeDataset { registration: None, .. } => self.add_count("Changes", "dataset deletions", 1),
+            Event::RefusedUpdate { .. } => self.add_count("Changes", "refused updates", 1),
             Event::ChangeSite { cap: Some(_), .. } => self.add_count("Changes", "caps", 1),
             Event::ChangeSite { cap: None, .. } => self.add_count("Changes", "site deletions", 1),
             Event::Cancel { .. } => self.add_count("Changes", "cancellations", 1),

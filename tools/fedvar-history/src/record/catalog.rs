@@ -129,6 +129,8 @@ impl Recorder {
                 is_acknowledged: result != ChangeResult::Unknown,
             };
             self.history.append_event(start_us, event);
+        } else if let Some(week) = week.filter(|_| placement.is_some()) {
+            self.history.append_event(start_us, Event::RefusedUpdate { dataset: dataset.id.into(), week });
         }
         result
     }

@@ -63,7 +63,7 @@ async fn weekly_routine_reads_only_new_and_changed_files() {
     assert_eq!(lab.list_versions(), [1]);
     lab.check_output("", "4 files, of which 3 were read").await;
     for (sample, expected) in [("c", "3 people"), ("c\tyes\nd", "2 people")] {
-        lab.write_text("samples.tsv", &format!("sample\twithdrawn\na\tyes\n{sample}\tyes\n"));
+        lab.write_text("samples.tsv", &format!("sample\twithdrawn\na\terased\n{sample}\tyes\n"));
         lab.check_output(" --samples samples.tsv", &format!("{expected}, 2,000 records, 4 files, of which 0")).await;
     }
     lab.check_output(" --prune", "00000004.fvs is up to date").await;

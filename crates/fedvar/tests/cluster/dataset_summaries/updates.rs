@@ -79,9 +79,12 @@ impl LabState {
     }
 
     fn write_tables(&self, lab: &Lab) {
-        let rows =
-            self.files.iter().map(|(path, (_, targets_path))| format!("{path}\tlab-\t{targets_path}\n")).join("");
-        lab.write_text("files.tsv", &format!("path\tsample_prefix\ttargets_path\n{rows}"));
+        let format_row = |(path, (samples, targets_path)): (&String, &(Vec<String>, &str))| {
+            let labels = if samples.is_empty() { "aggregate\t" } else { "\tlab-" };
+            format!("{path}\t{labels}\t{targets_path}\n")
+        };
+        let rows = self.files.iter().map(format_row).join("");
+        lab.write_text("files.tsv", &format!("path\tperson\tsample_prefix\ttargets_path\n{rows}"));
         let rows = self
             .iter_samples()
             .map(|sample| format!("lab-{sample}\t{}\n", self.withdrawn_samples.contains(sample)))

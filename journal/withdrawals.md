@@ -1,0 +1,34 @@
+# A withdrawal is its own operation
+
+**Problem.** A withdrawal was a part of a registration, so any refusal of the new data kept the person counted. Each such case had got an
+exemption, and the exemptions let panels count as genomes (absent-39). A guess at renamed samples compared the columns of files with equal
+paths. It refused 4 of 48 ordinary releases, and missed a person with a new path and a new name (count-45, count-46).
+
+## Decision
+
+1. The sheet is read first, and its withdrawals are committed against the active registration. The catalog has a keyed hash of each
+   person, so no file is read.
+2. The catalog and each summary remember the withdrawn hashes. Only `no` removes one.
+3. While one exists, an added person needs a row, and an added sites-only file an owner. A renamed person is an added one, so nothing is guessed.
+
+`fedvar-people` has these rules as pure functions, which registration and `summarize` share.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When to commit | Always first. A query can see the old files with the new withdrawals, which the history checker now models. | Only after a refusal or a timeout: it saves a commit, but has the same intermediate state, depending on timing. |
+| A dataset whose only sheet is that of `summarize` | A version lists its ancestors' heads. A descendant of the active version has applied its withdrawals, and any other version inherits them. | Requiring the sheet at each registration. The existing list of earlier heads did not serve: it is cleared when a person is added. |
+| Marking an aggregate file | `person` is `aggregate`. | A new column in the manifest, the API and the fingerprint. |
+| A withdrawn owner of a file without genotypes in a summary | The site is incomplete until the summary is updated, because those records are merged without their file. | Hiding all evidence without genotypes would keep the counts available, but needs a mask in every path of the evaluator. |
+| Backups and catalogs of 0.3, which lack the withdrawn hashes | They are recovered from the registered summary, or from unchanged files. If one stays unknown, added people need an explicit `no`. | Hashes in backups, from which names can be guessed. |
+
+## Pitfalls
+
+- The order of two requests was decided by the dataset's version, which the first step changes. It now uses the request's arrival alone.
+- A request stops polling its validation while it commits its 202. The first step can hold the catalog's lock then, so both are polled.
+
+**Cost.** A release with a new withdrawal commits the dataset twice. Removing a row or the sheet no longer reinstates anybody, on which
+about 20 tests relied. A restored dataset of files needs one accepted registration before a withdrawal can precede a refusal.
+
+**Tests.** `tests/withdrawals`, with seeded weeks in `test_random_weeks.py`.
