@@ -20,7 +20,7 @@ paths. It refused 4 of 48 ordinary releases, and missed a person with a new path
 | When to commit | Always first. A query can see the old files with the new withdrawals, which the history checker now models. | Only after a refusal or a timeout: it saves a commit, but has the same intermediate state, depending on timing. |
 | A dataset whose only sheet is that of `summarize` | A version lists its ancestors' heads. A descendant of the active version has applied its withdrawals, and any other version inherits them. | Requiring the sheet at each registration. The existing list of earlier heads did not serve: it is cleared when a person is added. |
 | Marking an aggregate file | `person` is `aggregate`. | A new column in the manifest, the API and the fingerprint. |
-| A withdrawn owner of a file without genotypes in a summary | The site is incomplete until the summary is updated, because those records are merged without their file. | Hiding all evidence without genotypes would keep the counts available, but needs a mask in every path of the evaluator. |
+| A withdrawn owner of a file without genotypes in a summary | All evidence without genotypes is hidden and the dataset is unverified until the summary is updated, because those records are merged without their file. Old summaries need that mask anyway. | Failing the site, as the first version did: it loses every count there, and was one more check in the coordinator, which an answer from memory bypassed. |
 | Backups and catalogs of 0.3, which lack the withdrawn hashes | They are recovered from the registered summary, or from unchanged files. If one stays unknown, added people need an explicit `no`. | Hashes in backups, from which names can be guessed. |
 
 ## Pitfalls

@@ -68,6 +68,29 @@ def test_withdrawal_removes_evidence_without_genotypes(federation, name, source)
             assert collect_verdicts(federation, target) == {expected}, target
 
 
+def test_withdrawn_person_does_not_return_as_the_owner_of_a_sites_only_file(federation):
+    """In the summary's first update, P1 becomes X and loses the sample column, while another file is removed."""
+    register_summary(federation, "sites-only-file")
+    federation.write_vcf("cohort", "P2", ["chr1 100 . A G . PASS . GT 0/1"])
+    federation.write_vcf("own", "", ["chr1 700 . A G . PASS ."])
+    federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
+    for owner, expected in [("X", "no row in the sample sheet"), ("", "sites-only files have no person")]:
+        federation.write_table("files.tsv", "path person", "cohort.vcf.gz ", f"own.vcf.gz {owner}")
+        arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary", "--samples", "samples.tsv"]
+        assert expected in federation.run_command(*arguments, check=False).stderr
+
+
+def test_file_that_loses_a_column_does_not_become_an_undeclared_panel(federation):
+    register_summary(federation, "call-without-reads")
+    federation.write_table("files.tsv", federation.write_vcf("cohort", "P2", ["chr1 100 . A G . PASS . GT 0/1"]))
+    federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    process = federation.add_dataset(*SUMMARY_SOURCE, "--samples", "samples.tsv", whole_genome=False, check=False)
+    assert "--whole-genome" in process.stderr and "are in force" in process.stderr
+    for variant in ("chr1:100:A:G", "chr1:100050:A:G"):
+        assert collect_verdicts(federation, variant) == {"inconclusive"}
+
+
 def test_summary_of_one_file_is_ignored(federation):
     register_summary(federation, "junction", source=["summary/junction.vcf.gz", "--summaries"])
     (federation.directory / "summary/junction.vcf.gz.fvs").unlink()

@@ -37,8 +37,12 @@ def test_sites_only_file_is_withdrawn_with_its_person(federation):
         federation.write_table("samples.tsv", "sample withdrawn", *rows)
         if withdrawn_name:
             assert federation.is_refused("--summary", "summary", *SHEET)
-            document = federation.run_query(region="chr1:500-600")
-            assert (document["state"], document["result"]["verdict"]) == ("partial", "inconclusive")
+            # The summary cannot tell the withdrawn owner's records from those of the other sites-only file.
+            for _ in range(8):
+                result = federation.get_result(kind="records", region="chr1:500-600")
+                assert (result["verdict_reasons"], result["records"]) == (["unverified_datasets"], [])
+                assert {get_verdict(federation, position) for position in (500, 600)} == {"inconclusive"}
+            assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 1
         federation.run_command(*SUMMARIZE, *SHEET)
         assert "is up to date" in federation.run_command(*SUMMARIZE).stdout
         for source in (["--manifest", "files.tsv"], ["--summary", "summary"]):

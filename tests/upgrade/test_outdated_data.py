@@ -5,7 +5,7 @@ import shutil
 from contextlib import contextmanager
 
 import pytest
-from create_dataset_fixture import DATASETS, submit_query
+from create_dataset_fixture import DATASETS, submit_query, write_table
 from deployment import call_api
 from test_upgrade import assert_superset, open_archive
 
@@ -109,3 +109,17 @@ def test_rebuilt_summary_and_files_become_current_and_keep_their_withdrawals(tmp
         for dataset in ("summary", "files"):
             result = get_result(dataset, variants=[f"chr1:{position}:A:G" for position in (101, 401, 501, 15001)])
             assert [entry["verdict"] for entry in result["variants"]] == ["present", "absent", "absent", "absent"]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_refused_targets_do_not_block_a_withdrawal(tmp_path, release):
+    """Version 0.2 accepted this padded BED12 line."""
+    with start_upgraded_cluster(tmp_path, release) as (deployment, _):
+        write_table(tmp_path / "site/panel.bed", "chr1 350 1150 gene 0 + 400 1100 0 2 200,200 0,500")
+        for dataset, source in [("files", "--manifest=files.tsv"), ("summary", "--summary=summary/versions")]:
+            write_table(tmp_path / "site/new.tsv", "sample withdrawn", f"{dataset}-B yes")
+            options = ["--site=s1", "--assembly=test", source, "--targets=panel.bed", "--samples=new.tsv"]
+            process = deployment.run_command("dataset", "add", dataset, *options, expected_status=1)
+            assert "BED12" in process.stderr and "are in force" in process.stderr
+            result = get_result(dataset, variant="chr1:101:A:G")
+            assert (result["carrier_count"], result["homozygous_count"]) == (3, 0)
