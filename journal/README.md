@@ -86,6 +86,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [verify-9-exports-of-a-partial-query](verify-9-exports-of-a-partial-query.md): A test of the export limit depended on the machine's load
 - [whole-file-scan](whole-file-scan.md): Reading every file once
 - [wide-files](wide-files.md): Wide files, and many files
+- [withdrawals](withdrawals.md): A withdrawal is its own operation
 - [withdrawals-after-recovery](withdrawals-after-recovery.md): The recovery steps omitted withdrawals
 - [worker-cache](worker-cache.md): The worker's cache
 - [worker-failover](worker-failover.md): Moving tasks away from a dead, paused or slow worker

@@ -27,6 +27,8 @@ paths. It refused 4 of 48 ordinary releases, and missed a person with a new path
 
 - The order of two requests was decided by the dataset's version, which the first step changes. It now uses the request's arrival alone.
 - A request stops polling its validation while it commits its 202. The first step can hold the catalog's lock then, so both are polled.
+- A summary of 0.2 has only the paths of its files, so the first version took each of them for a known aggregate file. A withdrawn person's file could then
+  lose its sample column and return. Such a path now needs a `person` if a withdrawn person is in no file any more.
 
 **Cost.** A release with a new withdrawal commits the dataset twice. Removing a row or the sheet no longer reinstates anybody, on which
 about 20 tests relied. A restored dataset of files needs one accepted registration before a withdrawal can precede a refusal.

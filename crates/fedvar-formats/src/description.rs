@@ -117,6 +117,11 @@ impl DatasetDescription {
         numbers.iter().filter_map(|&number| self.people.get(number as usize))
     }
 
+    /// Returns whether [`Self::list_ownerless_hashes`] returns the path hashes of all files.
+    pub fn lists_every_path(&self) -> bool {
+        self.ownerless_files.is_none() && self.file_identities.is_none()
+    }
+
     /// Returns the path hash of each of `ownerless_files`. A version without that list returns the identities of all
     /// its files with records, or else their path hashes.
     pub fn list_ownerless_hashes(&self) -> Vec<NameHash> {

@@ -46,6 +46,8 @@ pub struct Release<Id> {
     pub people: HashSet<Id>,
     /// The sites-only files without `person`.
     pub ownerless_files: HashSet<Id>,
+    /// `ownerless_files` has the paths of all files, because a summary of version 0.2 does not tell them apart.
+    pub lists_every_path: bool,
 }
 
 /// Why [`Withdrawals::accept_release`] refuses a release.
@@ -160,7 +162,10 @@ impl<Id: Copy + Ord + Hash> Withdrawals<Id> {
         if self.unidentified_count > 0 {
             require_none(select_added_people(Some(Consent::Unstated)), ReleaseError::PeopleWithoutConsent)?;
         }
-        require_none(&next.ownerless_files - &previous.ownerless_files, ReleaseError::OwnerlessFiles)?;
+        // A known path can be that of a withdrawn person's file that has lost its sample column.
+        let is_ambiguous = previous.lists_every_path && withdrawals.people.iter().any(|id| !next.people.contains(id));
+        let is_added = |file: &Id| is_ambiguous || !previous.ownerless_files.contains(file);
+        require_none(next.ownerless_files.iter().copied().filter(is_added).collect(), ReleaseError::OwnerlessFiles)?;
         Ok(withdrawals)
     }
 }
@@ -181,7 +186,7 @@ mod tests {
     /// Each letter of `ids` is a person, and each digit an ownerless file.
     fn create_release(ids: &str) -> Release<char> {
         let (ownerless_files, people) = ids.chars().partition(char::is_ascii_digit);
-        Release { people, ownerless_files }
+        Release { people, ownerless_files, lists_every_path: false }
     }
 
     /// Replaces the release `AK1`, from which K has withdrawn, and returns the withdrawn people.

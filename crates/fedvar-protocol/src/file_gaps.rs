@@ -43,9 +43,7 @@ impl DatasetFiles {
                 distributions: distributions.collect(),
                 mixed_distributions: mixed_distributions.collect(),
             };
-            resolver.add_file(index, file, call_set, |person| {
-                self.withdrawn.binary_search(&person).is_ok()
-            });
+            resolver.add_file(index, file, call_set, |person| self.withdrawn.binary_search(&person).is_ok());
         }
         let human_assembly = HumanAssembly::from_name(&assembly.id);
         let coverage = resolver.resolve_coverage(human_assembly.as_slice(), |key| assembly.get_reference_length(key));

@@ -18,6 +18,8 @@ pub struct PersonDirectory {
     pub file_owners: Vec<FileOwner>,
     /// The paths of the sites-only files without `person`.
     pub ownerless_files: Vec<Pseudonym>,
+    /// See [`fedvar_people::withdrawal::Release::lists_every_path`].
+    pub lists_every_path: bool,
     /// The dataset comes from a backup or from version 0.3, and some of its people have no pseudonym.
     pub is_incomplete: bool,
 }

@@ -75,6 +75,7 @@ pub fn create_summary_directory(record: &RegistrationRecord, description: &Datas
         uncounted_numbers: description.excluded_people.clone(),
         file_owners: description.ungenotyped_people.iter().map(create_owner).collect(),
         ownerless_files: description.list_ownerless_hashes().iter().map(create_pseudonym).collect(),
+        lists_every_path: description.lists_every_path(),
         ..PersonDirectory::default()
     }
 }
@@ -147,7 +148,11 @@ impl ActivePeople {
         };
         let owners = directory.file_owners.iter().map(|owner| &owner.person);
         let people = record.people.iter().chain(owners).chain(&directory.summary_withdrawals).copied().collect();
-        let release = Release { people, ownerless_files: directory.ownerless_files.iter().copied().collect() };
+        let release = Release {
+            people,
+            ownerless_files: directory.ownerless_files.iter().copied().collect(),
+            lists_every_path: directory.lists_every_path,
+        };
         Self { directory, release }
     }
 

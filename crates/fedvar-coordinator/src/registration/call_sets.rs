@@ -32,11 +32,7 @@ fn collect_facts<'a>((definition, file): (&'a FileDefinition, &'a InspectedFile)
 
 impl DatasetDraft {
     /// Sets the call sets of the dataset, and that of each of `files`.
-    pub fn assign_call_sets(
-        &mut self,
-        definitions: &[FileDefinition],
-        files: &mut [InspectedFile],
-    ) -> ApiResult<()> {
+    pub fn assign_call_sets(&mut self, definitions: &[FileDefinition], files: &mut [InspectedFile]) -> ApiResult<()> {
         let facts = Vec::from_iter(definitions.iter().zip(&*files).map(collect_facts));
         let mut assignment = CallSetAssignment::infer(&facts).map_err(reject_dataset)?;
         self.set_call_sets(&assignment.call_sets)?;

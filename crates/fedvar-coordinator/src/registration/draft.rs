@@ -125,7 +125,7 @@ impl DatasetDraft {
         describe_first: impl Fn(&RegistrationRecord, &HashSet<Pseudonym>) -> Option<String>,
     ) -> ApiResult<()> {
         self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, owners)).transpose()?;
-        let mut release = Release { people: HashSet::new(), ownerless_files: compared_files };
+        let mut release = Release { ownerless_files: compared_files, ..Release::default() };
         release.people.extend(directory.file_owners.iter().map(|owner| owner.person));
         release.people.extend(&directory.summary_withdrawals);
         for (number, person) in (0..).zip(people) {

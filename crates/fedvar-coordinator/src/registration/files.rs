@@ -12,14 +12,16 @@ use fedvar_protocol::dataset::{Dataset, DatasetFiles, Targets};
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::FileEntry;
-use fedvar_protocol::inspection::{FileDefinition, FileMeasurements, FileRequest, InspectedFile, NameHash, TargetsSource};
+use fedvar_protocol::inspection::{
+    FileDefinition, FileMeasurements, FileRequest, InspectedFile, NameHash, TargetsSource,
+};
 use fedvar_protocol::person_directory::{FileOwner, PersonDirectory, Pseudonym};
 use fedvar_protocol::{Digest, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
-use super::call_sets::{check_sample_names, list_uncompared_files};
 use super::active::list_ownerless_files;
+use super::call_sets::{check_sample_names, list_uncompared_files};
 use super::clusters::extend_clusters;
 use super::draft::{DatasetDraft, set_gaps};
 use super::inspection::{InspectedFiles, inspect_files};
@@ -94,8 +96,7 @@ pub async fn add_files(
             draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));
             draft.files.files.push(file.entry);
         }
-        let coverage =
-            draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
+        let coverage = draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
         draft.coverage_fault = draft.find_file_coverage_fault(&coverage);
         draft.sources.set_files(&draft.files);
         Ok(draft)

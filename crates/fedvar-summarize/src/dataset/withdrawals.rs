@@ -30,6 +30,7 @@ fn create_release(description: &DatasetDescription) -> Release<NameHash> {
     Release {
         people: people.chain(&description.ungenotyped_people).copied().collect(),
         ownerless_files: description.list_ownerless_hashes().into_iter().collect(),
+        lists_every_path: description.lists_every_path(),
     }
 }
 
