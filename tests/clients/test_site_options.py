@@ -44,11 +44,10 @@ def test_incomplete_site_has_its_reason_without_detail(service):
 def test_researcher_sees_no_path_in_a_reason(federation):
     federation.add_dataset(federation.write_vcf("patient7", "p", ["chr1 100 . A G . PASS . GT 0/1"]))
     (federation.directory / "patient7.vcf.gz").unlink()
-    assert "patient7" in federation.run_query(variant="1-100-A-G")["incomplete_reasons"]["a"]
-    token = federation.service.administer("POST", "/v1/tokens", {"user": "researcher"})["token"]
-    with fedvar.Client(federation.service.urls, token) as client:
-        result = client.count("1-100-A-G", assembly="GRCh38", site_detail="none", allow_partial=True)
-    assert "(withheld)" in result.incomplete_reasons["a"] and "patient7" not in str(result.document)
+    document = federation.run_query(variant="1-100-A-G", site_detail="none")
+    assert "(withheld)" in document["incomplete_reasons"]["a"] and "patient7" not in str(document)
+    document = federation.service.administer("GET", f"/v1/queries/{document['id']}", None)
+    assert "patient7" in document["incomplete_reasons"]["a"]
 
 
 def test_excluded_site_is_not_selected(service, client):

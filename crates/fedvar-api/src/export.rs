@@ -6,6 +6,9 @@ use utoipa::ToSchema;
 /// A request header whose value the coordinator echoes, and appends to an export only after its last byte.
 pub const END_MARKER_HEADER: &str = "fedvar-end-marker";
 
+/// With this `Accept` header, the submission of a query returns its complete or partial answer as [`ExportFormat::Arrow`].
+pub const ARROW_MEDIA_TYPE: &str = "application/vnd.apache.arrow.file";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ExportFormat {
@@ -13,6 +16,8 @@ pub enum ExportFormat {
     Json,
     Tsv,
     Parquet,
+    /// An Arrow IPC file, also known as Feather.
+    Arrow,
     /// Sites-only, for `records` and for variant targets.
     Vcf,
 }
@@ -24,6 +29,7 @@ impl ExportFormat {
             Self::Json => "json",
             Self::Tsv => "tsv",
             Self::Parquet => "parquet",
+            Self::Arrow => "arrow",
             Self::Vcf => "vcf",
         }
     }

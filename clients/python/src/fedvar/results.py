@@ -19,6 +19,7 @@ from fedvar.transport import Transport
 if TYPE_CHECKING:
     import pandas
     import polars
+    import pyarrow
 
 Value = TypeVar("Value")
 
@@ -227,7 +228,7 @@ class Result(Answer):
         return list(self)
 
     def save(
-        self, path: str | os.PathLike[str], format: Literal["json", "tsv", "parquet", "vcf"] | None = None
+        self, path: str | os.PathLike[str], format: Literal["json", "tsv", "parquet", "arrow", "vcf"] | None = None
     ) -> None:
         """Writes the whole answer, in the format of `path`'s extension by default."""
         path = Path(path)
@@ -239,11 +240,17 @@ class Result(Answer):
         finally:
             temporary_path.unlink(missing_ok=True)
 
+    def to_arrow(self) -> pyarrow.Table:
+        """Returns the rows, or one row for each target. The schema's metadata has the verdict and the scope."""
+        import pyarrow
+
+        return pyarrow.ipc.open_file(self._download_export("arrow").getbuffer()).read_all()
+
     def to_pandas(self) -> pandas.DataFrame:
         """Returns the rows, or one row for each target. `attrs` holds the verdict, the scope and the coverage."""
         import pandas
 
-        frame = pandas.read_parquet(self._download_export("parquet"), dtype_backend="numpy_nullable")
+        frame = pandas.read_feather(self._download_export("arrow"), dtype_backend="numpy_nullable")
         row_fields = ("records", "next_cursor", "variants")
         frame.attrs.update({name: value for name, value in self._fields.items() if name not in row_fields})
         return frame
@@ -252,7 +259,7 @@ class Result(Answer):
         """Returns the rows, or one row for each target."""
         import polars
 
-        return polars.read_parquet(self._download_export("parquet"))
+        return polars.read_ipc(self._download_export("arrow"))
 
     def _write_export(self, format: str, file: IO[bytes]) -> None:
         self._transport.download_file(f"{build_query_path(self.id)}/export?{urlencode({'format': format})}", file)

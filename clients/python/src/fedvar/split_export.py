@@ -22,6 +22,12 @@ class ExportPart:
         pattern = f"({prefix_pattern})({ENTRY_LABEL})"
         return re.sub(pattern, lambda match: match[1] + self.labels.get(match[2], match[2]), text, count=1)
 
+    def relabel_table(self, table: Any) -> Any:
+        if not self.labels:
+            return table
+        messages = [text and self.relabel_error(text, "^") for text in table["error"].to_pylist()]
+        return table.set_column(table.column_names.index("error"), "error", [messages])
+
 
 def join_metadata(entries: Sequence[tuple[str, str]], document: dict[str, Any]) -> dict[str, str]:
     """Returns the metadata `entries` of all parts, with the values of the joined `document` where parts can differ."""
@@ -76,16 +82,24 @@ def compute_vcf_order(line: str) -> tuple[str, int, str, str]:
     return contig, int(position), reference, alternate
 
 
+def join_table_metadata(parts: Iterable[dict[bytes, bytes]], document: dict[str, Any]) -> dict[str, str]:
+    entries = [(key.decode().removeprefix("fedvar."), text.decode()) for part in parts for key, text in part.items()]
+    return {f"fedvar.{key}": text for key, text in join_metadata(entries, document).items()}
+
+
 def join_parquet_files(parts: Sequence[ExportPart], document: dict[str, Any], output: IO[bytes]) -> None:
     parquet = importlib.import_module("pyarrow.parquet")
     files = [parquet.ParquetFile(part.file) for part in parts]
-    entries = [entry for file in files for entry in file.metadata.metadata.items()]
-    metadata = join_metadata([(key.decode().removeprefix("fedvar."), text.decode()) for key, text in entries], document)
     with parquet.ParquetWriter(output, files[0].schema_arrow.remove_metadata(), store_schema=False) as writer:
         for part, file in zip(parts, files, strict=True):
-            table = file.read()
-            if part.labels:
-                messages = [text and part.relabel_error(text, "^") for text in table["error"].to_pylist()]
-                table = table.set_column(table.column_names.index("error"), "error", [messages])
-            writer.write_table(table)
-        writer.add_key_value_metadata({f"fedvar.{key}": text for key, text in metadata.items()})
+            writer.write_table(part.relabel_table(file.read()))
+        writer.add_key_value_metadata(join_table_metadata((file.metadata.metadata for file in files), document))
+
+
+def join_arrow_files(parts: Sequence[ExportPart], document: dict[str, Any], output: IO[bytes]) -> None:
+    ipc = importlib.import_module("pyarrow.ipc")
+    files = [ipc.open_file(part.file) for part in parts]
+    metadata = join_table_metadata((file.schema.metadata for file in files), document)
+    with ipc.new_file(output, files[0].schema.with_metadata(metadata)) as writer:
+        for part, file in zip(parts, files, strict=True):
+            writer.write_table(part.relabel_table(file.read_all()))

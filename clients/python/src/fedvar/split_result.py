@@ -10,7 +10,7 @@ from typing import IO, Any
 
 from fedvar import _native
 from fedvar.results import Result
-from fedvar.split_export import ENTRY_LABEL, ExportPart, join_parquet_files, join_text_files
+from fedvar.split_export import ENTRY_LABEL, ExportPart, join_arrow_files, join_parquet_files, join_text_files
 
 Fields = dict[str, Any]
 
@@ -36,11 +36,13 @@ class SplitResult(Result):
         if format == "json":
             file.write(json.dumps(self.document).encode())
             return
-        if format == "parquet" and len(self.parts) == 1 and not importlib.util.find_spec("pyarrow"):
+        if format in ("parquet", "arrow") and len(self.parts) == 1 and not importlib.util.find_spec("pyarrow"):
             return super()._write_export(format, file)
         exports = list(map(ExportPart, (part._download_export(format) for part in self.parts), self._labels))
         if format == "parquet":
             join_parquet_files(exports, self.document, file)
+        elif format == "arrow":
+            join_arrow_files(exports, self.document, file)
         else:
             file.writelines(line.encode() for line in join_text_files(exports, self.document, format))
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_LOCATION, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CONTENT_LOCATION, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use fedvar_api::export::{ARROW_MEDIA_TYPE, ExportFormat};
 use fedvar_api::json::{encode_document, encode_page};
 use fedvar_api::listing::QueryList;
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
@@ -17,6 +18,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
+use super::tables::export_document;
 use crate::auth::{Caller, ProvisionalCaller};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, Parameters, PathId};
@@ -69,6 +71,18 @@ impl FromRequestParts<SharedState> for IdempotencyKey {
     }
 }
 
+struct AcceptsArrow(bool);
+
+impl FromRequestParts<SharedState> for AcceptsArrow {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &SharedState) -> ApiResult<Self> {
+        let mut media_types =
+            parts.headers.get_all(ACCEPT).iter().flat_map(|value| value.to_str()).flat_map(|text| text.split(','));
+        Ok(Self(media_types.any(|media_type| media_type.trim() == ARROW_MEDIA_TYPE)))
+    }
+}
+
 fn build_json_response(status: StatusCode, body: serde_json::Result<Vec<u8>>) -> ApiResult<Response> {
     Ok((status, [(CONTENT_TYPE, "application/json")], body.map_err(ApiError::internal)?).into_response())
 }
@@ -80,6 +94,8 @@ fn build_document_response(document: QueryDocument) -> ApiResult<Response> {
 }
 
 /// Submit a query
+///
+/// With `Accept: application/vnd.apache.arrow.file`, a complete or partial answer is its export in the format `arrow`.
 #[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = QueryRequest,
     params(WaitParameters,
         ("Idempotency-Key" = Option<String>, Header, description = "A user's repeated key returns the same query")),
@@ -90,13 +106,23 @@ async fn submit_query(
     provisional: ProvisionalCaller,
     Parameters(parameters): Parameters<WaitParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
+    AcceptsArrow(accepts_arrow): AcceptsArrow,
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
+    let arrow_principal = accepts_arrow.then(|| principal.clone());
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-    build_document_response(provisional.submit_query(&state, submission).await?)
+    let document = provisional.submit_query(&state, submission).await?;
+    match (arrow_principal, document.state) {
+        (Some(principal), QueryState::Complete | QueryState::Partial) => {
+            let location = [(CONTENT_LOCATION, format!("/v1/queries/{}", document.id))];
+            Ok((location, export_document(state.clone(), principal, document, ExportFormat::Arrow).await)
+                .into_response())
+        }
+        _ => build_document_response(document),
+    }
 }
 
 /// Get a query (its owner or an admin)

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
-use fedvar_api::export::ExportFormat;
-use fedvar_api::query::QueryState;
+use fedvar_api::export::{ARROW_MEDIA_TYPE, ExportFormat};
+use fedvar_api::query::{QueryDocument, QueryResult, QueryState};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Principal;
 use fedvar_tables::export::{Exporter, build_file_name, create_exporter, needs_pages};
@@ -58,16 +58,58 @@ async fn export_query(
     PathId(id): PathId,
     Parameters(ExportParameters { format }): Parameters<ExportParameters>,
 ) -> ApiResult<Response> {
-    let mut reservation = EXPORT_BUDGET.reserve(caller.principal.user.clone(), PAGE_MEMORY_SIZE)?;
+    stream_export(state, caller.principal, id, format).await
+}
+
+/// Returns the export of a complete or partial `document`. One that lacks rows or has many is read again in pages.
+pub(super) async fn export_document(
+    state: SharedState,
+    principal: Principal,
+    mut document: QueryDocument,
+    format: ExportFormat,
+) -> ApiResult<Response> {
+    let is_small = |result: &QueryResult| {
+        result.next_cursor.as_ref().is_none_or(Option::is_none)
+            && result.variants.as_ref().map_or(0, Vec::len) <= PAGE_ROW_COUNT as usize
+    };
+    if !document.result.as_ref().is_some_and(is_small) {
+        return stream_export(state, principal, document.id, format).await;
+    }
+    let (headers, has_rows) = (create_headers(format, &document), needs_pages(format, &document.query));
+    let records = document.result.as_mut().and_then(|result| result.records.as_mut()).filter(|_| has_rows);
+    let rows = records.map(std::mem::take).unwrap_or_default();
+    let encode_file = || {
+        let mut exporter = create_exporter(format, document)?;
+        let mut file = exporter.encode_rows(&rows)?;
+        file.extend(exporter.finish()?);
+        std::io::Result::Ok(file)
+    };
+    let file = encode_file().map_err(|error| ApiError::unprocessable("invalid_format", error))?;
+    Ok((headers, file).into_response())
+}
+
+fn create_headers(format: ExportFormat, document: &QueryDocument) -> [(HeaderName, String); 2] {
+    let content_type = if format == ExportFormat::Arrow { ARROW_MEDIA_TYPE } else { "application/octet-stream" };
+    let disposition = format!("attachment; filename=\"{}\"", build_file_name(format, document));
+    [(header::CONTENT_TYPE, content_type.to_owned()), (header::CONTENT_DISPOSITION, disposition)]
+}
+
+async fn stream_export(
+    state: SharedState,
+    principal: Principal,
+    id: String,
+    format: ExportFormat,
+) -> ApiResult<Response> {
+    let mut reservation = EXPORT_BUDGET.reserve(principal.user.clone(), PAGE_MEMORY_SIZE)?;
     let permit = DOCUMENT_PERMITS.acquire().await.map_err(ApiError::internal)?;
-    let document = state.engine.get_query(&id, &caller.principal, Duration::ZERO).await?;
+    let document = state.engine.get_query(&id, &principal, Duration::ZERO).await?;
     if matches!(document.state, QueryState::Running | QueryState::Failed) {
         return Err(ApiError::conflict(
             "no_result",
             format!("query {id} is running or has failed, so it has no export"),
         ));
     }
-    let disposition = format!("attachment; filename=\"{}\"", build_file_name(format, &document));
+    let headers = create_headers(format, &document);
     let has_rows = needs_pages(format, &document.query);
     let encoding = tokio::task::spawn_blocking(move || {
         let _permit = permit;
@@ -79,7 +121,7 @@ async fn export_query(
 
     let (sender, receiver) = mpsc::channel(1);
     sender.send(Ok(Piece::Page(first_piece))).await.map_err(ApiError::internal)?;
-    let export = Export { state, id, principal: caller.principal, sender };
+    let export = Export { state, id, principal, sender };
     let reservation = Arc::new(reservation);
     tokio::spawn(async move {
         let last_piece = export.send_pages(exporter, has_rows).await;
@@ -94,7 +136,6 @@ async fn export_query(
         }))
     });
     let pieces = pieces.map_ok(move |bytes| attach_reservation(bytes.into(), reservation.clone()));
-    let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, &disposition)];
     Ok((headers, Body::from_stream(pieces)).into_response())
 }
 

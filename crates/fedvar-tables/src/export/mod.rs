@@ -1,5 +1,6 @@
 //! Exports of a complete or partial answer. Every format states the verdict, the scope and the coverage.
 
+mod arrow;
 mod columns;
 mod json;
 mod parquet;
@@ -70,6 +71,7 @@ pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Res
         ExportFormat::Json => return Ok(Box::new(json::JsonExporter::new(document)?)),
         ExportFormat::Vcf => return Ok(Box::new(vcf::VcfExporter::new(query, result, &metadata)?)),
         ExportFormat::Tsv => Box::new(tsv::TsvWriter::new(&columns, &metadata)?),
+        ExportFormat::Arrow => Box::new(arrow::ArrowWriter::new(&columns, &metadata)?),
         ExportFormat::Parquet => Box::new(parquet::ParquetWriter::new(&columns, &metadata)?),
     };
     answers.iter().try_for_each(|answer| table.visit_rows(answer, |cells| writer.write_row(cells)))?;

@@ -36,6 +36,8 @@ enum Format {
     Json,
     Tsv,
     Parquet,
+    /// An Arrow IPC file, also known as Feather.
+    Arrow,
     /// Sites-only.
     Vcf,
 }
@@ -118,6 +120,7 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
         Format::Json => write_export(&client, document, ExportFormat::Json, &mut destination).await?,
         Format::Tsv => write_export(&client, document, ExportFormat::Tsv, &mut destination).await?,
         Format::Parquet => write_export(&client, document, ExportFormat::Parquet, &mut destination).await?,
+        Format::Arrow => write_export(&client, document, ExportFormat::Arrow, &mut destination).await?,
         Format::Vcf => write_export(&client, document, ExportFormat::Vcf, &mut destination).await?,
     }
     destination.finish()?;
@@ -152,19 +155,20 @@ fn select_format(arguments: &Arguments) -> Result<Format> {
     let format = match (arguments.format, &arguments.output) {
         (Some(format), _) => format,
         (None, None) => Format::Table,
-        (None, Some(path)) => {
-            path.extension().and_then(|extension| Format::from_str(extension.to_str()?, true).ok()).with_context(
-                || format!("--output {} does not end in .json, .tsv, .parquet or .vcf; pass --format", path.display()),
-            )?
-        }
+        (None, Some(path)) => path
+            .extension()
+            .and_then(|extension| Format::from_str(extension.to_str()?, true).ok())
+            .with_context(|| {
+            format!("--output {} does not end in .json, .tsv, .parquet, .arrow or .vcf; pass --format", path.display())
+        })?,
     };
     ensure!(
         arguments.request.limit.is_none() || matches!(format, Format::Table | Format::Json),
         "--limit applies to table and json only; the other formats hold every row"
     );
     ensure!(
-        format != Format::Parquet || arguments.output.is_some() || !io::stdout().is_terminal(),
-        "--format parquet is binary; pass --output"
+        !matches!(format, Format::Parquet | Format::Arrow) || arguments.output.is_some() || !io::stdout().is_terminal(),
+        "--format parquet and --format arrow are binary; pass --output"
     );
     Ok(format)
 }
