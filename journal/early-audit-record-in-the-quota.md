@@ -10,3 +10,5 @@
 let one user fill the whole quota. Releasing it after the query's commit would seal and rewrite a segment for most large lists. Nothing is lost, and the rewrite that follows the segment's sealing frees the bytes.
 
 **Test.** `release_frees_the_quota_of_the_request`, which is expected to fail.
+
+It was [fixed later](quota-and-order.md).

@@ -16,3 +16,5 @@ expired the results and idempotency keys of the admin's queries during the recov
 
 **Tests.** `test_recovery_gap_includes_a_site_that_only_a_later_audit_log_has`, `test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock`,
 and the expected failure `test_order_of_later_audit_log_after_a_recovery`.
+
+What stayed open here was [fixed later](../quota-and-order.md).

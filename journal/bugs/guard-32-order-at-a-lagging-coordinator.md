@@ -18,3 +18,5 @@ and gets its ID before the replica has caught up.
 
 **Test.** The expected failure `query_of_a_lagging_follower_is_listed_before_older_queries` in `fedvar-results`. It repeats the coordinator's steps in simulated time,
 so a fix in the coordinator must replace it.
+
+What stayed open here was [fixed later](../quota-and-order.md).

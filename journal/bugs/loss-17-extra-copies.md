@@ -64,3 +64,5 @@ After 15 minutes the repair copies every segment to both of them, as in version 
 512 MiB and a quarter of the segments takes the new results, which are 0.7 GB at 400 queries/s.
 
 `voter_that_is_short_of_space_frees_some_while_another_is_stopped` shows it, as an expected failure.
+
+What stayed open here was [fixed later](../quota-and-order.md).

@@ -87,3 +87,5 @@ queries, 12 at a time, took 49 s instead of 7 s, and that healthy sites missed t
 is untried.
 
 **Test.** `rows_that_are_uploaded_during_an_election_are_freed_after_a_crash` is expected to fail.
+
+What stayed open here was [fixed later](../quota-and-order.md).

@@ -5,7 +5,6 @@ from contextlib import contextmanager
 
 import pytest
 from support.federation import format_snv, start_federation
-from support.known_bugs import check_promise
 from support.recoveries import (
     begin_lagging_recovery,
     begin_recovery,
@@ -155,9 +154,8 @@ def test_restore_of_a_later_audit_log_does_not_advance_the_retention_clock(sourc
         assert ledger_duration_s < time.monotonic() - start_time + 5
 
 
-@pytest.mark.known_bug("guard-29", "a later audit log that `--audit-only` restores precedes newer records")
 @pytest.mark.parametrize("is_confirmed_first", [False, True])
 @pytest.mark.slow
 def test_order_of_later_audit_log_after_a_recovery(federation, is_confirmed_first):
     positions = list_recovered_audit_positions(federation, is_confirmed_first)
-    check_promise(positions == [200, 100], positions)
+    assert positions == [200, 100]

@@ -20,6 +20,9 @@ pub struct QuerySummary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryList {
     pub queries: Vec<QuerySummary>,
+    /// Older queries follow. The `id` of the last query is the `cursor` of the next page.
+    #[serde(default)]
+    pub has_more: bool,
     /// Present if the page has ended before `limit` because of its size. It is the `cursor` of the next page.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_cursor: Option<String>,

@@ -27,6 +27,7 @@ pub struct StorageStatus {
     pub query_count: u64,
     /// The size on disk of one copy of the retained queries, their rows and their indexes.
     pub byte_count: u64,
+    /// `--query-quota-mib`, or what the disks can hold, if that is less.
     pub quota_byte_count: u64,
     /// The size of one copy of the audit log, which is outside the quota.
     pub audit_byte_count: u64,
@@ -37,6 +38,9 @@ pub struct StorageStatus {
     pub lost_segment_count: u64,
     /// Segments of which a copy still holds released or erased results.
     pub pending_rewrite_segment_count: u64,
+    /// The sites whose erasure has not ended, because a disk may still hold results that consulted them.
+    #[serde(default)]
+    pub erasing_sites: Vec<String>,
     /// The queries of an earlier release are being moved to segments.
     pub is_importing: bool,
 }

@@ -56,7 +56,7 @@ impl Client {
             let request = build_request(limit - list.queries.len() as u32).with_parameter("cursor", cursor);
             let page: QueryList = self.fetch_json(&request).await?;
             list.queries.extend(page.queries);
-            list.next_cursor = page.next_cursor;
+            (list.has_more, list.next_cursor) = (page.has_more, page.next_cursor);
         }
         Ok(list)
     }

@@ -16,7 +16,7 @@ mod queries;
 mod segment;
 mod store;
 
-pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject, EventDraft};
+pub use audit::{AuditFilter, AuditPage, AuditPosition, AuditRecord, AuditSubject, EventDraft};
 pub use background::StoreStatus;
 pub use queries::{
     ChunkSet, ChunkWriter, IdempotencyKey, LeasedRows, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, RowLease,

@@ -8,11 +8,10 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEntry, AuditGap, AuditPage};
-use fedvar_ledger::QueryId;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::Name;
 use fedvar_query::decode_request;
-use fedvar_results::{AuditFilter, AuditRecord, AuditSubject};
+use fedvar_results::{AuditFilter, AuditPosition, AuditRecord, AuditSubject};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -79,7 +78,7 @@ pub fn format_time(unix_ms: u64) -> String {
 struct AuditReader {
     state: SharedState,
     filter: AuditFilter,
-    cursor: Option<QueryId>,
+    cursor: Option<AuditPosition>,
     shows_lists: bool,
 }
 
@@ -147,7 +146,7 @@ impl AuditReader {
         let gaps = times.map(|(start, end)| AuditGap { start: format_time(start), end: format_time(end) });
         let mut page = AuditPage {
             gaps: gaps.collect(),
-            next_cursor: stored.next_cursor.map(|id| id.to_string()),
+            next_cursor: stored.next_cursor.map(|position| position.to_string()),
             ..Default::default()
         };
         for record in &stored.records {

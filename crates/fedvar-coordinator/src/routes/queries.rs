@@ -195,7 +195,7 @@ async fn release_records(
 struct ListParameters {
     /// The most queries, up to 1,000. The default is 100.
     limit: Option<u32>,
-    /// The `next_cursor` of the previous page.
+    /// The `id` of the last query of the previous page.
     cursor: Option<String>,
 }
 

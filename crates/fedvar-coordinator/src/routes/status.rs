@@ -156,7 +156,7 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
     }
     if caller.monitors_cluster() {
         status.running_query_count = state.results.list_running_queries().len() as u64;
-        status.storage = Some(super::storage::describe_storage(state.results.get_status()));
+        status.storage = Some(super::storage::describe_storage(&state));
         status.coordinators =
             members.into_iter().map(|member| describe_coordinator(member, state.ledger.get_settings())).collect();
         status.workers = reports

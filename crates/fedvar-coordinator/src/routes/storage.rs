@@ -1,10 +1,11 @@
 //! The state of the stored results, and their erasure.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use fedvar_api::status::StorageStatus;
 use fedvar_ledger::manifest::BitSet;
-use fedvar_results::StoreStatus;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
@@ -28,7 +29,7 @@ pub fn number_removed_sites(state: &Coordinator, id: &str) -> Option<BitSet> {
 
 /// Erase the stored results that consulted a removed site (admin)
 ///
-/// They give 410 at once. Their bytes are gone when the status has no `pending_rewrite_segment_count`.
+/// They give 410 at once. Their bytes are gone when the status no longer lists the site in `storage.erasing_sites`.
 #[utoipa::path(delete, path = "/v1/sites/{id}/results", tag = "sites", params(("id" = String, Path)),
     responses((status = NO_CONTENT, description = "Erased. The audit log stays")))]
 async fn erase_site_results(
@@ -45,7 +46,10 @@ async fn erase_site_results(
     Ok(StatusCode::NO_CONTENT)
 }
 
-pub fn describe_storage(status: StoreStatus) -> StorageStatus {
+pub fn describe_storage(state: &Coordinator) -> StorageStatus {
+    let (status, mut site_numbers) = (state.results.get_status(), state.ledger.list_site_numbers());
+    site_numbers.retain(|_, number| status.erasing_sites.contains(*number));
+    let erasing_sites = BTreeSet::from_iter(site_numbers.into_keys().map(|(id, _)| id.to_string()));
     StorageStatus {
         query_count: status.query_count,
         byte_count: status.byte_count,
@@ -55,6 +59,7 @@ pub fn describe_storage(status: StoreStatus) -> StorageStatus {
         under_replicated_segment_count: status.under_replicated_count,
         lost_segment_count: status.lost_count,
         pending_rewrite_segment_count: status.pending_rewrite_count,
+        erasing_sites: erasing_sites.into_iter().collect(),
         is_importing: status.is_importing,
     }
 }

@@ -17,6 +17,9 @@ use crate::disk::{Table, decode_value, read_value};
 use crate::raft::{Membership, is_quorum, list_addresses, list_voter_addresses};
 use crate::{Ledger, LedgerError, LedgerResult, QueryId};
 
+/// The leader updates the clock every second.
+const MAX_CLOCK_AGE_MS: u64 = 1_500;
+
 /// What a coordinator's process knows about its copies, beyond the manifest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -30,6 +33,8 @@ pub struct HolderStatus {
     pub checked_erased_sites: Option<BitSet>,
     /// The files of its Raft log can hold results of format 1.
     pub has_format_1_log: bool,
+    /// The size of its copies of the segments that count against the quota.
+    pub result_byte_count: u64,
 }
 
 /// The coordinators, as this node sees them.
@@ -150,6 +155,12 @@ impl Ledger {
         self.node.published.estimate_time_ms()
     }
 
+    /// Returns whether this replica has applied a recent update of the clock. Otherwise a new ID can precede older ones.
+    pub fn has_current_clock(&self) -> bool {
+        let update_time_unix_ms = self.node.published.get_progress().clock.unix_time_ms;
+        self.get_unix_time_ms().saturating_sub(update_time_unix_ms) <= MAX_CLOCK_AGE_MS
+    }
+
     pub fn draw_random_number(&self) -> u64 {
         self.node.draw_random()
     }
@@ -183,6 +194,25 @@ impl Ledger {
     pub fn compute_disk_shortage(&self, reserve_mib: u64) -> u64 {
         let required_mib = self.node.config.min_free_disk_mib.saturating_add(reserve_mib);
         required_mib.saturating_sub(*self.node.available_byte_count.lock() >> 20).saturating_mul(1 << 20)
+    }
+
+    /// Returns `query_quota_mib` in bytes, or the size that the disk of each of a majority of the voters can hold, if
+    /// that is less. While one of three voters is down, the other two need every segment.
+    pub fn compute_quota_byte_count(&self) -> u64 {
+        let (node, voters) = (&self.node, list_voter_addresses(&self.node.get_membership()));
+        let compute_capacity = |status: &HolderStatus, available_byte_count: u64| {
+            let size = status.result_byte_count.saturating_add(available_byte_count);
+            status.has_reported_copies.then(|| size.saturating_sub(node.config.min_free_disk_mib << 20))
+        };
+        let own_capacity = compute_capacity(&node.holder_status.lock(), *node.available_byte_count.lock());
+        let find_capacity = |address: &String| match node.peers.lock().get(address) {
+            Some(peer) => compute_capacity(&peer.holder_status, peer.available_byte_count),
+            None => own_capacity.filter(|_| *address == node.address),
+        };
+        let mut capacities = Vec::from_iter(voters.iter().filter_map(find_capacity));
+        capacities.sort_unstable_by(|left, right| right.cmp(left));
+        let capacity = capacities.get(voters.len() / 2).copied().unwrap_or(u64::MAX);
+        capacity.min(node.get_settings().query_quota_mib.saturating_mul(1 << 20))
     }
 
     pub fn update_holder_status(&self, update: impl FnOnce(&mut HolderStatus)) {

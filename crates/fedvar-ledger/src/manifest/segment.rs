@@ -1,6 +1,6 @@
 //! What the ledger knows about one append-only file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,11 @@ pub struct Segment {
     pub erasure_revision: Option<u32>,
     /// The size of a copy without the released frames.
     pub byte_count: u64,
+    /// The part of `byte_count` that no query refers to, such as audit records. The next rewrite removes it.
+    pub unreferenced_byte_count: u64,
+    /// The end of each committed batch of an open segment of rows. `None` if version 0.3 created the segment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) batch_ends: Option<BTreeSet<u32>>,
     /// The bytes that were released since `revision` last rose.
     pub released_byte_count: u64,
     pub query_count: u64,
@@ -118,6 +123,16 @@ impl Segment {
         self.kind == SegmentKind::Audit || self.kind == SegmentKind::Queries && !self.is_archived
     }
 
+    /// Returns the bytes that count against the quota while the segment has retained queries.
+    pub(super) fn count_referenced_bytes(&self) -> u64 {
+        self.byte_count.saturating_sub(self.unreferenced_byte_count)
+    }
+
+    /// Returns whether the batch of rows that ends at `end_offset` is committed. Retried commits overtake each other.
+    pub(super) fn has_row_batch(&self, end_offset: u32) -> bool {
+        self.batch_ends.as_ref().map_or(end_offset <= self.length, |ends| ends.contains(&end_offset))
+    }
+
     pub(super) fn has_expired(&self, clock: &Clock) -> bool {
         let audit_horizon_ms = clock.audit_horizon_ms.min(clock.query_horizon_ms);
         let is_audited = self.summary.ids.is_some_and(|(_, last_id)| last_id.get_ledger_time_ms() >= audit_horizon_ms);
@@ -138,7 +153,7 @@ impl Segment {
     pub(super) fn correct_byte_counts(&mut self, file_size: u64) {
         let byte_count = file_size.saturating_sub(self.released_byte_count);
         let released_size: u64 = self.released_chunk_sizes.values().sum();
-        let kept_size = byte_count.saturating_sub(self.byte_count).min(released_size);
+        let kept_size = byte_count.saturating_sub(self.count_referenced_bytes()).min(released_size);
         for (owner, size) in std::mem::take(&mut self.released_chunk_sizes) {
             let charged_size = kept_size * size / released_size.max(1);
             self.add_owner_bytes(owner, charged_size);
@@ -147,7 +162,7 @@ impl Segment {
                 self.released_chunk_sizes.insert(owner, (size - charged_size).min(self.released_byte_count));
             }
         }
-        self.byte_count = byte_count;
+        (self.byte_count, self.unreferenced_byte_count) = (byte_count, 0);
         self.byte_counts_by_owner.values_mut().for_each(|count| *count = byte_count.min(*count));
     }
 

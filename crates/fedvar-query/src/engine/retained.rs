@@ -36,7 +36,12 @@ impl QueryEngine {
         let parse_cursor =
             |text: &str| text.parse().map_err(|_| QueryError::malformed(format!("cursor {text:?} is invalid")));
         let cursor = cursor.map(parse_cursor).transpose()?;
-        let (records, next_cursor) = self.0.results.read_query_page(&principal.user, cursor, limit).await?;
+        let (mut records, size_cursor) = self.0.results.read_query_page(&principal.user, cursor, limit + 1).await?;
+        let next_id = records.get(limit).map(|record| record.id).or(size_cursor);
+        let has_more = next_id.is_some_and(|id| self.is_after_removal(principal, id));
+        records.truncate(limit);
+        // Clients of version 0.3 follow `next_cursor` even after `limit` queries.
+        let next_cursor = size_cursor.filter(|_| has_more && records.len() < limit);
         let mut summaries = Vec::new();
         for record in records {
             if self.is_owner(principal, &record) {
@@ -44,8 +49,7 @@ impl QueryEngine {
             }
             tokio::task::consume_budget().await;
         }
-        let next_cursor = next_cursor.filter(|id| self.is_after_removal(principal, *id));
-        Ok(QueryList { queries: summaries, next_cursor: next_cursor.map(|id| id.to_string()) })
+        Ok(QueryList { queries: summaries, has_more, next_cursor: next_cursor.map(|id| id.to_string()) })
     }
 
     /// Frees the stored result of a query that has ended.

@@ -47,6 +47,8 @@ pub(super) struct RunningQuery {
     pub submission: OnceLock<Submission>,
     /// The sites of the audit record that precedes its commit.
     recorded_sites: Mutex<BitSet>,
+    /// All audit records of the query have one time, by which readers merge them.
+    pub recorded_time_unix_ms: OnceLock<u64>,
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
@@ -207,6 +209,7 @@ impl QueryEngine {
             sites,
             submission: OnceLock::new(),
             recorded_sites: Mutex::default(),
+            recorded_time_unix_ms: OnceLock::new(),
             start_time: Instant::now(),
             earlier_duration,
             permit,

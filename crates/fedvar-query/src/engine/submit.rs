@@ -7,8 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
-use fedvar_ledger::QueryId;
-use fedvar_results::{IdempotencyKey, Submission};
+use fedvar_results::{AuditPosition, IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -35,8 +34,8 @@ const COMMIT_MARGIN_MS: u64 = 1000;
 pub struct ProvisionalSubmission {
     /// Nothing is committed until it is cancelled.
     pub confirmation: CancellationToken,
-    /// A run on a later catalog keeps the ID, so that the two have one audit record.
-    id: OnceLock<QueryId>,
+    /// A run on a later catalog keeps the ID and the time, so that the two have one audit record.
+    audit_position: OnceLock<AuditPosition>,
 }
 
 /// An admitted query. Dropping it before its commit stores its audit record, unless it has one.
@@ -68,8 +67,9 @@ impl QueryEngine {
     /// Returns `None` for a query that was taken over.
     pub(super) fn build_submission(&self, query: &RunningQuery) -> Option<Submission> {
         let submission = query.submission.get()?;
-        let min_time_unix_ms = self.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS);
-        let submitted_at_unix_ms = submission.submitted_at_unix_ms.max(min_time_unix_ms);
+        let submitted_at_unix_ms = *query.recorded_time_unix_ms.get_or_init(|| {
+            submission.submitted_at_unix_ms.max(self.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS))
+        });
         Some(Submission { submitted_at_unix_ms, sites: query.get_sites(), ..submission.clone() })
     }
 
@@ -94,6 +94,10 @@ impl QueryEngine {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
+        // The ID holds this replica's ledger time, by which the owner's queries are listed.
+        if let Some(confirmation) = confirmation.filter(|token| !token.is_cancelled() && !self.0.ledger.has_current_clock()) {
+            confirmation.cancelled().await;
+        }
         let mut idempotency_key = idempotency_key.map(|key| match catalog.user_removal_times_ms.get(&principal.user) {
             // A header has no line break, so no former holder of the name has used this key.
             Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
@@ -129,10 +133,11 @@ impl QueryEngine {
             self.0.row_budget.check_amount(&user, 1)?;
         }
         // An ID from after the user's removal would belong to the name's next holder.
-        let earlier_id = provisional.and_then(|provisional| provisional.id.get().copied());
-        let id = earlier_id
-            .filter(|id| self.is_after_removal(&stored_request.principal, *id))
-            .unwrap_or_else(|| self.0.ledger.create_query_id());
+        let earlier_position = provisional.and_then(|provisional| provisional.audit_position.get().copied());
+        let position = earlier_position
+            .filter(|position| self.is_after_removal(&stored_request.principal, position.id))
+            .unwrap_or_else(|| AuditPosition { time_unix_ms: submitted_at_unix_ms, id: self.0.ledger.create_query_id() });
+        let AuditPosition { time_unix_ms: submitted_at_unix_ms, id } = position;
         if self.0.ledger.get_local_catalog().user_removal_times_ms.get(&user)
             != catalog.user_removal_times_ms.get(&user)
         {
@@ -145,7 +150,7 @@ impl QueryEngine {
         let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
         if let Some(provisional) = provisional {
-            provisional.id.get_or_init(|| id);
+            provisional.audit_position.get_or_init(|| position);
         }
         let (request, sites) = (encoded_request, Default::default());
         let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };

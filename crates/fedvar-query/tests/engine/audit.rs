@@ -172,7 +172,6 @@ async fn site_gets_no_task_before_the_record_is_stored() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the early audit record keeps the request in the quota")]
 async fn release_frees_the_quota_of_the_request() {
     let cluster = Cluster::start(vec![create_dataset("s1")]).await;
     let variants = Vec::from_iter((1..=100).map(|index| format!("chr1:{index}:A:A{}", "C".repeat(1000))));
@@ -185,12 +184,25 @@ async fn release_frees_the_quota_of_the_request() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "guard-6")]
 async fn request_of_a_disconnected_client_does_not_count_in_the_quota() {
     let cluster = Cluster::start(vec![create_dataset("s1")]).await;
     cluster.set_reaction(|_, _, _| HANG);
     timeout(Duration::from_secs(1), cluster.try_query(build_request())).await.unwrap_err();
     sleep(Duration::from_secs(15)).await;
     assert_eq!(cluster.engine.list_queries(&create_user("alice"), None, 10).await.unwrap().queries, []);
-    assert_eq!(cluster.ledger.read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0, "guard-6");
+    assert_eq!(cluster.ledger.read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0);
+    assert_eq!(cluster.results.get_status().byte_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_says_whether_older_queries_follow() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    let (user, mut expected_ids) = (create_user("alice"), Vec::new());
+    for _ in 0..4 {
+        expected_ids.insert(0, cluster.run_query(build_request()).await["id"].as_str().unwrap().to_owned());
+    }
+    let first = cluster.engine.list_queries(&user, None, 2).await.unwrap();
+    let second = cluster.engine.list_queries(&user, Some(&first.queries[1].id), 2).await.unwrap();
+    assert_eq!((first.has_more, first.next_cursor, second.has_more), (true, None, false));
+    assert!(first.queries.iter().chain(&second.queries).map(|query| &query.id).eq(&expected_ids));
 }

@@ -12,7 +12,6 @@ use fedvar_protocol::{Name, codec};
 use tokio::time::timeout;
 
 use super::{AuditRecord, AuditSubject};
-use crate::queries::hash_owner;
 use crate::segment::batch::PlainFrames;
 use crate::segment::frame::FrameKind;
 use crate::store::{ResultStore, Store};
@@ -50,13 +49,12 @@ impl Store {
         self.write_records(&events.into_iter().map(AuditRecord::from).collect::<Vec<_>>()).await
     }
 
-    /// Writes `records` to a segment of queries. Those of queries count against their owners' shares of the quota.
+    /// Writes `records` to a segment of queries. They are outside the quota.
     pub(super) async fn write_records(&self, records: &[AuditRecord]) -> LedgerResult<()> {
         let mut frames = PlainFrames::new(FrameKind::Event, Summary::default());
         for record in records {
             frames.summary.add_record(record.id, record.time_unix_ms, &record.sites);
-            let owner = matches!(record.subject, AuditSubject::Query(_)).then(|| hash_owner(&record.owner));
-            frames.add_payload(codec::encode(record).into(), owner);
+            frames.add_payload(codec::encode(record).into(), None);
         }
         self.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
     }

@@ -7,6 +7,7 @@ mod abandoned;
 pub(crate) mod backup;
 mod events;
 mod page;
+mod position;
 mod search;
 mod shares;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::abandoned::MAX_ABANDONED_RECORDS_SIZE;
 pub use self::events::EventDraft;
 pub use self::page::AuditPage;
+pub use self::position::AuditPosition;
 pub use self::search::AuditFilter;
 pub(crate) use self::search::{SearchAudit, extract_records};
 pub(crate) use self::shares::run_share_count;
@@ -53,6 +55,10 @@ impl AuditRecord {
     pub(crate) fn from_query(header: QueryHeader, request: Bytes) -> Self {
         let QueryHeader { id, owner, submitted_at_unix_ms, sites } = header;
         Self { id, owner, time_unix_ms: submitted_at_unix_ms, sites, subject: AuditSubject::Query(request) }
+    }
+
+    fn get_position(&self) -> AuditPosition {
+        AuditPosition { time_unix_ms: self.time_unix_ms, id: self.id }
     }
 
     fn estimate_size(&self) -> usize {

@@ -1,10 +1,12 @@
 //! Merges the running queries and the segments into one page of the audit log.
 
+use std::collections::HashMap;
+
 use fedvar_ledger::manifest::{SegmentKind, Summary};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 
 use super::search::{SearchAudit, Selection};
-use super::{AuditFilter, AuditRecord};
+use super::{AuditFilter, AuditPosition, AuditRecord};
 use crate::queries::QueryHeader;
 use crate::segment::reader::BULK_READ;
 use crate::store::{ResultStore, Store};
@@ -18,7 +20,20 @@ pub struct AuditPage {
     pub records: Vec<AuditRecord>,
     /// The bounds of records that have no remaining copy, and may have belonged to this page.
     pub gaps: Vec<Summary>,
-    pub next_cursor: Option<QueryId>,
+    pub next_cursor: Option<AuditPosition>,
+}
+
+/// Keeps the first of the records with one ID, to which version 0.3 could give different times.
+fn merge_records(records: impl Iterator<Item = AuditRecord>) -> Vec<AuditRecord> {
+    let (mut merged, mut indexes) = (Vec::<AuditRecord>::new(), HashMap::<QueryId, usize>::new());
+    for record in records {
+        let index = *indexes.entry(record.id).or_insert(merged.len());
+        match merged.get_mut(index) {
+            Some(first) => first.sites.insert_all(&record.sites),
+            None => merged.push(record),
+        }
+    }
+    merged
 }
 
 impl Store {
@@ -38,17 +53,18 @@ impl Store {
         for query in running_queries.values() {
             selection.add_record(AuditRecord::from_query(QueryHeader::from(&**query), query.request.clone()));
         }
-        segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.summary.ids.map(|(_, last_id)| last_id)));
+        let find_last_position = |summary: &Summary| AuditPosition::find_bounds(summary).map(|(_, last)| last);
+        segments.sort_by_key(|(_, segment)| std::cmp::Reverse(find_last_position(&segment.summary)));
         let (mut gaps, mut searched_size) = (self.ledger.read_manifest().header.audit_gaps.clone(), 0);
         gaps.extend(unrestored_period);
         let max_searched_size = MAX_SEARCHED_SEGMENT_COUNT * u64::from(self.get_segment_limits(SegmentKind::Queries).0);
         let mut searched_ids = Vec::new();
         for (id, segment) in segments {
             let summary = &segment.summary;
-            let Some((_, last_id)) = summary.ids.filter(|_| selection.may_match_segment(summary)) else { continue };
-            let next_id = last_id.get_successor();
-            if searched_size >= max_searched_size && selection.end_id.is_none_or(|end_id| next_id < end_id) {
-                selection.raise_start(next_id);
+            let Some(last) = find_last_position(summary).filter(|_| selection.may_match_segment(summary)) else { continue };
+            let next = last.get_successor();
+            if searched_size >= max_searched_size && selection.end.is_none_or(|end| next < end) {
+                selection.raise_start(next);
                 break;
             }
             searched_size += u64::from(segment.length);
@@ -70,13 +86,13 @@ impl Store {
             return Err(LedgerError::QueryExpired);
         }
         // The gap of a recovery has one ID, which says nothing about those of the lost records, so every page names it.
-        let all_pages = Selection { start_id: None, end_id: None, ..selection.clone_bounds() };
+        let all_pages = Selection { start: None, end: None, ..selection.clone_bounds() };
         let has_one_id = |gap: &Summary| gap.ids.is_some_and(|(first_id, last_id)| first_id == last_id);
         gaps.retain(|gap| if has_one_id(gap) { &all_pages } else { &selection }.may_match_segment(gap));
         Ok(AuditPage {
-            records: selection.records.into_values().rev().collect(),
+            records: merge_records(selection.records.into_values().rev()),
             gaps,
-            next_cursor: selection.start_id,
+            next_cursor: selection.start,
         })
     }
 }
@@ -86,7 +102,7 @@ impl ResultStore {
     pub async fn read_audit_page(
         &self,
         filter: &AuditFilter,
-        cursor: Option<QueryId>,
+        cursor: Option<AuditPosition>,
         limit: usize,
     ) -> LedgerResult<AuditPage> {
         loop {
@@ -94,9 +110,9 @@ impl ResultStore {
             let clock = self.store.ledger.get_clock();
             let selection = Selection {
                 filter: filter.clone(),
-                end_id: cursor,
+                end: cursor,
                 horizon_ms: clock.audit_horizon_ms.min(clock.query_horizon_ms),
-                start_id: None,
+                start: None,
                 limit: limit.max(1),
                 records: Default::default(),
                 size: 0,

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, SegmentId, Summary, Tombstone};
-use fedvar_ledger::{LedgerResult, QueryId};
+use fedvar_ledger::LedgerResult;
 use fedvar_protocol::Name;
 use fedvar_rpc::Method;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditRecord, AuditSubject, list_owner_bits};
+use super::{AuditPosition, AuditRecord, AuditSubject, list_owner_bits};
 use crate::queries::StoredQuery;
 use crate::segment::frame::{Frame, FrameKind, decompress_value};
 use crate::segment::reader::FrameCursor;
@@ -43,28 +43,28 @@ impl AuditFilter {
 pub(crate) struct Selection {
     pub filter: AuditFilter,
     /// Exclusive.
-    pub end_id: Option<QueryId>,
+    pub end: Option<AuditPosition>,
     /// Older records have expired.
     pub horizon_ms: u64,
-    /// Set once an older record had no room. Records before this ID belong to later pages.
-    pub start_id: Option<QueryId>,
+    /// Set once an older record had no room. Records before this position belong to later pages.
+    pub start: Option<AuditPosition>,
     pub limit: usize,
-    pub records: BTreeMap<QueryId, AuditRecord>,
+    pub records: BTreeMap<AuditPosition, AuditRecord>,
     pub size: usize,
     /// A part of the searched segment is lost.
     pub has_gap: bool,
 }
 
 impl Selection {
-    fn overlaps_ids(&self, (first_id, last_id): (QueryId, QueryId)) -> bool {
-        self.end_id.is_none_or(|end_id| first_id < end_id)
-            && self.start_id.is_none_or(|start_id| start_id <= last_id)
-            && last_id.get_ledger_time_ms() >= self.horizon_ms
+    fn overlaps(&self, (first, last): (AuditPosition, AuditPosition), sites: &BitSet) -> bool {
+        self.end.is_none_or(|end| first < end)
+            && self.start.is_none_or(|start| start <= last)
+            && last.id.get_ledger_time_ms() >= self.horizon_ms
+            && self.filter.overlaps((first.time_unix_ms, last.time_unix_ms), sites)
     }
 
     fn may_match_block(&self, summary: &Summary) -> bool {
-        summary.ids.is_some_and(|ids| self.overlaps_ids(ids))
-            && summary.times_unix_ms.is_some_and(|times| self.filter.overlaps(times, &summary.sites))
+        AuditPosition::find_bounds(summary).is_some_and(|bounds| self.overlaps(bounds, &summary.sites))
     }
 
     pub fn may_match_segment(&self, summary: &Summary) -> bool {
@@ -74,21 +74,21 @@ impl Selection {
     }
 
     pub fn add_record(&mut self, record: AuditRecord) {
-        if !self.overlaps_ids((record.id, record.id))
-            || !self.filter.overlaps((record.time_unix_ms, record.time_unix_ms), &record.sites)
+        let position = record.get_position();
+        if !self.overlaps((position, position), &record.sites)
             || self.filter.owner.as_ref().is_some_and(|owner| *owner != record.owner)
             || self.filter.excludes_queries && matches!(record.subject, AuditSubject::Query(_))
         {
             return;
         }
-        if let Some(first) = self.records.get_mut(&record.id) {
+        if let Some(first) = self.records.get_mut(&position) {
             return first.sites.insert_all(&record.sites);
         }
         self.size += record.estimate_size();
-        self.records.insert(record.id, record);
+        self.records.insert(position, record);
         while self.records.len() > if self.size > MAX_PAGE_SIZE { 1 } else { self.limit } {
             self.size -= self.records.pop_first().map_or(0, |(_, record)| record.estimate_size());
-            self.start_id = self.records.keys().next().copied();
+            self.start = self.records.keys().next().copied();
         }
     }
 
@@ -99,19 +99,19 @@ impl Selection {
 
     pub fn merge(&mut self, other: Self) {
         other.records.into_values().for_each(|record| self.add_record(record));
-        other.start_id.into_iter().for_each(|start_id| self.raise_start(start_id));
+        other.start.into_iter().for_each(|start| self.raise_start(start));
     }
 
-    pub fn raise_start(&mut self, start_id: QueryId) {
-        self.start_id = self.start_id.max(Some(start_id));
-        self.records = self.records.split_off(&start_id);
+    pub fn raise_start(&mut self, start: AuditPosition) {
+        self.start = self.start.max(Some(start));
+        self.records = self.records.split_off(&start);
         self.size = self.records.values().map(AuditRecord::estimate_size).sum();
     }
 
     /// Starts with the newest block, so that a full selection skips the others.
     fn add_blocks(&mut self, frames: &[Frame]) -> LedgerResult<()> {
         let mut blocks = frames.iter().map(Frame::decode_payload).collect::<LedgerResult<Vec<(Summary, &[u8])>>>()?;
-        blocks.sort_by_key(|(summary, _)| summary.ids.map(|(_, last_id)| last_id));
+        blocks.sort_by_key(|(summary, _)| AuditPosition::find_bounds(summary).map(|(_, last)| last));
         for (summary, compressed) in blocks.into_iter().rev() {
             if self.may_match_block(&summary) {
                 decompress_value::<Vec<AuditRecord>>(compressed)?

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, is_commit_window_closed};
+use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, SegmentKind, is_commit_window_closed};
 use tokio::time::{sleep, timeout};
 
 use super::Passes;
@@ -94,7 +94,11 @@ impl Store {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
         }
         let has_format_1_log = self.ledger.has_format_1_log()?;
+        let result_segments = segments.iter().filter(|(_, segment)| segment.kind != SegmentKind::Audit);
+        let result_copies = result_segments.filter_map(|(id, _)| self.local.find_copy(*id));
+        let result_byte_count = result_copies.map(|copy| copy.get_file_size()).sum();
         self.ledger.update_holder_status(|status| {
+            status.result_byte_count = result_byte_count;
             status.has_format_1_log = has_format_1_log;
             status.has_reported_copies = true;
             status.checked_erased_sites =

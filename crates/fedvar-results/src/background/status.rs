@@ -9,7 +9,7 @@ use super::PASS_INTERVAL;
 use crate::segment::reader::is_lost;
 use crate::store::{ResultStore, Store};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreStatus {
     pub query_count: u64,
     /// The size of one copy of everything that counts against the quota.
@@ -24,6 +24,8 @@ pub struct StoreStatus {
     pub lost_count: u64,
     /// Segments of which some copy still holds frames that are to be removed.
     pub pending_rewrite_count: u64,
+    /// The erased sites of which some coordinator may still have results on its disk.
+    pub erasing_sites: BitSet,
     pub is_importing: bool,
 }
 
@@ -50,6 +52,15 @@ fn may_have_unlisted_erased_frames(segment: &Segment, erased_sites: &BitSet, top
         && !topology.voters.iter().all(|address| segment.copies.contains_key(address) || has_checked(address))
 }
 
+/// Returns whether a member has a copy of `segment` from before `revision`.
+fn has_copy_before(revision: u32, segment: &Segment, topology: &Topology) -> bool {
+    segment.copies.iter().filter(|(address, _)| topology.members.contains(*address)).any(|(_, state)| match state {
+        CopyState::Intact { revision: copy_revision } => *copy_revision < revision,
+        CopyState::Damaged => revision > 0,
+        CopyState::Missing => false,
+    })
+}
+
 /// Needs neither a quorum nor the disk, so that the gauges show the loss of either.
 pub async fn run_metrics(store: Arc<Store>) {
     loop {
@@ -62,7 +73,7 @@ impl Store {
     fn get_status(&self) -> StoreStatus {
         let (topology, segments) = (self.ledger.get_topology(), self.list_segments());
         let mut status = StoreStatus {
-            quota_byte_count: self.ledger.get_settings().query_quota_mib.saturating_mul(1 << 20),
+            quota_byte_count: self.ledger.compute_quota_byte_count(),
             segment_count: segments.len() as u64,
             is_importing: self.ledger.has_format_1_queries(),
             ..Default::default()
@@ -70,22 +81,25 @@ impl Store {
         status.query_count = self.ledger.read_manifest().count_queries();
         status.byte_count = self.ledger.read_manifest().byte_count;
         let erased_sites = self.ledger.read_manifest().header.erased_sites.clone();
+        let mut unerased_sites = BitSet::default();
         for (id, segment) in &segments {
-            let is_outdated = |(address, state): (&String, &CopyState)| {
-                let revision = if let CopyState::Intact { revision } = state { *revision } else { 0 };
-                topology.members.contains(address) && *state != CopyState::Missing && revision < segment.revision
-            };
             status.audit_byte_count += if segment.kind == SegmentKind::Audit { segment.byte_count } else { 0 };
             let (is_under_replicated, has_lost_frames) = assess_segment(*id, segment, &topology);
             status.under_replicated_count += u64::from(is_under_replicated);
             status.lost_count += u64::from(has_lost_frames);
-            status.pending_rewrite_count += u64::from(
-                segment.copies.iter().any(is_outdated)
-                    || may_have_unlisted_erased_frames(segment, &erased_sites, &topology),
-            );
+            let has_unlisted_copy = may_have_unlisted_erased_frames(segment, &erased_sites, &topology);
+            status.pending_rewrite_count +=
+                u64::from(has_unlisted_copy || has_copy_before(segment.revision, segment, &topology));
+            // A later release raises the revision too, but does not reopen the erasure.
+            let erasure_revision = segment.erasure_revision.unwrap_or(segment.revision);
+            if has_unlisted_copy || has_copy_before(erasure_revision, segment, &topology) {
+                unerased_sites.insert_all(&segment.summary.sites);
+            }
         }
         let has_format_1_log = topology.reporting_members.values().any(|status| status.has_format_1_log);
         status.pending_rewrite_count += u64::from(has_format_1_log && erased_sites != BitSet::default());
+        let is_erasing = |site: &u32| has_format_1_log || unerased_sites.contains(*site);
+        status.erasing_sites = erased_sites.iter().filter(is_erasing).collect();
         // A node that has not caught up lacks segments, and the rows of format 1 are in none until their import.
         let is_unknown = !topology.reporting_members.contains_key(self.ledger.get_rpc_address())
             || status.is_importing && !topology.members.is_subset(&topology.restored_members);

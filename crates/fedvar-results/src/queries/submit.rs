@@ -89,7 +89,8 @@ pub(crate) struct NewQuery {
 impl Store {
     /// Refuses a user who holds more of the quota than is free, so that no user can take over half of it.
     pub fn check_quota(&self, owner: OwnerHash) -> LedgerResult<()> {
-        let quota_byte_count = self.ledger.get_settings().query_quota_mib.saturating_mul(1 << 20);
+        self.ledger.check_disks()?;
+        let quota_byte_count = self.ledger.compute_quota_byte_count();
         let manifest = self.ledger.read_manifest();
         let (stored_byte_count, owned_byte_count) =
             (manifest.byte_count, manifest.byte_counts_by_owner.get(&owner).copied().unwrap_or(0));
@@ -97,7 +98,7 @@ impl Store {
         if stored_byte_count + owned_byte_count >= quota_byte_count {
             return Err(LedgerError::QuotaExceeded { stored_byte_count, owned_byte_count, quota_byte_count });
         }
-        self.ledger.check_disks()
+        Ok(())
     }
 
     /// Returns whether the ledger has accepted `query`.

@@ -58,9 +58,11 @@ async fn erasure_is_pending_while_a_stopped_voter_has_an_extra_copy() {
     cluster[0].results.erase_sites([0].into_iter().collect()).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(cluster[0].results.get_status().pending_rewrite_count, 1);
+    assert!(cluster[0].results.get_status().erasing_sites.contains(0));
     cluster.start_node(extra_index).await;
-    wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+    wait_until(async || !cluster[0].results.get_status().erasing_sites.contains(0)).await;
     assert!(!contains_bytes(&cluster, b"xxxxxxxx"));
+    wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,14 +141,22 @@ async fn extra_copy_of_an_open_segment_is_completed_after_a_read_error() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "loss-17")]
-async fn voter_that_is_short_of_space_frees_some_while_another_is_stopped() {
-    let (mut cluster, _) = start_cluster_with_extra_copies().await;
+async fn quota_is_what_each_disk_of_a_majority_can_hold() {
+    let mut cluster = start_cluster(LedgerConfig::default()).await;
+    for (disk, free_mib) in cluster.disks.values().zip([4, 6, 1 << 20]) {
+        disk.set_available_byte_count((cluster.config.min_free_disk_mib + free_mib) << 20);
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster[0].results.get_status().quota_byte_count, 6 << 20);
     cluster.stop_node(2).await;
     sleep(Duration::from_secs(5)).await;
-    let measure_size = || cluster.segments[&0].list_files().unwrap().into_values().sum::<u64>();
-    let initial_size = measure_size();
-    cluster.disks[&0].set_available_byte_count(100 << 20);
-    sleep(Duration::from_secs(60)).await;
-    assert!(measure_size() < initial_size, "loss-17: node 0 keeps a copy of every segment");
+    assert_eq!(cluster[0].results.get_status().quota_byte_count, 4 << 20);
+
+    let outcome = Some(create_outcome(&"x".repeat(3 << 20)));
+    cluster[0].results.submit_query(create_submission(&cluster[0], None), outcome).await.unwrap();
+    (0..2).for_each(|index| cluster.disks[&index].set_available_byte_count((cluster.config.min_free_disk_mib + 1) << 20));
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(cluster[1].results.get_status().quota_byte_count >> 20, 4);
+    let [alice, bob] = ["alice", "bob"].map(|owner| cluster[1].results.check_admission(owner));
+    assert!(matches!(alice, Err(fedvar_ledger::LedgerError::QuotaExceeded { .. })) && bob.is_ok(), "{alice:?}, {bob:?}");
 }

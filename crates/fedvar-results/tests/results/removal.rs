@@ -445,7 +445,6 @@ async fn rows_that_are_dropped_without_a_quorum_are_freed_after_the_recovery() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-17")]
 async fn rows_that_are_uploaded_during_an_election_are_freed_after_a_crash() {
     let mut cluster = Cluster::new(5, LedgerConfig::default());
     cluster.start_all().await;
@@ -466,7 +465,7 @@ async fn rows_that_are_uploaded_during_an_election_are_freed_after_a_crash() {
         assert_eq!(
             cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>(),
             0,
-            "outage-17: round {round}"
+            "round {round}"
         );
     }
 }

@@ -20,7 +20,7 @@ use crate::raft::is_quorum;
 /// The rows that one update of the clock removes, which bounds its apply time.
 const MAX_REMOVAL_COUNT: u64 = 2_000;
 
-fn decode_batch(encoded: &[u8]) -> io::Result<Batch> {
+pub(super) fn decode_batch(encoded: &[u8]) -> io::Result<Batch> {
     codec::decode(encoded).map_err(create_corruption_error)
 }
 
@@ -57,6 +57,9 @@ impl Manifest {
                 && !is_commit_window_closed(batch.time_ms, &context.clock)
         };
         let Some(segment) = segment.filter(is_writable) else { return Ok(Verdict::Rejected) };
+        if segment.batch_ends.is_some() && segment.has_row_batch(batch.length) {
+            return Ok(Verdict::Accepted);
+        }
         let previous_length = segment.length;
         self.segments.insert(id, segment);
 
@@ -92,6 +95,7 @@ impl Manifest {
     /// Returns `None` if a holder has restarted, because it has checked its files without this segment.
     fn create_segment(&self, origin: &SegmentOrigin) -> Option<Arc<Segment>> {
         let mut segment = Segment { kind: origin.kind, writer: Some(origin.writer.clone()), ..Default::default() };
+        segment.batch_ends = (origin.kind == SegmentKind::Rows).then(Default::default);
         for (address, incarnation) in &origin.holders {
             self.header.holders.get(address).filter(|current| *current == incarnation)?;
             segment.copies.insert(address.clone(), CopyState::Intact { revision: 0 });
@@ -101,23 +105,31 @@ impl Manifest {
 
     fn extend_segment(&mut self, batch: &Batch) {
         let segment = Arc::make_mut(self.segments.get_mut(&batch.segment).expect("the caller has found the segment"));
+        let previous_referenced_size = segment.count_referenced_bytes();
         let added_byte_count = batch.length.saturating_sub(segment.length);
         segment.length += added_byte_count;
         segment.byte_count += u64::from(added_byte_count);
+        segment.batch_ends.iter_mut().for_each(|ends| _ = ends.insert(batch.length));
         let finish_times_ms = batch.entries.iter().map(|proposed| proposed.entry.finished_at_ms);
         segment.last_time_ms = finish_times_ms.fold(segment.last_time_ms.max(batch.time_ms), u64::max);
         segment.query_count += batch.entries.len() as u64;
         segment.summary.add_summary(&batch.summary);
         let entry_byte_counts = batch.entries.iter().map(|entry| (entry.entry.owner, entry.byte_count));
+        let mut owned_byte_count = 0;
         for (owner, byte_count) in entry_byte_counts.chain(batch.row_byte_counts.iter().copied()) {
             segment.add_owner_bytes(owner, byte_count.into());
+            owned_byte_count += u64::from(byte_count);
             if segment.kind != SegmentKind::Audit {
                 *self.byte_counts_by_owner.entry(owner).or_default() += u64::from(byte_count);
             }
         }
-        // As in the periodic recount, frames without an owner count too.
+        // The bytes of a batch that was overtaken count as unreferenced until its own commit.
+        if matches!(segment.kind, SegmentKind::Queries | SegmentKind::Rows) {
+            let unreferenced_byte_count = segment.unreferenced_byte_count + u64::from(added_byte_count);
+            segment.unreferenced_byte_count = unreferenced_byte_count.saturating_sub(owned_byte_count);
+        }
         if segment.kind != SegmentKind::Audit {
-            self.byte_count += u64::from(added_byte_count);
+            self.byte_count += segment.count_referenced_bytes() - previous_referenced_size;
         }
     }
 

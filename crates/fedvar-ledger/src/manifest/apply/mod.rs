@@ -241,7 +241,7 @@ impl Manifest {
             }
             // A segment that outlives its queries does so as a part of the audit log.
             if segment.last_time_ms >= clock.query_horizon_ms {
-                self.byte_count += segment.byte_count;
+                self.byte_count += segment.count_referenced_bytes();
                 for (owner, byte_count) in &segment.byte_counts_by_owner {
                     *self.byte_counts_by_owner.entry(*owner).or_default() += byte_count;
                 }
@@ -282,6 +282,7 @@ impl Manifest {
     fn change_segment(&mut self, context: &mut Context, id: SegmentId, change: impl FnOnce(&mut Segment)) {
         if let Some(segment) = self.segments.get_mut(&id).map(Arc::make_mut) {
             change(segment);
+            segment.batch_ends.take_if(|_| segment.writer.is_none());
             segment.batch_count = self.batch_count;
             context.transaction.put(Table::Segments, &id.to_be_bytes(), &(id, &*segment));
         }

@@ -6,9 +6,10 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 
+use super::batches::decode_batch;
 use super::{Context, encode_tombstone_key};
 use crate::disk::{Table, decode_value};
-use crate::manifest::{Location, Manifest, RunningQuery, SegmentId, UploadedRows, Verdict};
+use crate::manifest::{Batch, Location, Manifest, RunningQuery, SegmentId, UploadedRows, Verdict};
 use crate::{ExecutorId, QueryId};
 
 fn encode_upload_key(id: QueryId, segment: SegmentId, offset: u32) -> Bytes {
@@ -33,10 +34,8 @@ impl Manifest {
         uploads: &[(QueryId, UploadedRows)],
     ) -> io::Result<Verdict> {
         // A repeated batch can follow the ending of its query, whose outcome then refers to the rows.
-        let is_new = |location: &Location| {
-            self.segments.get(&location.segment).is_none_or(|segment| segment.length <= location.offset)
-        };
-        let is_new_batch = uploads.iter().flat_map(|(_, rows)| &rows.locations).all(is_new);
+        let Batch { segment, length, .. } = decode_batch(batch)?;
+        let is_new_batch = self.segments.get(&segment).is_none_or(|segment| !segment.has_row_batch(length));
         let verdict = self.commit_batch(context, batch)?;
         for (id, rows) in uploads.iter().filter(|_| verdict == Verdict::Accepted) {
             if self.add_query_rows(context, *id, rows) == Verdict::Rejected

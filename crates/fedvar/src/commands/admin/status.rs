@@ -60,6 +60,7 @@ fn format_storage(storage: StorageStatus) -> String {
     ] {
         text.extend((count > 0).then(|| format!("{count} of {} segments {condition}\n", storage.segment_count)));
     }
+    text.extend(storage.erasing_sites.iter().map(|site| format!("The erasure of site {site} has not ended\n")));
     text + if storage.is_importing { "The queries of the previous release are being imported\n" } else { "" }
 }
 
