@@ -52,6 +52,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [protein-changes](protein-changes.md): A protein change is compared by the protein that it gives
 - [query-cost](query-cost.md): 2,000 interactive queries a second
 - [questions](questions.md): Checking and timing the questions
+- [quota-and-order](quota-and-order.md): What the quota counts, and the order of pages
 - [range-sizes](range-sizes.md): Small against merged ranges
 - [read-cost](read-cost.md): The workers' cost of a query
 - [record-decoder](record-decoder.md): Decoding records in pieces, and merging them by sample

@@ -23,6 +23,14 @@ const MAX_CLOCK_SKEW_MS: u64 = 5_000;
 #[derive(Clone)]
 pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
 
+impl WallClock {
+    /// Returns a clock that starts at the system's time and then advances with Tokio's, which a test can pause.
+    pub fn follow_runtime() -> Self {
+        let (start_unix_ms, start_time) = (fedvar_faults::read_unix_time_ms(), Instant::now());
+        Self(Arc::new(move || extrapolate_time(start_unix_ms, start_time)))
+    }
+}
+
 impl Default for WallClock {
     fn default() -> Self {
         Self(Arc::new(fedvar_faults::read_unix_time_ms))

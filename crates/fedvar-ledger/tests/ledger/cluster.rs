@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_ledger::disk::{Disk, FjallDisk, MemoryDisk};
-use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_ledger::{Ledger, LedgerConfig, WallClock};
 use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_protocol::tuning::ResultTuning;
 use fedvar_results::directory::{Directory, MemoryDirectory, RealDirectory};
@@ -109,7 +109,8 @@ impl Cluster {
     pub fn new(node_count: usize, config: LedgerConfig) -> Self {
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         let _ = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_test_writer().try_init();
-        let config = LedgerConfig { peers: (0..node_count).map(get_address).collect(), ..config };
+        let (peers, wall_clock) = ((0..node_count).map(get_address).collect(), WallClock::follow_runtime());
+        let config = LedgerConfig { peers, wall_clock, ..config };
         // An extra copy would hide a mistake in the handling of the majority's copies.
         let tuning = ResultTuning { makes_extra_copies: false, ..Default::default() };
         let (segments, disks, ledgers, network) = Default::default();

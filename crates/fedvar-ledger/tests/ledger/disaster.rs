@@ -63,8 +63,9 @@ async fn gap_of_a_restore_includes_the_queries_that_ran_during_the_backup() {
 #[tokio::test(start_paused = true)]
 async fn gap_of_a_forced_cluster_starts_before_the_last_logged_time() {
     const TIME_UNIX_MS: u64 = 1_700_000_000_000;
-    let config = LedgerConfig { wall_clock: WallClock(Arc::new(|| TIME_UNIX_MS)), ..LedgerConfig::default() };
-    let mut cluster = Cluster::start(1, config).await;
+    let mut cluster = Cluster::new(1, LedgerConfig::default());
+    cluster.config.wall_clock = WallClock(Arc::new(|| TIME_UNIX_MS));
+    cluster.start_all().await;
     commit_query(&cluster[0]).await;
     // Until the leader has logged a time, every gap starts at 0.
     tokio::time::sleep(Duration::from_secs(5)).await;

@@ -95,7 +95,9 @@ impl QueryEngine {
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
         // The ID holds this replica's ledger time, by which the owner's queries are listed.
-        if let Some(confirmation) = confirmation.filter(|token| !token.is_cancelled() && !self.0.ledger.has_current_clock()) {
+        if let Some(confirmation) =
+            confirmation.filter(|token| !token.is_cancelled() && !self.0.ledger.has_current_clock())
+        {
             confirmation.cancelled().await;
         }
         let mut idempotency_key = idempotency_key.map(|key| match catalog.user_removal_times_ms.get(&principal.user) {
@@ -136,7 +138,10 @@ impl QueryEngine {
         let earlier_position = provisional.and_then(|provisional| provisional.audit_position.get().copied());
         let position = earlier_position
             .filter(|position| self.is_after_removal(&stored_request.principal, position.id))
-            .unwrap_or_else(|| AuditPosition { time_unix_ms: submitted_at_unix_ms, id: self.0.ledger.create_query_id() });
+            .unwrap_or_else(|| AuditPosition {
+                time_unix_ms: submitted_at_unix_ms,
+                id: self.0.ledger.create_query_id(),
+            });
         let AuditPosition { time_unix_ms: submitted_at_unix_ms, id } = position;
         if self.0.ledger.get_local_catalog().user_removal_times_ms.get(&user)
             != catalog.user_removal_times_ms.get(&user)

@@ -139,6 +139,8 @@ async fn query_whose_client_disconnects_has_a_record() {
 #[tokio::test(start_paused = true)]
 async fn query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs() {
     let cluster = Cluster::start(vec![create_dataset("s1"), create_dataset("s2")]).await;
+    // The first update of the ledger clock lets a query start before its confirmation.
+    sleep(Duration::from_secs(2)).await;
     let (provisional, mut request) = (ProvisionalSubmission::default(), build_request());
     let first_run =
         cluster.engine.submit_provisional_query(cluster.build_submission(request.clone()).await, &provisional);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, Row};
 use fedvar_ledger::disk::MemoryDisk;
-use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_ledger::{Ledger, LedgerConfig, WallClock};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::grants::{Grant, Pool, PoolKey, WorkerEntry};
@@ -184,6 +184,7 @@ impl Cluster {
     }
 
     pub async fn start_with_config(datasets: Vec<ModelDataset>, tuning: QueryTuning, config: LedgerConfig) -> Self {
+        let config = LedgerConfig { wall_clock: WallClock::follow_runtime(), ..config };
         let workers = Arc::new(Mutex::new(Workers {
             datasets: BTreeMap::new(),
             react: Box::new(|_, _, _| ANSWER),

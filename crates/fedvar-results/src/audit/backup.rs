@@ -76,7 +76,10 @@ impl Store {
 
 impl ResultStore {
     /// Returns the part with the newest records before `cursor`, and the cursor of the next part.
-    pub async fn read_audit_backup(&self, cursor: Option<AuditPosition>) -> LedgerResult<(Vec<u8>, Option<AuditPosition>)> {
+    pub async fn read_audit_backup(
+        &self,
+        cursor: Option<AuditPosition>,
+    ) -> LedgerResult<(Vec<u8>, Option<AuditPosition>)> {
         let AuditPage { records, gaps, next_cursor } =
             self.read_audit_page(&Default::default(), cursor, PART_RECORD_COUNT).await?;
         let part = Part { site_numbers: self.store.ledger.list_site_numbers(), records, gaps };

@@ -61,7 +61,9 @@ impl Store {
         let mut searched_ids = Vec::new();
         for (id, segment) in segments {
             let summary = &segment.summary;
-            let Some(last) = find_last_position(summary).filter(|_| selection.may_match_segment(summary)) else { continue };
+            let Some(last) = find_last_position(summary).filter(|_| selection.may_match_segment(summary)) else {
+                continue;
+            };
             let next = last.get_successor();
             if searched_size >= max_searched_size && selection.end.is_none_or(|end| next < end) {
                 selection.raise_start(next);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{BitSet, SegmentId, Summary, Tombstone};
 use fedvar_ledger::LedgerResult;
+use fedvar_ledger::manifest::{BitSet, SegmentId, Summary, Tombstone};
 use fedvar_protocol::Name;
 use fedvar_rpc::Method;
 use serde::{Deserialize, Serialize};

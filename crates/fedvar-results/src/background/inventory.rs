@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, SegmentKind, is_commit_window_closed};
+use fedvar_ledger::manifest::{
+    CopyReport, CopyState, ManifestCommand, Segment, SegmentId, SegmentKind, is_commit_window_closed,
+};
 use tokio::time::{sleep, timeout};
 
 use super::Passes;

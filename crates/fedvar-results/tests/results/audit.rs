@@ -47,7 +47,7 @@ async fn pages_hold_each_matching_query_once_wherever_its_record_is() {
         sleep(Duration::from_millis(20)).await;
     }
     assert!(cluster[0].results.get_status().audit_byte_count > 0);
-    queries.sort_by_key(|(_, record)| std::cmp::Reverse(record.id));
+    queries.sort_by_key(|(_, record)| std::cmp::Reverse((record.submitted_at_unix_ms, record.id)));
     let (since, until) = (queries[120].1.submitted_at_unix_ms, queries[30].1.submitted_at_unix_ms);
     let assert_pages = async |filter: AuditFilter, is_expected: &dyn Fn(u32, &QueryRecord) -> bool| {
         let expected: Vec<_> =

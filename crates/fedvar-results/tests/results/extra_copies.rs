@@ -154,9 +154,13 @@ async fn quota_is_what_each_disk_of_a_majority_can_hold() {
 
     let outcome = Some(create_outcome(&"x".repeat(3 << 20)));
     cluster[0].results.submit_query(create_submission(&cluster[0], None), outcome).await.unwrap();
-    (0..2).for_each(|index| cluster.disks[&index].set_available_byte_count((cluster.config.min_free_disk_mib + 1) << 20));
+    (0..2)
+        .for_each(|index| cluster.disks[&index].set_available_byte_count((cluster.config.min_free_disk_mib + 1) << 20));
     sleep(Duration::from_secs(5)).await;
     assert_eq!(cluster[1].results.get_status().quota_byte_count >> 20, 4);
     let [alice, bob] = ["alice", "bob"].map(|owner| cluster[1].results.check_admission(owner));
-    assert!(matches!(alice, Err(fedvar_ledger::LedgerError::QuotaExceeded { .. })) && bob.is_ok(), "{alice:?}, {bob:?}");
+    assert!(
+        matches!(alice, Err(fedvar_ledger::LedgerError::QuotaExceeded { .. })) && bob.is_ok(),
+        "{alice:?}, {bob:?}"
+    );
 }

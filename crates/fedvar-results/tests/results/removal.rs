@@ -462,11 +462,7 @@ async fn rows_that_are_uploaded_during_an_election_are_freed_after_a_crash() {
         cluster.stop_all().await;
         cluster.start_all().await;
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(
-            cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>(),
-            0,
-            "round {round}"
-        );
+        assert_eq!(cluster[0].read_manifest().byte_counts_by_owner.values().sum::<u64>(), 0, "round {round}");
     }
 }
 

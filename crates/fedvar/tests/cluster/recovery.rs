@@ -326,11 +326,12 @@ async fn refused_membership_change_or_restore_names_a_safe_remedy() {
     };
     assert_refusal(&["coordinator", "replace", "127.0.0.1:1", &address], "is not in the cluster").await;
 
-    // A site lacks the route of a restore, as a coordinator of 0.2 does.
+    // A site lacks the route of a restore.
     let path = fixture.test.directory.path().join("backup").display().to_string();
     fixture.run_admin_command(&["backup", &path]).await;
     let site = fixture.test.add_site("empty", Default::default()).await;
-    assert_refusal(&["restore", &path, "--url", &site.server.get_url()], "version 0.3").await;
+    let url = site.server.get_url();
+    assert_refusal(&["restore", &path, "--url", &url], &format!("{url} answered 405")).await;
 
     fixture.test.cluster.kill_node(2).await;
     assert_refusal(&["coordinator", "add", &address], "coordinator replace").await;

@@ -72,7 +72,7 @@ async fn user_lists_and_releases_only_their_own_queries() {
         (json!([second, first]), json!([0, ROW_COUNT]))
     );
     assert_eq!((&queries[0]["state"], &queries[0]["query"]["kind"]), (&json!("complete"), &json!("count")));
-    assert_eq!(send(&bob, Method::GET, "queries?limit=5").await, Ok(json!({"queries": []})));
+    assert_eq!(send(&bob, Method::GET, "queries?limit=5").await, Ok(json!({"queries": [], "has_more": false})));
     assert!(matches!(send(&bob, Method::GET, "queries?limit=0").await, Err(400 | 422)));
 
     let get_byte_count =
