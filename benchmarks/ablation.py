@@ -95,7 +95,7 @@ def find_worst_latency_ms(report: Report, groups: list[str], field: str) -> floa
 
 def format_figures(report: Report) -> Iterator[str]:
     for name, groups, field in [
-        ("p99", ["variant", "region", "site_read"], "p99_ms"),
+        ("p99", ["variant", "region"], "p99_ms"),
         ("p50", ["interactive"], "p50_ms"),
         ("scan", ["scan"], "max_ms"),
     ]:

@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
 
 use crate::federation::FederationSite;
 use crate::layout::{Layout, get_core_count};
@@ -17,6 +19,13 @@ impl Node {
     fn add_option(&mut self, name: &str, value: impl Display) {
         self.command.extend([format!("--{name}"), value.to_string()]);
     }
+}
+
+/// Returns the last `core_count` of the cores that this process can use, separated by commas.
+fn list_last_cores(core_count: usize) -> Result<String> {
+    let allowed_cores = sched_getaffinity(Pid::this())?;
+    let cores = (0..CpuSet::count()).rev().filter(|&core| allowed_cores.is_set(core) == Ok(true));
+    Ok(cores.take(core_count).map(|core| core.to_string()).collect::<Vec<_>>().join(","))
 }
 
 /// `executable` and `directory` are absolute.
@@ -44,8 +53,12 @@ impl NodePlanner<'_> {
         }
         let coordinators = nodes.iter().filter(|node| node.role == Role::Coordinator);
         let peers = coordinators.filter_map(|node| node.rpc_address.clone()).collect::<Vec<_>>().join(",");
-        let (core_count, hot_cache_mib) = (get_core_count(), self.layout.cache_mib / 24.0);
+        let core_count = self.options.service_cores.map_or_else(get_core_count, usize::from);
+        let hot_cache_mib = self.layout.cache_mib / 24.0;
         for node in &mut nodes {
+            if self.options.service_cores.is_some() {
+                node.command.splice(..0, ["taskset".into(), "--cpu-list".into(), list_last_cores(core_count)?]);
+            }
             let http_address = self.layout.reserve_address(format!("{}.http", node.id))?;
             let rpc_address = node.rpc_address.clone().unwrap_or_default();
             node.add_option("data-directory", node.data_directory.clone().display());

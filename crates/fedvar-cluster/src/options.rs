@@ -1,5 +1,6 @@
 //! The options of a local cluster.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 /// An omitted count, size or `tls` keeps its value from the previous run on `directory`.
@@ -17,6 +18,9 @@ pub struct ClusterOptions {
     /// The total size of all caches of member-derived data [default: 1024].
     #[arg(long, value_name = "MIB")]
     pub cache_mib: Option<f64>,
+    /// Confines the coordinators and workers to this many of the available cores, with `taskset`.
+    #[arg(long, value_name = "COUNT")]
+    pub service_cores: Option<NonZeroUsize>,
     /// Serves the API and the sites over HTTPS. Nodes always use mutual TLS between themselves.
     #[arg(long)]
     pub tls: bool,

@@ -150,7 +150,8 @@ async fn main() -> Result<()> {
     }
     let _small_site = add_site(client, "small", "small", 1, Behavior::default()).await?;
     let nodes = cluster.get_description().nodes.iter();
-    let monitor = ResourceMonitor::start(nodes.map(|node| (format!("{:?}", node.role), node.pid)));
+    let processes = nodes.map(|node| (format!("{:?}", node.role), node.pid)).collect();
+    let monitor = ResourceMonitor::start(&processes);
 
     let started_at = Instant::now();
     let add_large_site = async |number| add_site(client, &format!("s{number}"), "large", file_count, behavior).await;
@@ -199,7 +200,7 @@ async fn main() -> Result<()> {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     measure_queries("uncached variants after the indexes are prefetched", 1 + QUERY_COUNT).await?;
-    monitor.finish().iter().for_each(|(role, usage)| println!("{role}: {usage:?}"));
+    monitor.finish(&processes).iter().for_each(|(role, usage)| println!("{role}: {usage:?}"));
 
     let node_index = *cluster.get_node_indexes(Role::Coordinator).last().context("no coordinator")?;
     cluster.kill_node(node_index).await;

@@ -29,7 +29,7 @@ enum Format {
     "The directory under which each run creates a temporary cluster, or that of the cluster for --attach"
 )))]
 #[command(mut_arg("cache_mib", |argument| argument.help(
-    "The total size of all caches of member-derived data [default: 1% of the source bytes, at most 16384]"
+    "The total size of all caches of member-derived data [default: 1% of the source bytes, at most 32768 for 40 sites]"
 )))]
 pub struct Arguments {
     /// The directory of a federation from `fedvar synth`.
@@ -49,6 +49,9 @@ pub struct Arguments {
     /// Waits this long after the last registration, whose stalled reads otherwise hold permits during the run.
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     start_delay_s: u32,
+    /// Then measures the CPU time without load for this long, and subtracts it from that of each query.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    idle_s: u32,
     /// Queries that still run this long after the schedule's end count as failed.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     drain_timeout_s: u32,
@@ -82,11 +85,12 @@ async fn run_scenarios(arguments: &Arguments) -> Result<()> {
         executable: &std::env::current_exe()?,
         federation_directory: &arguments.federation,
         federation: &federation,
-        model: &Model::from_federation(&federation)?,
+        model: Model::from_federation(&federation)?.into(),
         cluster_options: &arguments.cluster,
         is_attached: arguments.attach,
         peer_command: &arguments.peer_command,
         start_delay: Duration::from_secs(arguments.start_delay_s.into()),
+        idle_duration: Duration::from_secs(arguments.idle_s.into()),
         drain_timeout: Duration::from_secs(arguments.drain_timeout_s.into()),
         progress: &progress,
     };

@@ -14,26 +14,12 @@ use itertools::Itertools;
 use nix::sys::signal::killpg;
 use nix::unistd::Pid;
 
-use super::driver::Service;
-use super::scenario::USER_COUNT;
-use super::surge::MAX_FLOODING_USER_COUNT;
+use super::connections::Service;
+use super::resources::ProcessList;
+use super::traffic::{MAX_FLOODING_USER_COUNT, USER_COUNT};
 
 const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 100;
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-pub(super) fn build_http_client(ca_file: Option<&Path>) -> Result<reqwest::Client> {
-    let certificates = match ca_file {
-        Some(path) => reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?,
-        None => Vec::new(),
-    };
-    // A request without a user agent gets only the verdict reasons of version 0.2.
-    Ok(reqwest::Client::builder()
-        .user_agent("fedvar-bench")
-        .no_proxy()
-        .http1_only()
-        .tls_certs_only(certificates)
-        .build()?)
-}
 
 /// Creates a token for each user.
 pub async fn connect_service(description: &ClusterDescription) -> Result<Service> {
@@ -45,21 +31,14 @@ pub async fn connect_service(description: &ClusterDescription) -> Result<Service
     let user_tokens = stream::iter(0..USER_COUNT + MAX_FLOODING_USER_COUNT)
         .map(create_token)
         .buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
-    Ok(Service {
-        http_client: build_http_client(description.ca_file.as_deref())?,
-        ca_file: description.ca_file.clone(),
-        urls: description.build_client_config().urls,
-        user_tokens: user_tokens.try_collect().await.context("cannot create the users' tokens")?,
-    })
+    let user_tokens: Vec<_> = user_tokens.try_collect().await.context("cannot create the users' tokens")?;
+    Service::new(&description.build_client_config().urls, description.ca_file.as_deref(), &user_tokens)
 }
 
-/// Returns the counters of each site but `skipped_site_id`, and resets them.
-pub async fn take_site_counters(
-    description: &ClusterDescription,
-    skipped_site_id: Option<&str>,
-) -> Result<BTreeMap<String, Counters>> {
+/// Returns the counters of each site, and resets them.
+pub async fn take_site_counters(description: &ClusterDescription) -> Result<BTreeMap<String, Counters>> {
     let mut counters = BTreeMap::new();
-    for site in description.iter_nodes(Role::Site).filter(|site| Some(site.id.as_str()) != skipped_site_id) {
+    for site in description.iter_nodes(Role::Site) {
         let site_counters = SiteControl::new(site)?.reset_counters().await;
         counters.insert(site.id.clone(), site_counters.with_context(|| format!("cannot read {}", site.id))?);
     }
@@ -109,23 +88,19 @@ impl Peer {
             group_id: child.id().context("the peer has no process ID")? as i32,
             _port_reservation: port_reservation,
         };
-        let service = Service {
-            http_client: build_http_client(description.ca_file.as_deref())?,
-            ca_file: description.ca_file.clone(),
-            urls: vec![format!("http://127.0.0.1:{port}")],
-            user_tokens: vec![String::new(); USER_COUNT + MAX_FLOODING_USER_COUNT],
-        };
-        while service.http_client.get(format!("{}/readyz", service.urls[0])).send().await.is_err() {
+        let url = format!("http://127.0.0.1:{port}");
+        let http_client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
+        while http_client.get(format!("{url}/readyz")).send().await.is_err() {
             if let Some(status) = child.try_wait()? {
                 bail!("the peer ended with {status}");
             }
             tokio::time::sleep(PEER_POLL_INTERVAL).await;
         }
-        Ok((peer, service))
+        Ok((peer, Service::new(&[url], None, &vec![String::new(); USER_COUNT + MAX_FLOODING_USER_COUNT])?))
     }
 
     /// Returns the role and the ID of each process in the group.
-    pub fn list_processes(&self) -> Result<Vec<(String, u32)>> {
+    pub fn list_processes(&self) -> Result<ProcessList> {
         let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
         let describe_process =
             |pid: i32| (if pid == self.group_id { "server" } else { "reader" }.to_owned(), pid as u32);

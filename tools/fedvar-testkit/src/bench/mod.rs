@@ -1,18 +1,20 @@
 //! Drives load against a cluster and checks every answer.
 
 pub mod check;
+mod connections;
 mod deployment;
 mod driver;
 pub mod fault;
-pub mod latency;
+mod injection;
+mod outcome;
 pub mod question;
 mod read_metrics;
 pub mod report;
 pub mod resources;
 pub mod run;
 pub mod scenario;
-pub mod senders;
-mod surge;
+pub mod statistics;
+pub mod traffic;
 mod update;
 mod verify;
 pub mod workload;

@@ -1,6 +1,4 @@
-//! Grouped counts and rare-variant burdens: their schedule, requests and checks. They need sample sheets.
-
-use std::time::Duration;
+//! Grouped counts and rare-variant burdens: their targets, requests and checks. They need sample sheets.
 
 use anyhow::{Context, Result};
 use fedvar_api::filter::RowFilter;
@@ -10,16 +8,12 @@ use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 
 use super::check::{check_equal, check_field, check_variant};
-use super::scenario::{Scenario, ScheduledQuery, USER_COUNT};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::Model;
 use crate::model::genome::Gene;
-use crate::model::random::Random;
 use crate::oracle::{Counts, GROUP_COLUMNS, Oracle};
 
 const MAX_CARRIER_FREQUENCY: f64 = 0.01;
-/// One question is added for this many interactive queries.
-const QUERIES_PER_QUESTION: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
@@ -29,22 +23,14 @@ pub enum Question {
     Burden(GeneFeature),
 }
 
-/// Returns the unsorted questions of `scenario`, of which a fifth are burdens.
-pub fn schedule_questions(scenario: &Scenario, workload: &mut Workload, random: &mut Random) -> Vec<ScheduledQuery> {
-    let schedule_question = |index: u32| {
-        let is_hot = random.draw_bool(f64::from(scenario.hot_percent) / 100.0);
-        let (question, target) = match index % 10 {
-            0 => (Question::Burden(GeneFeature::Cds), workload.draw_gene(is_hot)),
-            1 => (Question::Burden(GeneFeature::Gene), workload.draw_gene(is_hot)),
-            _ => (Question::GroupedCount, workload.draw_exonic_variant(is_hot)),
-        };
-        ScheduledQuery {
-            send_time: Duration::from_secs(scenario.duration_s.into()).mul_f64(random.draw_fraction()),
-            user_index: random.draw_below(USER_COUNT as u64) as usize,
-            query: Query { kind: QueryKind::Count, target, origin: Origin::Question(question) },
-        }
+/// A fifth of the questions are burdens.
+pub fn draw_question(workload: &mut Workload, question_index: usize, is_hot: bool) -> Query {
+    let (question, target) = match question_index % 10 {
+        0 => (Question::Burden(GeneFeature::Cds), workload.draw_gene(is_hot)),
+        1 => (Question::Burden(GeneFeature::Gene), workload.draw_gene(is_hot)),
+        _ => (Question::GroupedCount, workload.draw_exonic_variant(is_hot)),
     };
-    (0..scenario.rate * scenario.duration_s / QUERIES_PER_QUESTION).map(schedule_question).collect()
+    Query { kind: QueryKind::Count, target, origin: Origin::Question(question) }
 }
 
 fn find_gene<'a>(model: &'a Model, target: &Target) -> &'a Gene {

@@ -8,15 +8,16 @@ use fedvar_site::Counters;
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::latency::{ClassGroup, ClassLatency, SecondLatency};
+use super::fault::{FAULTY_SITE_INDEX, Phase};
 use super::read_metrics::ReadMetrics;
 use super::resources::RoleUsage;
-use super::scenario::{FAULTY_SITE_INDEX, Scenario};
-use super::verify::{Status, Verification};
+use super::scenario::Scenario;
+use super::statistics::{ClassGroup, PhaseLatency, SecondLatency, Statistics, find_worst, find_worst_p99_ms};
 use crate::model::cohort::format_site_id;
 
-const MAX_PROBLEM_COUNT: usize = 8;
-const MAX_PROBLEM_LENGTH: usize = 600;
+pub const DRIVER_ROLE: &str = "driver";
+/// The other roles are those of the service or of a peer.
+const ENVIRONMENT_ROLES: [&str; 2] = ["site", DRIVER_ROLE];
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -26,63 +27,22 @@ pub struct Report {
     pub core_count: usize,
     pub cache_mib: Option<f64>,
     pub tuning: Vec<String>,
+    /// From the start of the nodes to the last registration.
     pub startup_time_s: f64,
     /// From the first send to the last response.
     pub run_time_s: f64,
-    /// The driver's largest lag behind the schedule. It is part of the latencies.
-    pub max_send_delay_ms: f64,
-    pub answers: AnswerCounts,
+    pub check_time_s: f64,
     /// The changes of leader during the load.
     pub election_count: u64,
-    pub classes: Vec<ClassLatency>,
-    pub timeline: Vec<SecondLatency>,
-    /// By site ID. A killed site has its counters at the time of the fault.
+    #[serde(flatten)]
+    pub statistics: Statistics,
+    /// By site ID.
     pub sites: BTreeMap<String, Counters>,
     /// By site ID.
     pub reads: BTreeMap<String, ReadMetrics>,
     pub roles: BTreeMap<String, RoleUsage>,
-}
-
-#[derive(Debug, Default, Serialize)]
-pub struct AnswerCounts {
-    pub complete_count: usize,
-    pub partial_count: usize,
-    pub busy_count: usize,
-    pub failed_count: usize,
-    pub wrong_count: usize,
-    pub lost_id_count: usize,
-    /// The rows of the queries whose every page was checked.
-    pub paged_row_count: usize,
-    /// A sample of the messages of wrong answers, lost IDs, failures, partial answers and busy responses.
-    pub problems: Vec<String>,
-}
-
-impl AnswerCounts {
-    pub fn new(verification: &Verification) -> Self {
-        let Verification { verdicts, lost_ids, paged_row_count } = verification;
-        let mut counts = Self { lost_id_count: lost_ids.len(), paged_row_count: *paged_row_count, ..Self::default() };
-        let mut messages: Vec<_> = lost_ids.iter().map(|message| (1, format!("lost ID {message}"))).collect();
-        for verdict in verdicts {
-            let (count, message) = match &verdict.status {
-                Status::Complete => (&mut counts.complete_count, None),
-                Status::Busy(body) => (&mut counts.busy_count, Some((3, format!("busy: {body}")))),
-                Status::Wrong(message) => (&mut counts.wrong_count, Some((0, format!("wrong: {message}")))),
-                Status::Failed(message) => (&mut counts.failed_count, Some((2, format!("failed: {message}")))),
-                Status::Partial { incomplete_sites, reason } => (
-                    &mut counts.partial_count,
-                    Some((2, format!("partial without {}: {reason}", incomplete_sites.join(", ")))),
-                ),
-            };
-            *count += 1;
-            messages.extend(message);
-        }
-        counts.problems = (messages.into_iter().sorted().dedup_with_count())
-            .sorted_by_key(|&(count, (severity, _))| (severity, usize::MAX - count))
-            .take(MAX_PROBLEM_COUNT)
-            .map(|(count, (_, message))| format!("{count}x {message:.MAX_PROBLEM_LENGTH$}"))
-            .collect();
-        counts
-    }
+    /// By role, before the first query. Empty unless it was measured.
+    pub idle_core_counts: BTreeMap<String, f64>,
 }
 
 impl Report {
@@ -96,16 +56,40 @@ impl Report {
 
     /// One wrong answer, one read above a cap or one lost ID fails a run.
     pub fn has_passed(&self) -> bool {
-        self.answers.wrong_count == 0 && self.answers.lost_id_count == 0 && self.count_over_cap_reads() == 0
+        let answers = &self.statistics.answers;
+        answers.wrong_count == 0 && answers.lost_id_count == 0 && self.count_over_cap_reads() == 0
     }
 
-    fn find_worst(&self, groups: &[ClassGroup], get_value: impl Fn(&ClassLatency) -> f64) -> Option<f64> {
-        self.classes.iter().filter(|class| groups.contains(&class.group)).map(get_value).reduce(f64::max)
+    fn count_queries(&self) -> usize {
+        let answers = &self.statistics.answers;
+        answers.complete_count + answers.partial_count + answers.busy_count + answers.failed_count + answers.wrong_count
     }
 
-    /// Returns the p99 of the worst class of interactive queries, which is the benchmark's number.
-    pub fn get_worst_p99_ms(&self) -> Option<f64> {
-        self.find_worst(&[ClassGroup::Variant, ClassGroup::Region, ClassGroup::SiteRead], |class| class.p99_ms)
+    fn iter_service_roles(&self) -> impl Iterator<Item = (&String, &RoleUsage)> {
+        self.roles.iter().filter(|(role, _)| !ENVIRONMENT_ROLES.contains(&role.as_str()))
+    }
+
+    /// Returns the CPU time of `role` for each query of the run, without its idle CPU time.
+    fn compute_query_cpu_ms(&self, role: &str) -> f64 {
+        let idle_time_s = self.idle_core_counts.get(role).unwrap_or(&0.0) * self.run_time_s;
+        1000.0 * (self.roles[role].cpu_time_s - idle_time_s) / self.count_queries().max(1) as f64
+    }
+
+    fn compute_service_cpu_ms(&self) -> f64 {
+        self.iter_service_roles().map(|(role, _)| self.compute_query_cpu_ms(role)).sum()
+    }
+
+    /// Returns the service's CPU time for each interactive query that was sent in `phase`, without its idle CPU time.
+    fn compute_phase_cpu_ms(&self, phase: Phase) -> f64 {
+        let (mut cpu_time_s, mut query_count) = (0.0, 0);
+        for (index, second) in self.statistics.timeline.iter().enumerate().filter(|(_, second)| second.phase == phase) {
+            query_count += second.latencies.query_count;
+            for (role, usage) in self.iter_service_roles() {
+                let idle_time_s = self.idle_core_counts.get(role).unwrap_or(&0.0);
+                cpu_time_s += usage.cpu_timeline_s.get(index).map_or(0.0, |&time_s| f64::from(time_s) - idle_time_s);
+            }
+        }
+        1000.0 * cpu_time_s / query_count.max(1) as f64
     }
 
     /// Returns the hedge percentage of the site that faults affect, and the mean interactive read of the others in ms.
@@ -119,29 +103,35 @@ impl Report {
     }
 
     /// Returns the queries that became complete in each second of the surge.
-    fn compute_surge_goodput(&self) -> Option<usize> {
-        let times_s = &self.scenario.surge.as_ref()?.times_s;
-        let seconds = &self.timeline[times_s.start as usize..times_s.end as usize];
-        seconds.iter().map(|second| second.completed_count).sum::<usize>().checked_div(seconds.len())
+    fn compute_surge_goodput(&self) -> Option<u64> {
+        let times_s = self.scenario.surge_times_s.as_ref()?;
+        let seconds = &self.statistics.timeline[times_s.start as usize..times_s.end as usize];
+        seconds.iter().map(|second| second.completed_count).sum::<u64>().checked_div(seconds.len() as u64)
     }
 
     /// Returns the second from which every interactive query was answered, with a p99 under 1 s in each second.
     fn find_normal_time_s(&self) -> usize {
-        let is_disturbed = |second: &SecondLatency| second.unanswered_count > 0 || second.p99_ms >= 1000.0;
-        self.timeline.iter().rposition(is_disturbed).map_or(0, |index| index + 1)
+        let is_disturbed =
+            |SecondLatency { latencies, .. }: &_| latencies.unanswered_count > 0 || latencies.p99_ms >= 1000.0;
+        self.statistics.timeline.iter().rposition(is_disturbed).map_or(0, |index| index + 1)
     }
 
     pub fn format_summary(&self) -> String {
-        let Self { scenario, answers, .. } = self;
-        let find_p99 = |group| self.find_worst(&[group], |class| class.p99_ms);
-        let find_max = |group| self.find_worst(&[group], |class| class.max_ms);
+        let Self { scenario, statistics: Statistics { answers, classes, phases, .. }, .. } = self;
+        let find_p99 = |group| find_worst(classes, &[group], |latencies| latencies.p99_ms);
+        let find_max = |group| find_worst(classes, &[group], |latencies| latencies.max_ms);
+        let find_phase_p99 = |phase| find_worst_p99_ms(&phases.iter().find(|entry| entry.phase == phase)?.classes);
         let latencies = [
-            ("p99", self.get_worst_p99_ms()),
+            ("p99", find_worst_p99_ms(classes)),
+            ("start_p99", find_phase_p99(Phase::Start)),
+            ("steady_p99", find_phase_p99(Phase::Steady)),
+            ("onset_p99", find_phase_p99(Phase::FaultOnset)),
+            ("fault_p99", find_phase_p99(Phase::Fault)),
+            ("recovered_p99", find_phase_p99(Phase::AfterRecovery)),
             ("variant_p99", find_p99(ClassGroup::Variant)),
-            ("all_p50", self.find_worst(&[ClassGroup::Interactive], |class| class.p50_ms)),
+            ("all_p50", find_worst(classes, &[ClassGroup::Interactive], |latencies| latencies.p50_ms)),
             ("all_p99", find_p99(ClassGroup::Interactive)),
             ("exists_p99", find_p99(ClassGroup::Exists)),
-            ("fault_p99", find_p99(ClassGroup::AfterFault)),
             ("scan_max", find_max(ClassGroup::Scan)),
             ("panel_max", find_max(ClassGroup::Panel)),
             ("grouped_p99", find_p99(ClassGroup::GroupedCount)),
@@ -153,7 +143,7 @@ impl Report {
             ("partial", answers.partial_count),
             ("busy", answers.busy_count),
             ("failed", answers.failed_count),
-            ("surge_ok/s", self.compute_surge_goodput().unwrap_or(0)),
+            ("surge_ok/s", self.compute_surge_goodput().unwrap_or(0) as usize),
             ("elections", self.election_count as usize),
             ("WRONG", answers.wrong_count),
             ("LOST", answers.lost_id_count),
@@ -166,14 +156,87 @@ impl Report {
             .map(|(role, usage)| format!("{role:.5}={:.0}s/{}M", usage.cpu_time_s, usage.max_memory_mib));
         let (hedge_percent, read_ms) = self.compute_read_figures();
         format!(
-            "{}@{} {} reads={}k/{:.1}GB/{read_ms:.0}ms hedges={hedge_percent:.0}% {}",
+            "{}@{} {} reads={}k/{:.1}GB/{read_ms:.0}ms hedges={hedge_percent:.0}% cpu={:.3}ms {}",
             scenario.name,
             scenario.rate,
             latencies.chain(counts).format(" "),
             self.sum_sites(|counters| counters.read_count) / 1000,
             self.sum_sites(|counters| counters.byte_count) as f64 / 1e9,
+            self.compute_service_cpu_ms(),
             roles.format(" "),
         )
+    }
+
+    fn build_class_table(&self) -> Table {
+        let rows = self.statistics.classes.iter().map(|class| {
+            let latencies = &class.latencies;
+            let [p50, p99, p999, max] =
+                [latencies.p50_ms, latencies.p99_ms, latencies.p999_ms, latencies.max_ms].map(|ms| format!("{ms:.0}"));
+            let [queries, unanswered] =
+                [latencies.query_count, latencies.unanswered_count].map(|count| count.to_string());
+            [class.name.clone(), queries, unanswered, p50, p99, p999, max]
+        });
+        build_table(["class", "queries", "unanswered", "p50 ms", "p99 ms", "p99.9 ms", "max ms"], rows)
+    }
+
+    fn build_phase_table(&self) -> Table {
+        let format_phase = |PhaseLatency { phase, classes }: &_| {
+            let latencies = &classes.iter().find(|class| class.group == ClassGroup::Interactive)?.latencies;
+            let format_ms = |value: Option<f64>| value.map(|ms| format!("{ms:.0}")).unwrap_or_default();
+            let format_p99 = |group| format_ms(find_worst(classes, &[group], |latencies| latencies.p99_ms));
+            Some([
+                format!("{phase:?}"),
+                latencies.query_count.to_string(),
+                latencies.partial_count.to_string(),
+                latencies.busy_count.to_string(),
+                format_ms(find_worst_p99_ms(classes)),
+                format_p99(ClassGroup::Cached),
+                format_p99(ClassGroup::LacksFaultySite),
+                format_p99(ClassGroup::OtherCoordinators),
+                format!("{:.3}", self.compute_phase_cpu_ms(*phase)),
+            ])
+        };
+        let header = [
+            "phase",
+            "queries",
+            "partial",
+            "busy",
+            "worst p99",
+            "cached p99",
+            "lacks site p99",
+            "other coordinators p99",
+            "service CPU ms",
+        ];
+        build_table(header, self.statistics.phases.iter().filter_map(format_phase))
+    }
+
+    fn build_role_table(&self) -> Table {
+        let rows = self.roles.iter().map(|(role, usage)| {
+            [
+                role.clone(),
+                usage.process_count.to_string(),
+                format!("{:.1}", usage.cpu_time_s),
+                self.idle_core_counts.get(role).map(|core_count| format!("{core_count:.2}")).unwrap_or_default(),
+                format!("{:.3}", self.compute_query_cpu_ms(role)),
+                usage.max_memory_mib.to_string(),
+            ]
+        });
+        build_table(["role", "processes", "CPU s", "idle cores", "CPU ms a query", "max MiB"], rows)
+    }
+
+    fn write_timeline(&self, formatter: &mut Formatter) -> fmt::Result {
+        let seconds = self.statistics.timeline.iter().map(|second| &second.latencies);
+        let p99_values = seconds.clone().map(|latencies| format!("{:.0}", latencies.p99_ms));
+        writeln!(formatter, "p99 ms by second: {}", p99_values.format(" "))?;
+        for (name, counts) in [
+            ("Partial", seconds.clone().map(|latencies| latencies.partial_count).collect_vec()),
+            ("Busy", seconds.map(|latencies| latencies.busy_count).collect_vec()),
+        ] {
+            if counts.iter().any(|&count| count > 0) {
+                writeln!(formatter, "{name} by second: {}", counts.iter().format(" "))?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -186,10 +249,10 @@ fn build_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [St
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
-        let Self { scenario, answers, .. } = self;
+        let Self { scenario, statistics: Statistics { answers, classes, max_send_delay_ms, .. }, .. } = self;
         writeln!(
             formatter,
-            "{}: {} queries/s for {} s, {} scans a wave, seed {}; {:.2} GB at {} sites; {} cores",
+            "{}: {} queries/s for {} s, {} scans a wave, seed {}; {:.2} GB at {} sites; {} cores\n",
             scenario.name,
             scenario.rate,
             scenario.duration_s,
@@ -199,22 +262,10 @@ impl Display for Report {
             self.sites.len(),
             self.core_count,
         )?;
-        let class_rows = self.classes.iter().map(|class| {
-            let [p50, p99, p999, max] =
-                [class.p50_ms, class.p99_ms, class.p999_ms, class.max_ms].map(|ms| format!("{ms:.0}"));
-            [class.name.clone(), class.query_count.to_string(), class.unanswered_count.to_string(), p50, p99, p999, max]
-        });
-        let class_header = ["class", "queries", "unanswered", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
-        writeln!(formatter, "\n{}", build_table(class_header, class_rows))?;
-        let role_rows = self.roles.iter().map(|(role, usage)| {
-            [
-                role.clone(),
-                usage.process_count.to_string(),
-                format!("{:.1}", usage.cpu_time_s),
-                usage.max_memory_mib.to_string(),
-            ]
-        });
-        writeln!(formatter, "\n{}\n", build_table(["role", "processes", "CPU s", "max MiB"], role_rows))?;
+        for table in [self.build_class_table(), self.build_phase_table(), self.build_role_table()] {
+            writeln!(formatter, "{table}\n")?;
+        }
+        self.write_timeline(formatter)?;
         writeln!(
             formatter,
             "Sites: {} reads, {:.2} GB, at most {} concurrent at one site, {} above a cap",
@@ -243,8 +294,8 @@ impl Display for Report {
         answers.problems.iter().try_for_each(|problem| writeln!(formatter, "  {problem}"))?;
         writeln!(
             formatter,
-            "Time: {:.1} s to start, {:.1} s to run; the driver lagged by at most {:.0} ms",
-            self.startup_time_s, self.run_time_s, self.max_send_delay_ms
+            "Time: {:.1} s to start, {:.1} s to run, {:.1} s to check; the driver lagged by at most {max_send_delay_ms:.0} ms",
+            self.startup_time_s, self.run_time_s, self.check_time_s
         )?;
         if let Some(goodput) = self.compute_surge_goodput() {
             writeln!(formatter, "Surge: {goodput} complete answers a second")?;
@@ -255,6 +306,7 @@ impl Display for Report {
             self.election_count,
             self.find_normal_time_s()
         )?;
-        self.get_worst_p99_ms().iter().try_for_each(|p99_ms| writeln!(formatter, "Worst class p99: {p99_ms:.0} ms"))
+        writeln!(formatter, "Service CPU: {:.3} ms a query", self.compute_service_cpu_ms())?;
+        find_worst_p99_ms(classes).iter().try_for_each(|p99_ms| writeln!(formatter, "Worst class p99: {p99_ms:.0} ms"))
     }
 }

@@ -1,6 +1,6 @@
 //! CPU time and peak memory of processes, from `/proc`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use procfs::process::Process;
 use serde::Serialize;
@@ -15,20 +15,17 @@ pub struct RoleUsage {
     pub cpu_timeline_s: Vec<f32>,
 }
 
-#[derive(Clone, Copy, Default)]
 struct Sample {
     cpu_time_s: f64,
     peak_memory_mib: u64,
 }
 
-struct MonitoredProcess {
-    role: String,
-    pid: u32,
-    last_sample: Sample,
-}
+/// The role and the ID of each process.
+pub type ProcessList = Vec<(String, u32)>;
 
 pub struct ResourceMonitor {
-    processes: Vec<MonitoredProcess>,
+    /// By process ID, at the last sample.
+    cpu_times_s: HashMap<u32, f64>,
     roles: BTreeMap<String, RoleUsage>,
 }
 
@@ -43,32 +40,30 @@ fn read_sample(pid: u32) -> Option<Sample> {
 }
 
 impl ResourceMonitor {
-    /// Starts to count the CPU time of `processes`, given as role and process ID.
-    pub fn start(processes: impl Iterator<Item = (String, u32)>) -> Self {
-        let mut monitor = Self { processes: Vec::new(), roles: BTreeMap::new() };
+    pub fn start(processes: &ProcessList) -> Self {
+        let mut monitor = Self { cpu_times_s: HashMap::new(), roles: BTreeMap::new() };
         for (role, pid) in processes {
             monitor.roles.entry(role.clone()).or_default().process_count += 1;
-            monitor.processes.push(MonitoredProcess { role, pid, last_sample: read_sample(pid).unwrap_or_default() });
+            monitor.cpu_times_s.extend(read_sample(*pid).map(|sample| (*pid, sample.cpu_time_s)));
         }
         monitor
     }
 
-    /// Samples each process. One that has ended keeps its previous sample.
-    pub fn update_samples(&mut self) {
+    /// A process that is new in `processes` counts from its start.
+    pub fn update_samples(&mut self, processes: &ProcessList) {
         for (role, usage) in &mut self.roles {
             let earlier_time_s = usage.cpu_time_s;
-            for process in self.processes.iter_mut().filter(|process| process.role == *role) {
-                let sample = read_sample(process.pid).unwrap_or(process.last_sample);
-                usage.cpu_time_s += sample.cpu_time_s - process.last_sample.cpu_time_s;
+            for (_, pid) in processes.iter().filter(|process| process.0 == *role) {
+                let Some(sample) = read_sample(*pid) else { continue };
+                usage.cpu_time_s += sample.cpu_time_s - self.cpu_times_s.insert(*pid, sample.cpu_time_s).unwrap_or(0.0);
                 usage.max_memory_mib = usage.max_memory_mib.max(sample.peak_memory_mib);
-                process.last_sample = sample;
             }
             usage.cpu_timeline_s.push((usage.cpu_time_s - earlier_time_s) as f32);
         }
     }
 
-    pub fn finish(mut self) -> BTreeMap<String, RoleUsage> {
-        self.update_samples();
+    pub fn finish(mut self, processes: &ProcessList) -> BTreeMap<String, RoleUsage> {
+        self.update_samples(processes);
         self.roles
     }
 }

@@ -9,32 +9,36 @@ use anyhow::{Context, Result, ensure};
 use fedvar_cluster::federation::Federation;
 use fedvar_cluster::{Cluster, ClusterDescription, ClusterOptions, Role};
 use fedvar_site::Counters;
+use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, interval_at, sleep};
 
+use super::connections::Service;
 use super::deployment::{Peer, connect_service, count_leader_changes, take_site_counters};
-use super::driver::{DriverOptions, Service, drive_load};
-use super::fault::FaultTarget;
-use super::latency::summarize_latencies;
+use super::driver::Driver;
+use super::injection::Injector;
 use super::read_metrics::fetch_read_metrics;
-use super::report::{AnswerCounts, Report};
-use super::resources::ResourceMonitor;
+use super::report::{DRIVER_ROLE, Report};
+use super::resources::{ProcessList, ResourceMonitor};
 use super::scenario::{Scenario, ScenarioName};
+use super::statistics::StatisticsBuilder;
+use super::traffic::Stream;
 use super::update::update_labs;
-use super::verify::verify_outcomes;
-use super::workload::Workload;
+use super::verify::Verifier;
 use crate::model::{Model, Profile};
 
 const MIB: f64 = (1 << 20) as f64;
-/// 16 GiB for each 40 sites.
-const MAX_SITE_CACHE_MIB: f64 = 16.0 * 1024.0 / 40.0;
+/// 32 GiB for each 40 sites.
+const MAX_SITE_CACHE_MIB: f64 = 32.0 * 1024.0 / 40.0;
+/// The senders select the hot genes in this time.
+const SENDER_START_DELAY: Duration = Duration::from_millis(50);
 const RESOURCE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Benchmark<'a> {
     pub executable: &'a Path,
     pub federation_directory: &'a Path,
     pub federation: &'a Federation,
-    pub model: &'a Model,
+    pub model: Arc<Model>,
     /// Each run creates its cluster in a new subdirectory of `directory`, unless `is_attached`.
     pub cluster_options: &'a ClusterOptions,
     /// Uses the cluster that is running in `cluster_options.directory`.
@@ -43,6 +47,8 @@ pub struct Benchmark<'a> {
     pub peer_command: &'a [String],
     /// The time between the last registration and the first query.
     pub start_delay: Duration,
+    /// After `start_delay`, the CPU time without load is measured for this long.
+    pub idle_duration: Duration,
     /// How long after the schedule's end the running queries are abandoned.
     pub drain_timeout: Duration,
     pub progress: &'a ProgressBar,
@@ -52,6 +58,7 @@ struct Deployment<'a> {
     description: &'a ClusterDescription,
     /// `None` for an attached cluster.
     cluster: Option<&'a Cluster>,
+    injector: Option<Injector<'a>>,
     service: Arc<Service>,
     peer: Option<Peer>,
 }
@@ -62,13 +69,12 @@ impl Benchmark<'_> {
         let mut federation = self.federation.clone();
         scenario.configure_sites(&mut federation, seed);
         if self.is_attached {
-            let is_supported = scenario.fault.is_none() && federation == *self.federation;
+            let is_supported = scenario.faults.is_empty() && federation == *self.federation;
             ensure!(is_supported, "scenario {} changes nodes, so it cannot use --attach", scenario.name);
             let description = &ClusterDescription::read_file(&self.cluster_options.directory)?;
             let service = connect_service(description).await?.into();
-            return self
-                .measure_load(&Deployment { description, cluster: None, service, peer: None }, scenario, seed)
-                .await;
+            let deployment = Deployment { description, cluster: None, injector: None, service, peer: None };
+            return self.measure_load(&deployment, scenario, seed).await;
         }
 
         let start_time = Instant::now();
@@ -79,7 +85,7 @@ impl Benchmark<'_> {
         let options = ClusterOptions {
             directory: directory.path().to_owned(),
             cache_mib: self.cluster_options.cache_mib.or(Some(cache_bound_mib)),
-            injects_faults: scenario.fault.is_some(),
+            injects_faults: !scenario.faults.is_empty(),
             ..self.cluster_options.clone()
         };
         let manifest = Some((self.federation_directory, &federation));
@@ -92,8 +98,16 @@ impl Benchmark<'_> {
             (Some(peer), service)
         };
         let startup_time_s = start_time.elapsed().as_secs_f64();
+        let injector = Injector::new(&cluster, &federation);
+        injector.prepare_faults(&scenario.faults).await?;
         sleep(self.start_delay).await;
-        let deployment = Deployment { description, cluster: Some(&cluster), service: service.into(), peer };
+        let deployment = Deployment {
+            description,
+            cluster: Some(&cluster),
+            injector: Some(injector),
+            service: service.into(),
+            peer,
+        };
         let result = self.measure_load(&deployment, scenario, seed).await;
         if !result.as_ref().is_ok_and(Report::has_passed) {
             directory.disable_cleanup(true);
@@ -117,27 +131,43 @@ impl Benchmark<'_> {
         Ok(0.15 * summary_size as f64 / MIB)
     }
 
+    async fn measure_idle_core_counts(&self, deployment: &Deployment<'_>) -> Result<BTreeMap<String, f64>> {
+        if self.idle_duration.is_zero() {
+            return Ok(BTreeMap::new());
+        }
+        let (processes, start_time) = (deployment.list_processes()?, Instant::now());
+        let monitor = ResourceMonitor::start(&processes);
+        sleep(self.idle_duration).await;
+        let (roles, duration_s) = (monitor.finish(&processes), start_time.elapsed().as_secs_f64());
+        Ok(roles.into_iter().map(|(role, usage)| (role, usage.cpu_time_s / duration_s)).collect())
+    }
+
     async fn measure_load(&self, deployment: &Deployment<'_>, scenario: &Scenario, seed: u64) -> Result<Report> {
-        let Deployment { description, service, .. } = deployment;
-        let schedule = scenario.build_schedule(&mut Workload::new(self.model, seed), seed);
+        let Deployment { description, service, injector, .. } = deployment;
+        let idle_core_counts = self.measure_idle_core_counts(deployment).await?;
         self.progress.set_message(format!("Running {}", scenario.name));
-        self.progress.set_length(schedule.len() as u64);
+        self.progress.set_length(scenario.streams.iter().map(Stream::estimate_query_count).sum());
         self.progress.reset();
-        let startup_counters = take_site_counters(description, None).await?;
+        let startup_counters = take_site_counters(description).await?;
         let earlier_election_count = count_leader_changes(description).await?;
-        let mut monitor = ResourceMonitor::start(list_processes(deployment)?.into_iter());
-        let start_time = Instant::now();
-        let options = DriverOptions {
+        let mut monitor = ResourceMonitor::start(&deployment.list_processes()?);
+        let start_time = Instant::now() + SENDER_START_DELAY;
+        let driver = Driver {
+            service: service.clone(),
+            model: self.model.clone(),
+            scenario: scenario.clone(),
+            seed,
             start_time,
             deadline: start_time + Duration::from_secs(scenario.duration_s.into()) + self.drain_timeout,
-            has_short_failover: scenario.fault.is_some_and(|fault| fault.target == FaultTarget::Leader),
-            retries_busy: scenario.surge.as_ref().is_some_and(|surge| surge.has_retries),
             run_id: SystemTime::UNIX_EPOCH.elapsed()?.as_nanos(),
+            directory: self.cluster_options.directory.clone(),
+            progress: self.progress.clone(),
         };
-        let inject_scenario_fault = async {
-            let Some((fault, cluster)) = scenario.fault.zip(deployment.cluster) else { return Ok(None) };
-            sleep_until(start_time + Duration::from_secs_f64(fault.time_s)).await;
-            fault.inject(cluster).await.context("cannot inject the fault").map(Some)
+        let inject_faults = async {
+            let Some(injector) = injector else { return Ok(Vec::new()) };
+            let faults =
+                scenario.faults.iter().map(|&fault| injector.inject_fault(fault, start_time, scenario.duration_s));
+            try_join_all(faults).await.context("cannot inject a fault")
         };
         let update_datasets = async {
             if scenario.name != ScenarioName::WeeklyUpdate {
@@ -147,35 +177,37 @@ impl Benchmark<'_> {
             update_labs(&client, self.federation_directory, self.federation).await.context("cannot update the labs")
         };
         let sample_resources = async {
+            let mut interval = interval_at(start_time + RESOURCE_SAMPLE_INTERVAL, RESOURCE_SAMPLE_INTERVAL);
             loop {
-                sleep(RESOURCE_SAMPLE_INTERVAL).await;
-                monitor.update_samples();
+                interval.tick().await;
+                monitor.update_samples(&deployment.list_processes()?);
             }
         };
-        let load = drive_load(service, self.model, &schedule, &options, self.progress);
-        let (outcomes, injected_fault, _version_directories) = tokio::select! {
-            result = async { tokio::try_join!(load, inject_scenario_fault, update_datasets) } => result?,
-            never = sample_resources => never,
+        let (outcomes, _, _version_directories) = tokio::select! {
+            result = async { tokio::try_join!(driver.drive_load(), inject_faults, update_datasets) } => result?,
+            error = sample_resources => return error,
         };
         let run_time_s = start_time.elapsed().as_secs_f64();
-        let roles = monitor.finish();
+        let roles = monitor.finish(&deployment.list_processes()?);
 
-        // A paused node resumes before the checks, so that they see any read that it sends late.
-        if let Some((fault, cluster)) = injected_fault.as_ref().zip(deployment.cluster) {
-            fault.end(cluster)?;
+        let mut has_coordinator_fault = vec![false; service.get_coordinator_count()];
+        if let Some(injector) = injector {
+            injector.end_faults().await?;
+            injector.list_affected_coordinators().into_iter().for_each(|index| has_coordinator_fault[index] = true);
         }
         let election_count = count_leader_changes(description).await?.saturating_sub(earlier_election_count);
         self.progress.set_message("Checking answers");
-        let verification = verify_outcomes(service, self.model, &schedule, &outcomes, scenario.trusts_indexes()).await;
-        let faulty_site = injected_fault.and_then(|fault| fault.site_counters);
-        let mut sites = take_site_counters(description, faulty_site.as_ref().map(|site| site.0.as_str())).await?;
-        sites.extend(faulty_site);
+        self.progress.reset();
+        let mut statistics = StatisticsBuilder::new(scenario, has_coordinator_fault);
+        let verifier = Verifier::new(service.clone(), &self.model, scenario, seed);
+        let record_query = |outcome: &_, checked: &_| {
+            statistics.record_query(outcome, checked);
+            self.progress.inc(1);
+        };
+        verifier.verify_outcomes(outcomes, record_query).await?;
+        let mut sites = take_site_counters(description).await?;
         add_startup_violations(&mut sites, &startup_counters);
-
         let reads = if deployment.peer.is_none() { fetch_read_metrics(description).await? } else { BTreeMap::new() };
-
-        let (classes, timeline) = summarize_latencies(scenario, &schedule, &outcomes, &verification.verdicts);
-        let max_send_delay = outcomes.iter().map(|outcome| outcome.send_delay).max().unwrap_or_default();
         Ok(Report {
             scenario: scenario.clone(),
             seed,
@@ -185,14 +217,13 @@ impl Benchmark<'_> {
             tuning: self.cluster_options.tuning.clone(),
             startup_time_s: 0.0,
             run_time_s,
-            max_send_delay_ms: max_send_delay.as_secs_f64() * 1000.0,
-            answers: AnswerCounts::new(&verification),
+            check_time_s: start_time.elapsed().as_secs_f64() - run_time_s,
             election_count,
-            classes,
-            timeline,
+            statistics: statistics.build(),
             sites,
             reads,
             roles,
+            idle_core_counts,
         })
     }
 }
@@ -204,12 +235,18 @@ fn add_startup_violations(sites: &mut BTreeMap<String, Counters>, startup_counte
     }
 }
 
-fn list_processes(deployment: &Deployment) -> Result<Vec<(String, u32)>> {
-    let nodes = deployment.description.nodes.iter().filter(|node| node.role == Role::Site || deployment.peer.is_none());
-    let mut processes: Vec<_> = nodes.map(|node| (format!("{:?}", node.role).to_lowercase(), node.pid)).collect();
-    processes.push(("driver".to_owned(), std::process::id()));
-    if let Some(peer) = &deployment.peer {
-        processes.extend(peer.list_processes()?);
+impl Deployment<'_> {
+    fn list_processes(&self) -> Result<ProcessList> {
+        let mut processes = vec![(DRIVER_ROLE.to_owned(), std::process::id())];
+        for (node_index, node) in self.description.nodes.iter().enumerate() {
+            if node.role == Role::Site || self.peer.is_none() {
+                let pid = self.cluster.map_or(node.pid, |cluster| cluster.get_pid(node_index));
+                processes.push((format!("{:?}", node.role).to_lowercase(), pid));
+            }
+        }
+        if let Some(peer) = &self.peer {
+            processes.extend(peer.list_processes()?);
+        }
+        Ok(processes)
     }
-    Ok(processes)
 }

@@ -1,28 +1,36 @@
-//! The scenarios of the benchmark and their schedules of queries.
+//! The scenarios of the benchmark: their traffic, faults and site settings.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
 use fedvar_cluster::federation::{Federation, FederationSite};
-use fedvar_genome::interval::Interval;
 use serde::Serialize;
 
-use super::fault::Fault;
-use super::question::schedule_questions;
-use super::surge::{NORMAL_RATE, Surge};
-use super::workload::{Origin, Query, Target, Workload};
-use crate::model::random::{Random, Stream};
+use super::fault::{Action, Disturbance, FAULTY_SITE_INDEX, Fault, ONSET_DURATION_S, SITE_ONSET_DURATION_S, Target};
+use super::traffic::{CHR22_INDEX, Content, MAX_FLOODING_USER_COUNT, Stream, Timing, USER_COUNT};
+use super::workload::Mix;
+use crate::model::cohort::parse_site_id;
+use crate::model::random::{self, Random};
 use crate::synth::hospitals::SUMMARY_PATH;
 
-pub const USER_COUNT: usize = 2000;
-/// The site that a site fault affects. It has multi-field files and does not stall.
-pub const FAULTY_SITE_INDEX: usize = 2;
-
-const SCAN_PERIOD_S: usize = 30;
-const CHR22_INDEX: usize = 21;
-const UNSUMMARIZED_PERIOD_S: usize = 10;
-const PANEL_PERIOD_S: usize = 5;
+const SCAN_PERIOD_S: u32 = 30;
+const UNSUMMARIZED_PERIOD_S: u32 = 10;
+const PANEL_PERIOD_S: u32 = 5;
 const PANEL_VARIANT_COUNT: usize = 500;
+/// One question is added for this many interactive queries.
+const QUERIES_PER_QUESTION: f64 = 8.0;
+/// Most faults begin while the second wave of scans is running.
+const FAULT_TIME_S: u32 = 32;
+/// The others begin between the first two waves.
+const EARLY_FAULT_TIME_S: u32 = 22;
+const SURGE_TIME_S: u32 = 12;
+const SURGE_DURATION_S: u32 = 10;
+/// The rate before and after a surge.
+const PEAK_RATE: u32 = 400;
+const FLOOD_SCANS: Timing = Timing::Waves { period_s: 15, query_count: 300 };
+/// Each of the small caps applies to one in this many sites.
+const SMALL_CAP_PERIOD: usize = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -41,6 +49,12 @@ pub enum ScenarioName {
     WorkerKilled,
     /// `peak` with a worker paused after 32 s
     WorkerPaused,
+    /// `peak` with a worker killed after 22 s, and restarted 1 s later
+    WorkerRestarted,
+    /// `peak` with the last worker joining after 22 s
+    WorkerAdded,
+    /// 20 queries/s, some sites with caps of 2 and 4, and a worker that crashes every 6 s
+    CrashLoop,
     /// `peak` with the Raft leader killed after 32 s
     LeaderKilled,
     /// `peak` with the Raft leader paused after 32 s
@@ -59,13 +73,21 @@ pub enum ScenarioName {
     Flood,
     /// `flood` from five users
     FloodOfFive,
-    /// 400 queries/s, and for 15 s three times --rate [default: 2000], from clients that retry
+    /// 400 queries/s, and for 10 s --surge-factor times --rate [default: 2000]
+    Surge,
+    /// `surge` from clients that retry after a busy response, as the command line does
     Overload,
-    /// `peak` with a site that refuses connections after 32 s
+    /// `peak` with a site that answers 503 from second 12 to 32
+    SiteUnavailable,
+    /// The same with a site that takes 3 s for each read
+    SiteSlow,
+    /// The same with a site that hangs
+    SiteHung,
+    /// The same with a site that refuses connections
     SiteKilled,
-    /// `peak` with a site that hangs after 32 s
+    /// `peak` with a site whose process is paused after 32 s
     SitePaused,
-    /// `peak` with a site that takes 2 s for every read
+    /// `peak` with a site that takes 2 s for every read from its registration on
     SlowSite,
     /// 200 scans of the largest contig, with random bounds, and no other load
     Scans,
@@ -75,6 +97,8 @@ pub enum ScenarioName {
     Interactive,
     /// 10,000 queries/s on the hot genes without scans
     Hot,
+    /// 50,000 variants a second of the hot genes, for 30 s
+    HotVariants,
     /// 400 queries/s without scans and without a stalling site
     Quiet,
     /// All rows of chr22, and no other load
@@ -89,7 +113,7 @@ pub enum ScenarioName {
     SummarizedWithdrawals,
 }
 
-/// Changes to the load of a scenario.
+/// Changes to a scenario.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct LoadOverrides {
     /// Interactive queries per second; each rate of a list is a separate run
@@ -101,12 +125,27 @@ pub struct LoadOverrides {
     /// Percentage of the interactive queries that are on the hot genes
     #[arg(long, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub hot_percent: Option<u32>,
+    /// The kinds of interactive queries, in their usual proportions
+    #[arg(long)]
+    pub mix: Option<Mix>,
     /// Scans in each wave
     #[arg(long)]
-    pub scan_count: Option<usize>,
+    pub scan_count: Option<u64>,
     /// Variants in each list of `panel`; a list of over 10,000 is sent once in 30 s
     #[arg(long)]
     pub panel_variant_count: Option<usize>,
+    /// The rate of a surge or a flood, as a multiple of --rate [default: 3 and 10]
+    #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub surge_factor: Option<u32>,
+    /// Each of these caps replaces that of one site in 40
+    #[arg(long, value_delimiter = ',', value_name = "CAP")]
+    pub small_caps: Option<Vec<u32>>,
+    /// Replaces the scenario's faults, such as kill:leader,at=10,for=2,every=6. The option can be repeated
+    #[arg(long = "fault", value_name = "ACTION:TARGET,at=S[,for=S][,every=S]")]
+    pub faults: Vec<Fault>,
+    /// Sends no Idempotency-Key, unlike the command line and Python
+    #[arg(long)]
+    pub no_idempotency_keys: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -114,56 +153,165 @@ pub struct Scenario {
     pub name: ScenarioName,
     pub rate: u32,
     pub duration_s: u32,
-    pub hot_percent: u32,
-    pub scan_count: usize,
-    pub panel_variant_count: usize,
-    pub fault: Option<Fault>,
-    pub surge: Option<Surge>,
+    pub scan_count: u64,
+    pub streams: Vec<Stream>,
+    pub faults: Vec<Fault>,
+    pub surge_times_s: Option<Range<u32>>,
+    pub small_caps: Vec<u32>,
+    pub retries_busy: bool,
+    pub sends_idempotency_keys: bool,
 }
 
-pub struct ScheduledQuery {
-    pub send_time: Duration,
-    pub user_index: usize,
-    pub query: Query,
+/// The values that [`LoadOverrides`] can replace.
+struct Load {
+    rate: u32,
+    duration_s: u32,
+    hot_percent: u32,
+    scan_count: u64,
+}
+
+impl ScenarioName {
+    fn get_default_load(self) -> Load {
+        use ScenarioName::*;
+        let (rate, duration_s, hot_percent, scan_count) = match self {
+            Peak | NoCache | Uneven | Questions => (PEAK_RATE, 120, 70, 200),
+            Panel | SlowSite => (PEAK_RATE, 60, 70, 200),
+            SitePaused | PowerLoss => (PEAK_RATE, 65, 70, 200),
+            WorkerKilled | WorkerPaused | WorkerRestarted | WorkerAdded | WorkerCut | WorkersLost | LeaderKilled
+            | LeaderPaused | LeaderIsolated | CoordinatorCut | SiteUnavailable | SiteSlow | SiteHung | SiteKilled
+            | Flood | FloodOfFive | WeeklyUpdate => (PEAK_RATE, 45, 70, 200),
+            CrashLoop => (20, 180, 70, 0),
+            Surge | Overload => (2000, 35, 70, 0),
+            Scans => (0, 1, 0, 200),
+            Contig | Rows => (0, 1, 0, 1),
+            Unsummarized => (0, 60, 0, 0),
+            SummarizedWithdrawals => (5000, 45, 70, 0),
+            Decoding => (0, 1, 0, 4),
+            Interactive => (2000, 120, 70, 0),
+            Hot => (10_000, 20, 100, 0),
+            HotVariants => (50_000, 30, 100, 0),
+            Quiet => (PEAK_RATE, 30, 70, 0),
+        };
+        Load { rate, duration_s, hot_percent, scan_count }
+    }
+
+    /// In a run that is shorter than the default, the fault's times shrink in proportion.
+    fn build_fault(self, duration_s: u32) -> Option<Fault> {
+        use ScenarioName::*;
+        let default_duration_s = self.get_default_load().duration_s;
+        let scale_time = |time_s: u32| time_s * duration_s.min(default_duration_s) / default_duration_s;
+        let (time_s, early_time_s) = (scale_time(FAULT_TIME_S), scale_time(EARLY_FAULT_TIME_S));
+        let build_outage = |action| Fault::new(action, Target::Site, scale_time(12)).with_duration(scale_time(20));
+        Some(match self {
+            WorkerKilled => Fault::new(Action::Kill, Target::Reader, time_s),
+            WorkerPaused => Fault::new(Action::Pause, Target::Reader, time_s),
+            WorkerCut => Fault::new(Action::CutFromSite, Target::Reader, time_s),
+            WorkerRestarted => Fault::new(Action::Kill, Target::Reader, early_time_s).with_duration(1),
+            WorkerAdded => Fault::new(Action::Add, Target::Worker, early_time_s),
+            WorkersLost => Fault::new(Action::Kill, Target::QuarterOfWorkers, early_time_s),
+            CrashLoop => Fault::new(Action::Kill, Target::Worker, 6).with_duration(0).with_period(6),
+            LeaderKilled => Fault::new(Action::Kill, Target::Leader, time_s),
+            LeaderPaused => Fault::new(Action::Pause, Target::Leader, time_s),
+            LeaderIsolated => Fault::new(Action::CutFromCoordinators, Target::Leader, time_s),
+            CoordinatorCut => Fault::new(Action::CutFromWorkers, Target::Leader, time_s),
+            PowerLoss => Fault::new(Action::Kill, Target::Service, early_time_s).with_duration(0),
+            SiteUnavailable => build_outage(Action::Unavailable),
+            SiteSlow => build_outage(Action::Slow),
+            SiteHung => build_outage(Action::Hang),
+            SiteKilled => build_outage(Action::Refuse),
+            SitePaused => Fault::new(Action::Pause, Target::Site, time_s),
+            _ => return None,
+        })
+    }
+
+    fn get_scan_content(self) -> Content {
+        let build_content =
+            |kind, contig_index, is_whole_contig| Content::ContigScan { kind, contig_index, is_whole_contig };
+        match self {
+            Self::Scans => build_content(QueryKind::Count, 0, false),
+            Self::Contig => build_content(QueryKind::Count, 0, true),
+            Self::Rows => build_content(QueryKind::Records, CHR22_INDEX, true),
+            Self::Decoding => Content::ContigStart,
+            _ => Content::Scan,
+        }
+    }
 }
 
 impl Scenario {
     /// Returns one scenario for each rate of `overrides`.
     pub fn build_variants(name: ScenarioName, overrides: &LoadOverrides) -> Vec<Self> {
+        let default = name.get_default_load();
+        let build_scenario = |&rate: &u32| {
+            let load = Load {
+                rate,
+                duration_s: overrides.duration_s.unwrap_or(default.duration_s),
+                hot_percent: overrides.hot_percent.unwrap_or(default.hot_percent),
+                scan_count: overrides.scan_count.unwrap_or(default.scan_count),
+            };
+            Self::new(name, load, overrides)
+        };
+        let rates = if overrides.rates.is_empty() { &[default.rate] } else { &overrides.rates[..] };
+        rates.iter().map(build_scenario).collect()
+    }
+
+    fn new(name: ScenarioName, load: Load, overrides: &LoadOverrides) -> Self {
         use ScenarioName::*;
-        let (rate, duration_s, hot_percent, scan_count) = match name {
-            Peak | NoCache | Uneven | Questions => (400, 120, 70, 200),
-            Panel | SlowSite => (400, 60, 70, 200),
-            WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled => (400, 45, 70, 200),
-            WorkerCut | CoordinatorCut | LeaderIsolated | WorkersLost | Flood | FloodOfFive => (400, 45, 70, 200),
-            SitePaused | PowerLoss => (400, 65, 70, 200),
-            Overload => (2000, 45, 70, 0),
-            Scans => (0, 1, 0, 200),
-            Contig | Rows => (0, 1, 0, 1),
-            Unsummarized => (0, 60, 0, 0),
-            WeeklyUpdate => (400, 45, 70, 200),
-            SummarizedWithdrawals => (5000, 45, 70, 0),
-            Decoding => (0, 1, 0, 4),
-            Interactive => (2000, 120, 70, 0),
-            Hot => (10_000, 20, 100, 0),
-            Quiet => (400, 30, 70, 0),
+        let Load { rate, duration_s, hot_percent, scan_count } = load;
+        let mix = overrides.mix.unwrap_or(if name == HotVariants { Mix::Variants } else { Mix::All });
+        let build_interactive = |times_s, rate: u32, hot_percent| {
+            Stream::new(times_s, Timing::Random { rate: rate.into() }, Content::Interactive { mix, hot_percent })
         };
-        let duration_s = overrides.duration_s.unwrap_or(duration_s);
-        let hot_percent = overrides.hot_percent.unwrap_or(hot_percent);
-        let build_scenario = |&rate: &u32| Self {
+        let build_waves = |start_s, period_s, query_count, content| {
+            Stream::new(start_s..duration_s, Timing::Waves { period_s, query_count }, content)
+        };
+        let normal_rate = if matches!(name, Surge | Overload) { rate.min(PEAK_RATE) } else { rate };
+        let mut streams = vec![
+            build_interactive(0..duration_s, normal_rate, hot_percent),
+            build_waves(0, SCAN_PERIOD_S, scan_count, name.get_scan_content()),
+        ];
+        let (surge_start_s, mut surge_times_s) = (SURGE_TIME_S.min(duration_s / 3), None);
+        match name {
+            Panel => {
+                let variant_count = overrides.panel_variant_count.unwrap_or(PANEL_VARIANT_COUNT);
+                let period_s = if variant_count > 10_000 { SCAN_PERIOD_S } else { PANEL_PERIOD_S };
+                streams.push(build_waves(1, period_s, 1, Content::Panel { variant_count }));
+            }
+            Unsummarized => streams.push(build_waves(0, UNSUMMARIZED_PERIOD_S, 1, Content::VariantCount)),
+            Questions => {
+                let timing = Timing::Random { rate: f64::from(rate) / QUERIES_PER_QUESTION };
+                streams.push(Stream::new(0..duration_s, timing, Content::Question { hot_percent }));
+            }
+            Flood | FloodOfFive => {
+                let times_s = surge_times_s.insert(surge_start_s..duration_s);
+                let user_count = if name == Flood { 1 } else { MAX_FLOODING_USER_COUNT };
+                let flood = [
+                    build_interactive(times_s.clone(), overrides.surge_factor.unwrap_or(10) * rate, 0),
+                    Stream::new(times_s.clone(), FLOOD_SCANS, Content::Scan),
+                ];
+                streams
+                    .extend(flood.map(|stream| Stream { user_indexes: USER_COUNT..USER_COUNT + user_count, ..stream }));
+            }
+            Surge | Overload => {
+                let times_s = surge_times_s.insert(surge_start_s..duration_s.min(surge_start_s + SURGE_DURATION_S));
+                let surge_rate = overrides.surge_factor.unwrap_or(3) * rate - normal_rate;
+                streams.push(build_interactive(times_s.clone(), surge_rate, hot_percent));
+            }
+            _ => {}
+        }
+        Self {
             name,
-            rate: if name == Overload { rate.min(NORMAL_RATE) } else { rate },
+            rate: normal_rate,
             duration_s,
-            hot_percent,
-            scan_count: overrides.scan_count.unwrap_or(scan_count),
-            panel_variant_count: overrides.panel_variant_count.unwrap_or(PANEL_VARIANT_COUNT),
-            fault: Fault::for_scenario(name, duration_s),
-            surge: Surge::for_scenario(name, rate, hot_percent, duration_s),
-        };
-        if overrides.rates.is_empty() {
-            vec![build_scenario(&rate)]
-        } else {
-            overrides.rates.iter().map(build_scenario).collect()
+            scan_count,
+            streams,
+            faults: match &overrides.faults[..] {
+                [] => name.build_fault(duration_s).into_iter().collect(),
+                faults => faults.to_vec(),
+            },
+            surge_times_s,
+            small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
+            retries_busy: name == Overload,
+            sends_idempotency_keys: !overrides.no_idempotency_keys,
         }
     }
 
@@ -172,10 +320,46 @@ impl Scenario {
         matches!(self.name, ScenarioName::Unsummarized | ScenarioName::Decoding)
     }
 
+    pub fn affects_leader(&self) -> bool {
+        self.faults.iter().any(|fault| fault.target == Target::Leader)
+    }
+
+    pub fn list_disturbances(&self) -> Vec<Disturbance> {
+        let list_occurrences = |fault: &Fault| {
+            let onset_duration_s = if fault.target.is_site() { SITE_ONSET_DURATION_S } else { ONSET_DURATION_S };
+            fault.iter_occurrences(self.duration_s).map(move |times_s| Disturbance { times_s, onset_duration_s })
+        };
+        let surge =
+            self.surge_times_s.clone().map(|times_s| Disturbance { times_s, onset_duration_s: ONSET_DURATION_S });
+        self.faults
+            .iter()
+            .filter(|fault| fault.action != Action::Register)
+            .flat_map(list_occurrences)
+            .chain(surge)
+            .collect()
+    }
+
+    /// Returns whether each of `site_ids` has a fault during `times`, or has had one in the 5 s before.
+    pub fn expects_incomplete_sites(&self, site_ids: &[String], times: Range<Duration>) -> bool {
+        let (start_s, end_s) = (times.start.as_secs() as u32, times.end.as_secs() as u32 + 1);
+        let has_fault = |site_index| {
+            self.faults.iter().any(|fault| {
+                fault.iter_occurrences(end_s).enumerate().any(|(occurrence_index, fault_times_s)| {
+                    fault.target.contains_site(occurrence_index, site_index)
+                        && start_s < fault_times_s.end.saturating_add(SITE_ONSET_DURATION_S)
+                })
+            })
+        };
+        site_ids.iter().all(|id| parse_site_id(id).is_some_and(has_fault))
+    }
+
     /// Changes the settings of the sites as the scenario requires.
     pub fn configure_sites(&self, federation: &mut Federation, seed: u64) {
-        let mut random = Random::new(seed, Stream::Traffic).derive(1);
+        let mut random = Random::new(seed, random::Stream::Traffic).derive(1);
         for (site_index, site) in federation.sites.iter_mut().enumerate() {
+            // The first sites are the largest, and one of them stalls.
+            let cap_index = (site_index + SMALL_CAP_PERIOD - FAULTY_SITE_INDEX) % SMALL_CAP_PERIOD;
+            site.max_concurrent_reads = *self.small_caps.get(cap_index).unwrap_or(&site.max_concurrent_reads);
             match self.name {
                 ScenarioName::NoCache => site.cache_ttl_s = 0,
                 ScenarioName::Contig | ScenarioName::Quiet => site.stall_probability = 0.0,
@@ -197,59 +381,6 @@ impl Scenario {
                 _ => {}
             }
         }
-    }
-
-    /// Returns all queries in the order of their send times.
-    pub fn build_schedule(&self, workload: &mut Workload, seed: u64) -> Vec<ScheduledQuery> {
-        let mut random = Random::new(seed, Stream::Traffic).derive(2);
-        let mut queries = Vec::new();
-        let duration_s = self.duration_s as usize;
-        for time_s in (0..duration_s).step_by(SCAN_PERIOD_S) {
-            let draw_scan = |scan_index| match self.name {
-                ScenarioName::Scans => workload.draw_contig_scan(QueryKind::Count, 0, false),
-                ScenarioName::Contig => workload.draw_contig_scan(QueryKind::Count, 0, true),
-                ScenarioName::Rows => workload.draw_contig_scan(QueryKind::Records, CHR22_INDEX, true),
-                ScenarioName::Decoding => {
-                    let target =
-                        Target::Region { contig_index: scan_index % CHR22_INDEX, interval: Interval::new(1, 500_000) };
-                    Query { kind: QueryKind::Count, target, origin: Origin::Scan }
-                }
-                _ => workload.draw_scan(scan_index),
-            };
-            queries.extend((0..self.scan_count).map(draw_scan).map(|query| (time_s as f64, query)));
-        }
-        if self.name == ScenarioName::Panel {
-            let period_s = if self.panel_variant_count > 10_000 { SCAN_PERIOD_S } else { PANEL_PERIOD_S };
-            let times_s = (1..duration_s).step_by(period_s);
-            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_panel(self.panel_variant_count))));
-        }
-        if self.name == ScenarioName::Unsummarized {
-            let times_s = (0..duration_s).step_by(UNSUMMARIZED_PERIOD_S);
-            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_variant_count())));
-        }
-        let mut time_s = 0.0;
-        loop {
-            time_s -= random.draw_fraction().ln() / f64::from(self.rate);
-            if self.rate == 0 || time_s >= f64::from(self.duration_s) {
-                break;
-            }
-            queries.push((time_s, workload.draw_interactive_query(f64::from(self.hot_percent) / 100.0)));
-        }
-        queries.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let schedule_query = |(time_s, query)| ScheduledQuery {
-            send_time: Duration::from_secs_f64(time_s),
-            user_index: random.draw_below(USER_COUNT as u64) as usize,
-            query,
-        };
-        let mut schedule: Vec<_> = queries.into_iter().map(schedule_query).collect();
-        if let Some(surge) = &self.surge {
-            schedule.extend(surge.build_schedule(workload, &mut random));
-        }
-        if self.name == ScenarioName::Questions {
-            schedule.extend(schedule_questions(self, workload, &mut random));
-        }
-        schedule.sort_by_key(|scheduled| scheduled.send_time);
-        schedule
     }
 }
 

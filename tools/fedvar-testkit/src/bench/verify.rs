@@ -1,28 +1,33 @@
-//! Checks the recorded responses after the timed window.
+//! Checks the recorded outcomes after the timed window, one batch at a time.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use fedvar_api::query::{QueryDocument, QueryState, RecordPage};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rayon::prelude::*;
-use reqwest::StatusCode;
-use tokio::task::{JoinError, block_in_place};
+use tokio::task::block_in_place;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::check::Checker;
-use super::driver::{Outcome, Response, Service, describe_status};
-use super::scenario::ScheduledQuery;
+use super::connections::{ConnectionPool, Request, Service};
+use super::outcome::{Answer, Outcome, OutcomeReader};
+use super::scenario::Scenario;
+use super::traffic::{ScheduledQuery, Traffic};
 use super::workload::{Origin, Target};
 use crate::model::Model;
 
-const CONCURRENT_REQUEST_COUNT: usize = 256;
+const CONCURRENT_REQUEST_COUNT: usize = 64;
 /// The documents that are in memory at one time.
-const BATCH_QUERY_COUNT: usize = 8192;
+const BATCH_QUERY_COUNT: usize = 4096;
 /// The numbers of scans and of interactive queries whose every page is checked.
 const PAGED_SCAN_COUNT: usize = 4;
 const PAGED_REGION_COUNT: usize = 40;
+/// Above this rate, only one ID in [`SAMPLED_ID_PERIOD`] is read again, besides those of large documents.
+const MAX_FULLY_READ_RATE: u32 = 10_000;
+const SAMPLED_ID_PERIOD: u64 = 101;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -33,170 +38,170 @@ pub enum Status {
     Wrong(String),
 }
 
-pub struct Verdict {
+pub struct CheckedQuery {
+    pub scheduled: ScheduledQuery,
     pub status: Status,
-    /// For a variant target, whether the oracle has a carrier.
+    /// For a variant target, whether the model has a carrier.
     pub is_present: Option<bool>,
     pub has_read_site: bool,
+    /// A message if the acknowledged ID is unknown, or its terminal document changed.
+    pub lost_id: Option<String>,
+    /// 0 unless every page was checked.
+    pub paged_row_count: usize,
     has_next_page: bool,
 }
 
-pub struct Verification {
-    /// One for each query of the schedule.
-    pub verdicts: Vec<Verdict>,
-    /// One message for each acknowledged ID that is unknown or whose terminal document changed.
-    pub lost_ids: Vec<String>,
-    pub paged_row_count: usize,
+pub struct Verifier<'a> {
+    model: &'a Model,
+    traffic: Traffic<'a>,
+    checker: Checker<'a>,
+    pool: Arc<ConnectionPool>,
+    id_period: u64,
 }
 
-pub async fn verify_outcomes(
-    service: &Arc<Service>,
-    model: &Model,
-    schedule: &[ScheduledQuery],
-    outcomes: &[Outcome],
-    trusts_indexes: bool,
-) -> Verification {
-    let checker = Checker::new(model).with_unverified_datasets(trusts_indexes);
-    let (mut verdicts, mut lost_ids) = (Vec::<Verdict>::new(), Vec::new());
-    for start_index in (0..schedule.len()).step_by(BATCH_QUERY_COUNT) {
-        let indexes = start_index..schedule.len().min(start_index + BATCH_QUERY_COUNT);
-        let fetch = |index: usize| {
-            let (service, user_index, id) = (service.clone(), schedule[index].user_index, find_id(&outcomes[index]));
-            tokio::spawn(async move { Some(fetch_document(&service, index, user_index, &id?).await) })
+impl<'a> Verifier<'a> {
+    pub fn new(service: Arc<Service>, model: &'a Model, scenario: &'a Scenario, seed: u64) -> Self {
+        Self {
+            model,
+            traffic: Traffic::new(model, &scenario.streams, seed),
+            checker: Checker::new(model).with_unverified_datasets(scenario.trusts_indexes()),
+            pool: ConnectionPool::new(service, CONCURRENT_REQUEST_COUNT).into(),
+            id_period: if scenario.rate > MAX_FULLY_READ_RATE { SAMPLED_ID_PERIOD } else { 1 },
+        }
+    }
+
+    /// Passes each outcome of `readers` to `record_query`, with the result of its checks.
+    pub async fn verify_outcomes(
+        &self,
+        readers: Vec<OutcomeReader>,
+        mut record_query: impl FnMut(&Outcome, &CheckedQuery),
+    ) -> Result<()> {
+        let (mut remaining_scan_count, mut remaining_region_count) = (PAGED_SCAN_COUNT, PAGED_REGION_COUNT);
+        let mut all_outcomes = readers.into_iter().flatten();
+        loop {
+            let outcomes: Vec<_> = all_outcomes.by_ref().take(BATCH_QUERY_COUNT).try_collect()?;
+            if outcomes.is_empty() {
+                return Ok(());
+            }
+            for (outcome, mut checked) in outcomes.iter().zip(self.check_batch(&outcomes).await?) {
+                let is_scan = checked.scheduled.query.origin == Origin::Scan;
+                let remaining_count = if is_scan { &mut remaining_scan_count } else { &mut remaining_region_count };
+                if checked.has_next_page && *remaining_count > 0 {
+                    *remaining_count -= 1;
+                    match self.check_pages(&checked.scheduled, outcome).await {
+                        Ok(row_count) => checked.paged_row_count = row_count,
+                        Err(error) => checked.status = self.describe_wrong_answer(&checked.scheduled, &error),
+                    }
+                }
+                record_query(outcome, &checked);
+            }
+        }
+    }
+
+    async fn check_batch(&self, outcomes: &[Outcome]) -> Result<Vec<CheckedQuery>> {
+        let fetch_again = async |outcome: &Outcome| {
+            let is_recorded = matches!(outcome.answer, Answer::Terminal(_));
+            let is_skipped = is_recorded && !outcome.arrival.query_index.is_multiple_of(self.id_period);
+            let Some(id) = (!is_skipped).then(|| outcome.find_id()).flatten() else { return Ok(None) };
+            let (pool, scheduled) = (self.pool.clone(), self.traffic.build_query(outcome.arrival));
+            tokio::spawn(async move { fetch_document(&pool, &scheduled, &id).await }).await.map(Some)
         };
         let fetches: Vec<_> =
-            stream::iter(indexes.clone()).map(fetch).buffered(CONCURRENT_REQUEST_COUNT).collect().await;
-        let check_query = |(index, fetched): (usize, Result<_, JoinError>)| {
-            let body = match_document(&outcomes[index], fetched.unwrap_or_else(|error| Some(Err(error.into()))));
-            let verdict = check_outcome(&checker, model, &schedule[index], &outcomes[index], body.as_deref().ok());
-            (verdict, body.err().map(|error| format!("{}: {error:#}", find_id(&outcomes[index]).unwrap_or_default())))
+            stream::iter(outcomes).map(fetch_again).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        let pairs = outcomes.par_iter().zip(fetches).with_max_len(4);
+        Ok(block_in_place(|| pairs.map(|(outcome, fetched)| self.check_outcome(outcome, fetched)).collect()))
+    }
+
+    /// `fetched` is the second reading of the document, if there was one.
+    fn check_outcome(&self, outcome: &Outcome, fetched: Option<Result<Bytes>>) -> CheckedQuery {
+        let scheduled = self.traffic.build_query(outcome.arrival);
+        let is_present = match &scheduled.query.target {
+            Target::Variant(target) => Some(self.checker.is_present(target)),
+            _ => None,
         };
-        let results: Vec<_> =
-            block_in_place(|| indexes.into_par_iter().zip(fetches).with_max_len(4).map(check_query).collect());
-        for (verdict, lost_id) in results {
-            verdicts.push(verdict);
-            lost_ids.extend(lost_id);
-        }
+        let (fetched, lost_id) = match fetched.map(|body| match_document(&outcome.answer, body?)).transpose() {
+            Ok(body) => (body, None),
+            Err(error) => (None, Some(format!("{}: {error:#}", outcome.find_id().unwrap_or_default()))),
+        };
+        let (mut has_read_site, mut has_next_page) = (true, false);
+        let mut check_document = |body: Option<&Bytes>| {
+            let document = parse_document(body.context("the document cannot be checked, because its ID is lost")?)?;
+            self.checker.check_document(&scheduled.query, &document)?;
+            has_read_site = document.has_read_site;
+            has_next_page = document.result.is_some_and(|result| result.next_cursor.flatten().is_some());
+            Ok(match document.state {
+                QueryState::Complete => Status::Complete,
+                QueryState::Partial => Status::Partial {
+                    incomplete_sites: document.incomplete_sites,
+                    reason: document.sites.into_iter().find_map(|site| site.reason).unwrap_or_default(),
+                },
+                _ => Status::Failed(document.error.map(|error| error.message).unwrap_or_default()),
+            })
+        };
+        let status = match &outcome.answer {
+            Answer::Busy(body) => Ok(Status::Busy(body.clone())),
+            Answer::Error(message) => Ok(Status::Failed(message.clone())),
+            Answer::Terminal(body) => check_document(Some(body)),
+            Answer::TerminalDigest { .. } => check_document(fetched.as_ref()),
+        };
+        let status = status.unwrap_or_else(|error| self.describe_wrong_answer(&scheduled, &error));
+        CheckedQuery { scheduled, status, is_present, has_read_site, lost_id, paged_row_count: 0, has_next_page }
     }
 
-    let (scan_indexes, region_indexes): (Vec<usize>, Vec<usize>) = verdicts
-        .iter()
-        .positions(|verdict| verdict.has_next_page)
-        .partition(|&index| schedule[index].query.origin == Origin::Scan);
-    let mut paged_row_count = 0;
-    for index in select_evenly(scan_indexes, PAGED_SCAN_COUNT).chain(select_evenly(region_indexes, PAGED_REGION_COUNT))
-    {
-        match check_pages(service, &checker, index, &schedule[index], &outcomes[index]).await {
-            Ok(row_count) => paged_row_count += row_count,
-            Err(error) => verdicts[index].status = describe_wrong_answer(model, &schedule[index], &error),
-        }
+    fn describe_wrong_answer(&self, scheduled: &ScheduledQuery, error: &anyhow::Error) -> Status {
+        let request = scheduled.query.build_request(self.model);
+        let target = request.variant.or(request.region).or(request.gene).unwrap_or_else(|| "panel".to_owned());
+        Status::Wrong(format!("{:?} {target}: {error:#}", request.kind))
     }
-    Verification { verdicts, lost_ids, paged_row_count }
-}
 
-fn select_evenly(indexes: Vec<usize>, max_count: usize) -> impl Iterator<Item = usize> {
-    let step = indexes.len().div_ceil(max_count).max(1);
-    indexes.into_iter().step_by(step)
-}
-
-fn describe_wrong_answer(model: &Model, scheduled: &ScheduledQuery, error: &anyhow::Error) -> Status {
-    let request = scheduled.query.build_request(model);
-    let target = request.variant.or(request.region).or(request.gene).unwrap_or_else(|| "panel".to_owned());
-    Status::Wrong(format!("{:?} {target}: {error:#}", request.kind))
+    /// Fetches the other pages, each from the next coordinator, and returns the number of rows.
+    async fn check_pages(&self, scheduled: &ScheduledQuery, outcome: &Outcome) -> Result<usize> {
+        let id = outcome.find_id().context("the query has no ID")?;
+        let mut document = parse_document(&fetch_document(&self.pool, scheduled, &id).await?)?;
+        let result = document.result.take().context("result is missing")?;
+        let (mut rows, mut next_cursor) = (result.records.unwrap_or_default(), result.next_cursor.flatten());
+        let mut coordinator_number = scheduled.coordinator_number;
+        while let Some(cursor) = next_cursor {
+            coordinator_number += 1;
+            let cursor = percent_encoding::utf8_percent_encode(&cursor, percent_encoding::NON_ALPHANUMERIC);
+            let path = format!("/v1/queries/{id}/records?limit=100000&cursor={cursor}");
+            let body = fetch_body(&self.pool, coordinator_number, scheduled.user_index, path).await?;
+            let page: RecordPage = serde_json::from_slice(&body).context("invalid page")?;
+            rows.extend(page.records);
+            next_cursor = page.next_cursor;
+        }
+        block_in_place(|| self.checker.check_all_rows(&scheduled.query, &document, &rows))?;
+        Ok(rows.len())
+    }
 }
 
 fn parse_document(body: &[u8]) -> Result<QueryDocument> {
     serde_json::from_slice(body).context("invalid document")
 }
 
-/// Returns the first ID that was acknowledged for the query.
-fn find_id(outcome: &Outcome) -> Option<String> {
-    outcome.running_id.clone().or_else(|| match &outcome.response {
-        Response::Terminal(body) => parse_document(body).ok().map(|document| document.id),
-        Response::TerminalDigest { id, .. } => Some(id.clone()),
-        Response::Busy(_) | Response::Error(_) => None,
-    })
+async fn fetch_body(
+    pool: &ConnectionPool,
+    coordinator_number: usize,
+    user_index: usize,
+    path: String,
+) -> Result<Bytes> {
+    let response = pool.send_request(coordinator_number, &Request::build_get(user_index, path)?).await?;
+    ensure!(response.status.is_success(), response.to_error());
+    Ok(response.body)
 }
 
-/// `body` is the terminal document of `outcome`, if it is known.
-fn check_outcome(
-    checker: &Checker,
-    model: &Model,
-    scheduled: &ScheduledQuery,
-    outcome: &Outcome,
-    body: Option<&[u8]>,
-) -> Verdict {
-    let is_present = match &scheduled.query.target {
-        Target::Variant(target) => Some(checker.is_present(target)),
-        _ => None,
-    };
-    let mut verdict = Verdict { status: Status::Complete, is_present, has_read_site: true, has_next_page: false };
-    let mut check_terminal_document = || {
-        let document = parse_document(body.context("the document cannot be checked, because its ID is lost")?)?;
-        checker.check_document(&scheduled.query, &document)?;
-        verdict.has_read_site = document.has_read_site;
-        verdict.has_next_page = document.result.is_some_and(|result| result.next_cursor.flatten().is_some());
-        Ok(match document.state {
-            QueryState::Complete => Status::Complete,
-            QueryState::Partial => Status::Partial {
-                incomplete_sites: document.incomplete_sites,
-                reason: document.sites.into_iter().find_map(|site| site.reason).unwrap_or_default(),
-            },
-            _ => Status::Failed(document.error.map(|error| error.message).unwrap_or_default()),
-        })
-    };
-    verdict.status = match &outcome.response {
-        Response::Busy(body) => Status::Busy(body.clone()),
-        Response::Error(message) => Status::Failed(message.clone()),
-        Response::Terminal(_) | Response::TerminalDigest { .. } => {
-            check_terminal_document().unwrap_or_else(|error| describe_wrong_answer(model, scheduled, &error))
-        }
-    };
-    verdict
+/// Reads the query at a coordinator other than the one that got its first attempt.
+async fn fetch_document(pool: &ConnectionPool, scheduled: &ScheduledQuery, id: &str) -> Result<Bytes> {
+    fetch_body(pool, scheduled.coordinator_number + 1, scheduled.user_index, format!("/v1/queries/{id}?wait=0")).await
 }
 
-/// Reads the query at a coordinator other than the one that accepted it.
-async fn fetch_document(service: &Service, query_index: usize, user_index: usize, id: &str) -> Result<Bytes> {
-    let (status, body) = service.send_get(query_index + 1, user_index, &format!("/v1/queries/{id}?wait=0")).await?;
-    ensure!(status.is_success(), describe_status(status, &body));
-    Ok(body)
-}
-
-/// Returns the `fetched` document, unless it differs from the terminal one that the driver received.
-fn match_document(outcome: &Outcome, fetched: Option<Result<Bytes>>) -> Result<Bytes> {
-    let body = fetched.transpose()?.unwrap_or_default();
-    let is_equal = match &outcome.response {
-        Response::Terminal(first_body) => *first_body == body || parse_document(first_body)? == parse_document(&body)?,
-        Response::TerminalDigest { digest, .. } => *digest == blake3::hash(&body),
-        Response::Busy(_) | Response::Error(_) => true,
+/// Returns `body`, unless it differs from the terminal document of `answer`.
+fn match_document(answer: &Answer, body: Bytes) -> Result<Bytes> {
+    let is_equal = match answer {
+        Answer::Terminal(first_body) => *first_body == body || parse_document(first_body)? == parse_document(&body)?,
+        Answer::TerminalDigest { digest, .. } => *digest == xxh3_128(&body),
+        Answer::Busy(_) | Answer::Error(_) => true,
     };
     ensure!(is_equal, "the terminal document changed");
     Ok(body)
-}
-
-/// Fetches the other pages, each from the next coordinator, and returns the number of rows.
-async fn check_pages(
-    service: &Service,
-    checker: &Checker<'_>,
-    query_index: usize,
-    scheduled: &ScheduledQuery,
-    outcome: &Outcome,
-) -> Result<usize> {
-    let id = find_id(outcome).context("the query has no ID")?;
-    let mut document = parse_document(&fetch_document(service, query_index, scheduled.user_index, &id).await?)?;
-    let result = document.result.take().context("result is missing")?;
-    let (mut rows, mut next_cursor) = (result.records.unwrap_or_default(), result.next_cursor.flatten());
-    let mut coordinator_index = query_index;
-    while let Some(cursor) = next_cursor {
-        coordinator_index += 1;
-        let cursor = percent_encoding::utf8_percent_encode(&cursor, percent_encoding::NON_ALPHANUMERIC);
-        let path = format!("/v1/queries/{}/records?limit=100000&cursor={cursor}", document.id);
-        let (status, body) = service.send_get(coordinator_index, scheduled.user_index, &path).await?;
-        ensure!(status == StatusCode::OK, describe_status(status, &body));
-        let page: RecordPage = serde_json::from_slice(&body).context("invalid page")?;
-        rows.extend(page.records);
-        next_cursor = page.next_cursor;
-    }
-    block_in_place(|| checker.check_all_rows(&scheduled.query, &document, &rows))?;
-    Ok(rows.len())
 }

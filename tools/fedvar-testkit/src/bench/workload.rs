@@ -72,6 +72,31 @@ impl Query {
     }
 }
 
+/// The kinds of interactive queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mix {
+    /// 45% variant `exists`, 30% variant `count`, 15% region `count` and 10% region `records`
+    All,
+    Variants,
+    VariantsAndRecords,
+    RegionCounts,
+    Records,
+}
+
+impl Mix {
+    /// Returns the weights of variant `exists`, variant `count`, region `count` and region `records`.
+    fn get_weights(self) -> [u64; 4] {
+        match self {
+            Self::All => [45, 30, 15, 10],
+            Self::Variants => [45, 30, 0, 0],
+            Self::VariantsAndRecords => [45, 30, 0, 10],
+            Self::RegionCounts => [0, 0, 15, 0],
+            Self::Records => [0, 0, 0, 10],
+        }
+    }
+}
+
 /// A seeded source of queries.
 pub struct Workload<'a> {
     model: &'a Model,
@@ -96,17 +121,27 @@ impl<'a> Workload<'a> {
         Self { model, hot_genes, random }
     }
 
-    /// Returns a query of the interactive mix, which is on a hot gene with probability `hot_fraction`.
+    /// Returns a workload with the same hot genes that draws from `random`.
+    pub fn fork(&self, random: Random) -> Self {
+        Self { model: self.model, hot_genes: self.hot_genes.clone(), random }
+    }
+
     pub fn draw_interactive_query(&mut self, hot_fraction: f64) -> Query {
+        self.draw_query(Mix::All, hot_fraction)
+    }
+
+    /// Returns a query of `mix`, which is on a hot gene with probability `hot_fraction`.
+    pub fn draw_query(&mut self, mix: Mix, hot_fraction: f64) -> Query {
         let (origin, (contig, position)) = if self.random.draw_bool(hot_fraction) {
             (Origin::Hot, self.draw_hot_position())
         } else {
             (Origin::Uniform, self.draw_uniform_position())
         };
-        let (kind, target) = match self.random.draw_below(100) {
-            0..45 => (QueryKind::Exists, Target::Variant(self.draw_variant(contig, position))),
-            45..75 => (QueryKind::Count, Target::Variant(self.draw_variant(contig, position))),
-            75..90 => (QueryKind::Count, self.draw_region(contig, position)),
+        let weights = mix.get_weights().into_iter().map(|weight| weight as f64);
+        let (kind, target) = match self.random.draw_weighted_index(weights) {
+            0 => (QueryKind::Exists, Target::Variant(self.draw_variant(contig, position))),
+            1 => (QueryKind::Count, Target::Variant(self.draw_variant(contig, position))),
+            2 => (QueryKind::Count, self.draw_region(contig, position)),
             _ => (QueryKind::Records, self.draw_region(contig, position)),
         };
         Query { kind, target, origin }

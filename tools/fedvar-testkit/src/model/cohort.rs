@@ -149,3 +149,8 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
 pub fn format_site_id(site_index: usize) -> String {
     format!("site{:02}", site_index + 1)
 }
+
+/// The inverse of [`format_site_id`].
+pub fn parse_site_id(id: &str) -> Option<usize> {
+    id.strip_prefix("site")?.parse::<usize>().ok()?.checked_sub(1)
+}
