@@ -48,6 +48,19 @@ fn answers_that_lack_a_dataset_fail_the_run() {
     assert!(read_json(&directory.path().join("report.json"))["answers"]["wrong_count"].as_u64() > Some(0));
 }
 
+#[test]
+fn timed_faults_divide_a_run_into_phases_without_a_wrong_answer() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = "--fault unavailable:site,at=1,for=1 --fault kill:worker,at=1,for=0 --fault register:dataset,every=2";
+    let script = format!("$0 {SYNTH} --directory data && $0 {BENCH} --federation data --only-hits {faults}");
+    run_script(directory.path(), &script, EXECUTABLE);
+    let report = read_json(&directory.path().join("report.json"));
+    assert_eq!(report["answers"]["wrong_count"], 0, "{}", report["answers"]);
+    assert!(report["sites"]["site03"]["fault_count"].as_u64() > Some(0), "{report}");
+    let phases: Vec<_> = report["phases"].as_array().unwrap().iter().map(|phase| &phase["phase"]).collect();
+    assert_eq!(phases, ["start", "fault_onset"]);
+}
+
 fn check_hospitals_scenario(scenario: &str) {
     let directory = tempfile::tempdir().unwrap();
     let synth = "synth --profile hospitals --sites 10 --scale 0.05 --people-scale 0.005 --directory data";

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::question::is_rare;
 use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
-use crate::model::cohort::format_site_id;
+use crate::model::cohort::{format_site_id, parse_site_id};
 use crate::oracle::{AbsenceSupport, Counts, Oracle, RelatedComposites, Row};
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
@@ -122,8 +122,11 @@ impl<'a> Checker<'a> {
         document: &QueryDocument,
         carriers: &FixedBitSet,
     ) -> Result<()> {
-        check_field!(document.sites.len(), self.site_ids.len());
         let carrier_counts = oracle.count_carriers_by_site(carriers);
+        if !document.query.names_datasets() {
+            return check_sites_with_hits(query, document, &carrier_counts);
+        }
+        check_field!(document.sites.len(), self.site_ids.len());
         let absence_support = list_absence_support(oracle, query, carriers);
         let check_site = |site: &api::SiteResult| {
             let site_index = self.find_site(&site.id)?;
@@ -139,6 +142,16 @@ impl<'a> Checker<'a> {
         };
         document.sites.iter().try_for_each(|site| check_site(site).with_context(|| site.id.clone()))
     }
+}
+
+/// Returns an error unless the complete sites with a hit in `document` are those with a carrier. `carrier_counts` is by
+/// site.
+pub(crate) fn check_sites_with_hits(query: &Query, document: &QueryDocument, carrier_counts: &[u64]) -> Result<()> {
+    let sites = document.sites.iter().filter(|site| site.state == SiteState::Complete && site.exists == Some(true));
+    let sites = sites.map(|site| (parse_site_id(&site.id), site.carrier_count.flatten())).sorted().collect_vec();
+    let expected = carrier_counts.iter().enumerate().filter(|(_, count)| **count > 0);
+    let expected = expected.map(|(index, &count)| (Some(index), (query.kind == QueryKind::Count).then_some(count)));
+    check_equal("the index and carrier_count of the sites with a hit", &sites, &expected.collect())
 }
 
 /// Returns an error unless `result` is exact over the sites of `oracle`.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use fedvar_api::query::QueryRequest;
 use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -109,11 +110,12 @@ impl Sender<'_> {
         let scheduled = self.traffic.build_query(arrival);
         let has_short_failover = scenario.affects_leader() && scheduled.query.is_interactive();
         let format_key = || format!("{run_id:x}-{}-{}", arrival.stream_index, arrival.query_index).try_into();
+        let body = QueryRequest { site_detail: scenario.site_detail, ..scheduled.query.build_request(model) };
         let submission = Request {
             path: self.submission_path.clone(),
             user_index: scheduled.user_index,
             idempotency_key: scenario.sends_idempotency_keys.then(format_key).transpose()?,
-            body: Some(serde_json::to_vec(&scheduled.query.build_request(model))?.into()),
+            body: Some(serde_json::to_vec(&body)?.into()),
             failover_timeout: if has_short_failover { SHORT_FAILOVER_TIMEOUT } else { DEFAULT_FAILOVER_TIMEOUT },
         };
         let mut response = self.pool.send_request(scheduled.coordinator_number, &submission).await?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use fedvar_api::query::QueryKind;
+use fedvar_api::query::{QueryKind, SiteDetail};
 use fedvar_cluster::federation::{Federation, FederationSite};
 use serde::Serialize;
 
@@ -143,6 +143,9 @@ pub struct LoadOverrides {
     /// Replaces the scenario's faults, such as kill:leader,at=10,for=2,every=6. The option can be repeated
     #[arg(long = "fault", value_name = "ACTION:TARGET,at=S[,for=S][,every=S]")]
     pub faults: Vec<Fault>,
+    /// Sends `site_detail: hits` with each query
+    #[arg(long)]
+    pub only_hits: bool,
     /// Sends no Idempotency-Key, unlike the command line and Python
     #[arg(long)]
     pub no_idempotency_keys: bool,
@@ -158,6 +161,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub surge_times_s: Option<Range<u32>>,
     pub small_caps: Vec<u32>,
+    pub site_detail: Option<SiteDetail>,
     pub retries_busy: bool,
     pub sends_idempotency_keys: bool,
 }
@@ -310,6 +314,7 @@ impl Scenario {
             },
             surge_times_s,
             small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
+            site_detail: overrides.only_hits.then_some(SiteDetail::Hits),
             retries_busy: name == Overload,
             sends_idempotency_keys: !overrides.no_idempotency_keys,
         }

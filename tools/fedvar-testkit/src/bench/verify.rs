@@ -133,7 +133,7 @@ impl<'a> Verifier<'a> {
                 QueryState::Complete => Status::Complete,
                 QueryState::Partial => Status::Partial {
                     incomplete_sites: document.incomplete_sites,
-                    reason: document.sites.into_iter().find_map(|site| site.reason).unwrap_or_default(),
+                    reason: document.incomplete_reasons.into_values().next().unwrap_or_default(),
                 },
                 _ => Status::Failed(document.error.map(|error| error.message).unwrap_or_default()),
             })
