@@ -79,6 +79,8 @@ impl QueryRequest {
     pub fn list_scope(&self) -> Vec<(&'static str, String)> {
         let fields = [
             ("feature", format_field(&self.feature)),
+            ("padding", format_field(&self.padding)),
+            ("transcript", format_field(&self.transcript)),
             ("pass_only", format_field(&self.pass_only)),
             ("filter", format_field(&self.filter)),
             ("people", format_field(&self.people)),

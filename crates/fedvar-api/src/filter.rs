@@ -1,5 +1,6 @@
 //! Conditions on the variants of a query.
 
+use fedvar_consequence::{Condition, ConsequenceSet, ProteinChange, parse_consequences};
 use fedvar_genome::filter::{VariantFilter, get_base_set};
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
@@ -31,9 +32,36 @@ pub struct RowFilter {
     /// The overlap of the variant's span with the queried region, as a fraction of the longer of the two.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_reciprocal_overlap: Option<f64>,
+    /// Sequence Ontology terms, such as `missense_variant`, or `lof`. It keeps a variant that has any of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub consequences: Option<Vec<String>>,
+    /// Only with `gene`: `p.Val600Glu`, or `p.Val600` for each change of that residue. A protein target is echoed so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protein_change: Option<String>,
 }
 
 impl RowFilter {
+    /// Returns the condition on a variant's consequences, if there is one. The error is a message that names the field.
+    pub fn build_condition(&self) -> Result<Option<Condition>, String> {
+        let terms = match self.consequences.as_deref() {
+            None if self.protein_change.is_none() => return Ok(None),
+            None => ConsequenceSet::all(),
+            Some([]) => return Err("filter.consequences is empty".into()),
+            Some(names) => {
+                let terms = names.iter().map(|name| parse_consequences(name)).sum::<Result<_, _>>();
+                terms.map_err(|error| format!("filter.consequences: {error}"))?
+            }
+        };
+        if self.min_reciprocal_overlap.is_some() {
+            return Err("filter.min_reciprocal_overlap excludes a condition on consequences".into());
+        }
+        let parse_change = |text: &String| {
+            ProteinChange::parse_target(text)
+                .map_err(|error| format!("protein change {:?}: {error}", abbreviate_text(text)))
+        };
+        Ok(Some(Condition { terms, protein_change: self.protein_change.as_ref().map(parse_change).transpose()? }))
+    }
+
     /// Returns the conditions that depend on the variant alone. The error is a message that names the field.
     pub fn build_matcher(&self) -> Result<VariantFilter, String> {
         for (field, minimum, maximum) in [
@@ -83,10 +111,11 @@ impl RowFilter {
                 TypeSet::from_types(&types.collect::<Result<Vec<_>, _>>()?)
             }
         };
+        let consequence_types = self.build_condition()?.map_or(TypeSet::ALL, |condition| condition.get_types());
         let create_bounds =
             |minimum: Option<u64>, maximum: Option<u64>| minimum.unwrap_or(0)..=maximum.unwrap_or(u64::MAX);
         Ok(VariantFilter {
-            variant_types,
+            variant_types: variant_types.intersect(consequence_types),
             lengths: create_bounds(self.min_length, self.max_length),
             region_start: 0,
             positions: create_bounds(self.min_position, self.max_position),

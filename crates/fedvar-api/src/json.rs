@@ -2,7 +2,7 @@
 
 use serde_json::Result;
 
-use crate::query::{QueryDocument, RecordPage, Row};
+use crate::query::{QueryDocument, RecordPage, Row, VariantConsequence};
 
 const ESTIMATED_ROW_SIZE: usize = 448;
 
@@ -42,6 +42,7 @@ fn write_row(output: &mut Vec<u8>, row: &Row) -> Result<()> {
         carrier_frequency,
         allele_frequency,
         on_target_alleles,
+        consequence,
     } = row;
     output.extend_from_slice(b"{\"contig\":");
     serde_json::to_writer(&mut *output, contig)?;
@@ -54,6 +55,9 @@ fn write_row(output: &mut Vec<u8>, row: &Row) -> Result<()> {
     write_fields!(output, called_sample_count, allele_number, unlisted_sample_count, site_count);
     write_fields!(output, optional sample_count, missing_sample_count, off_target_carrier_count);
     write_fields!(output, optional carrier_frequency, allele_frequency, on_target_alleles);
+    if let Some(VariantConsequence { gene, transcript, consequence, hgvs_c, hgvs_p }) = consequence.as_deref() {
+        write_fields!(output, gene, transcript, consequence, hgvs_c, hgvs_p);
+    }
     output.push(b'}');
     Ok(())
 }
@@ -134,6 +138,7 @@ mod tests {
             carrier_frequency: Some(Some(1.5e-7)),
             allele_frequency: Some(None),
             on_target_alleles: Some(AlleleFraction { numerator: 15, denominator: 16 }),
+            consequence: Some(VariantConsequence { gene: Some("ABC1".into()), ..Default::default() }.into()),
         };
         vec![complete_row, Row::default()]
     }

@@ -70,11 +70,11 @@ pub struct QueryRequest {
     pub kind: QueryKind,
     #[schema(example = "GRCh38")]
     pub assembly: String,
-    /// `CONTIG:POS:REF:ALT`, `CONTIG-POS-REF-ALT`, HGVS, SPDI or an rsID.
+    /// `CONTIG:POS:REF:ALT`, `CONTIG-POS-REF-ALT`, HGVS, SPDI, an rsID, or a protein target such as `BRAF p.Val600Glu`.
     #[schema(example = "chr17:43045712:G:A")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant: Option<String>,
-    /// Only with `variant`: the transcript of a `c.` or `n.` change. The response has the one that was taken.
+    /// The transcript of a `c.`, `n.` or `p.` change, and of the consequences. The response has the one that was taken.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transcript: Option<String>,
     /// `CONTIG:START-END` (1-based, inclusive), `CONTIG:POS` or `CONTIG`.
@@ -89,6 +89,12 @@ pub struct QueryRequest {
     /// Only with `gene`. The default is `gene`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feature: Option<GeneFeature>,
+    /// Only with `gene`: the bases that are added at both ends of each interval of `feature`. 2 adds the splice sites.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub padding: Option<u32>,
+    /// Adds `gene`, `transcript`, `consequence`, `hgvs_c` and `hgvs_p` to each row and to each variant's result.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_consequences: bool,
     /// Up to 250,000 variants, answered in order in `result.variants`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variants: Option<Vec<String>>,
@@ -260,6 +266,9 @@ pub struct QueryResult {
     /// Only for an inconclusive result.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub verdict_reasons: Vec<VerdictReason>,
+    /// For a variant, with `include_consequences`.
+    #[serde(flatten)]
+    pub consequence: Option<Box<VariantConsequence>>,
     /// Up to 20, in a variant's `count` result and in any inconclusive result for a variant.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub related_variants: Option<Vec<RelatedVariant>>,
@@ -388,6 +397,39 @@ impl QueryResult {
     }
 }
 
+/// What a variant does to one transcript. Each field is `null` where it does not apply or is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VariantConsequence {
+    // Required, so that a document without these fields has no consequence.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(value_type = Option<String>)]
+    pub gene: Option<CompactString>,
+    #[schema(value_type = Option<String>)]
+    pub transcript: Option<CompactString>,
+    /// The most severe Sequence Ontology term, as VEP names it.
+    #[schema(value_type = Option<String>, example = "missense_variant")]
+    pub consequence: Option<CompactString>,
+    /// Shifted 3', as is `hgvs_p`.
+    #[schema(value_type = Option<String>, example = "c.1799T>A")]
+    pub hgvs_c: Option<CompactString>,
+    #[schema(value_type = Option<String>, example = "p.Val600Glu")]
+    pub hgvs_p: Option<CompactString>,
+}
+
+impl VariantConsequence {
+    pub const FIELD_NAMES: [&str; 5] = ["gene", "transcript", "consequence", "hgvs_c", "hgvs_p"];
+
+    /// Takes the values of [`Self::FIELD_NAMES`].
+    pub fn from_values([gene, transcript, consequence, hgvs_c, hgvs_p]: [Option<CompactString>; 5]) -> Self {
+        Self { gene, transcript, consequence, hgvs_c, hgvs_p }
+    }
+
+    /// Returns the values of [`Self::FIELD_NAMES`].
+    pub fn list_values(&self) -> [Option<&str>; 5] {
+        [&self.gene, &self.transcript, &self.consequence, &self.hgvs_c, &self.hgvs_p].map(Option::as_deref)
+    }
+}
+
 /// The numerator and the denominator of an allele frequency.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AlleleFraction {
@@ -488,7 +530,7 @@ pub struct SiteProgress {
     pub task_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteResult {
     pub id: String,
     pub state: SiteState,
@@ -503,6 +545,12 @@ pub struct SiteResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub allele_count: Nullable<u64>,
+    /// In a variant's `count` with `include_datasets`, as is `allele_frequency`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub homozygous_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub allele_frequency: Nullable<f64>,
     /// People in the site's datasets that cover the target.
     pub sample_count: u64,
     /// The part of `sample_count` in each of `datasets`, if there are several, for `variants` without `combine`.
@@ -558,6 +606,9 @@ pub struct Row {
     pub allele_frequency: Nullable<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub on_target_alleles: Option<AlleleFraction>,
+    /// With `include_consequences`.
+    #[serde(flatten)]
+    pub consequence: Option<Box<VariantConsequence>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

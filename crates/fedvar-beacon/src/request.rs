@@ -80,6 +80,7 @@ pub(crate) struct VariantParameters {
     pub variant_min_length: Option<u64>,
     pub variant_max_length: Option<u64>,
     pub gene_id: Option<String>,
+    pub aminoacid_change: Option<String>,
     pub genomic_allele_short_form: Option<String>,
     #[serde(deserialize_with = "deserialize_list", alias = "datasetIds")]
     pub datasets: Vec<String>,

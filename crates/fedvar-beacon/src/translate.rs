@@ -129,6 +129,12 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
         alternate: parse_bases(parameters.alternate_bases.as_deref()),
         ..RowFilter::default()
     };
+    if let Some(change) = &parameters.aminoacid_change {
+        if parameters.gene_id.is_none() {
+            return Err(BeaconError::invalid("aminoacidChange requires geneId"));
+        }
+        filter.protein_change = Some(format!("p.{}", change.strip_prefix("p.").unwrap_or(change)));
+    }
     let mut request = QueryRequest::default();
     match (
         &parameters.genomic_allele_short_form,

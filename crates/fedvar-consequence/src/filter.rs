@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use fedvar_genome::interval::{Interval, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::haplotype::VariantCondition;
+use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::{Variant, VariantAttributes};
@@ -43,6 +44,8 @@ pub struct ConsequenceFilter {
     /// The sorted exons and splice sites of the genes whose main transcript does not map to the reference.
     unmapped_intervals: Vec<Interval>,
     required_intervals: Vec<Interval>,
+    /// The filter lacks the transcripts after this position.
+    last_position: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,10 @@ impl Condition {
     /// Returns false if the protein change states other residues than those of `model`.
     pub fn fits_transcript(&self, model: &TranscriptModel) -> bool {
         self.protein_change.is_none() || self.find_target(model).is_some()
+    }
+
+    fn keeps_intergenic(&self) -> bool {
+        self.terms.contains(Intergenic) && self.protein_change.is_none()
     }
 
     fn find_target(&self, model: &TranscriptModel) -> Option<ProteinTarget> {
@@ -202,9 +209,35 @@ impl ConsequenceFilter {
         };
         let transcripts = transcripts.into_iter().map(create_entry).collect();
         required_intervals.extend(&unmapped_intervals);
-        required_intervals.extend(condition.terms.contains(Intergenic).then_some(Interval::WHOLE_CONTIG));
+        required_intervals.extend(condition.keeps_intergenic().then_some(Interval::WHOLE_CONTIG));
         let [unmapped_intervals, required_intervals] = [unmapped_intervals, required_intervals].map(merge_intervals);
-        Self { condition, code, transcripts, unmapped_intervals, required_intervals }
+        Self { condition, code, transcripts, unmapped_intervals, required_intervals, last_position: MAX_POSITION }
+    }
+
+    /// Returns the part of the filter for the variants that overlap `interval` and no earlier searched interval.
+    ///
+    /// It ends with the next main transcript. A deletion that reaches further has removed that one, so it is still `lof`.
+    pub fn select_interval(&self, interval: Interval) -> Self {
+        let reach = interval.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH + 1);
+        let entries = &self.transcripts[self.transcripts.partition_point(|entry| entry.max_end < reach.start)..];
+        let get_span = |entry: &FilterTranscript| entry.transcript.get_span();
+        let next_main = entries.iter().find(|entry| entry.is_main && get_span(entry).start > reach.end);
+        let last_position = next_main.map_or(MAX_POSITION, |entry| get_span(entry).end);
+        let entries = entries.iter().take_while(|entry| get_span(entry).start <= last_position);
+        let is_selected = |entry: &&FilterTranscript| {
+            get_span(entry).overlaps(reach) || entry.is_main && get_span(entry).start > reach.end
+        };
+        Self {
+            condition: self.condition.clone(),
+            code: self.code,
+            transcripts: entries.filter(is_selected).cloned().collect(),
+            unmapped_intervals: intersect_intervals(
+                &[Interval::new(reach.start, last_position)],
+                &self.unmapped_intervals,
+            ),
+            required_intervals: intersect_intervals(&[interval], &self.required_intervals),
+            last_position,
+        }
     }
 
     pub fn get_condition(&self) -> &Condition {
@@ -252,7 +285,7 @@ impl ConsequenceFilter {
             }
             is_intergenic &= effect.terms == Intergenic;
         }
-        is_intergenic && self.condition.terms.contains(Intergenic) && self.condition.protein_change.is_none()
+        is_intergenic && self.condition.keeps_intergenic()
     }
 
     pub fn classify(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> Match {
@@ -267,6 +300,13 @@ impl ConsequenceFilter {
         };
         let is_unmapped = overlaps_any(&self.unmapped_intervals, attributes.extend_span(variant.span()))
             && self.condition.get_types().contains(VariantClass::from_variant(variant, attributes).into());
-        if is_unmapped || self.list_nearby(variant).any(may_match) { Match::Possible } else { Match::No }
+        let is_unknown = is_unmapped || variant.end > self.last_position;
+        if is_unknown || self.list_nearby(variant).any(may_match) { Match::Possible } else { Match::No }
+    }
+}
+
+impl VariantCondition for ConsequenceFilter {
+    fn may_match(&self, variant: &Variant, sequence: &dyn ContigSequence) -> bool {
+        self.classify(variant, VariantAttributes::default(), sequence) != Match::No
     }
 }

@@ -1,5 +1,6 @@
 //! The questions that an evaluator answers about one contig of one dataset.
 
+use fedvar_consequence::{ConsequenceFilter, Match};
 use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
+
+const SEQUENCE_INVARIANT: &str = "a consequence filter is planned only on a contig of the reference";
 
 /// The variants whose certain interval overlaps `interval` and whose position is at least `min_position`.
 ///
@@ -157,6 +160,8 @@ impl Operation {
 pub struct EvaluationOptions {
     pub pass_only: bool,
     pub filter: Option<Box<VariantFilter>>,
+    /// Only for a region, and only beside `filter`, which has the variant types that it can keep.
+    pub consequences: Option<Box<ConsequenceFilter>>,
     /// Sorted variants that the query leaves out, such as the common ones.
     pub excluded_variants: Vec<Variant>,
     /// Variants whose certain interval ends before this position are left out.
@@ -175,6 +180,7 @@ impl EvaluationOptions {
     pub(crate) fn keeps_every_variant(&self) -> bool {
         let Self {
             filter,
+            consequences,
             excluded_variants,
             min_end,
             pass_only: _,
@@ -182,11 +188,11 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
         } = self;
-        filter.is_none() && excluded_variants.is_empty() && *min_end == 0
+        filter.is_none() && consequences.is_none() && excluded_variants.is_empty() && *min_end == 0
     }
 
     #[inline]
-    pub(crate) fn keeps_variant(&self, key: &RowKey<'_>) -> bool {
+    pub(crate) fn keeps_variant(&self, key: &RowKey<'_>, sequence: Option<&dyn ContigSequence>) -> bool {
         if self.keeps_every_variant() {
             return true;
         }
@@ -194,16 +200,28 @@ impl EvaluationOptions {
         key.get_certain_interval().end >= self.min_end
             && self.filter.as_ref().is_none_or(|filter| filter.matches(&variant, key.attributes))
             && self.excluded_variants.binary_search(&variant).is_err()
+            && self
+                .consequences
+                .as_ref()
+                .is_none_or(|filter| filter.matches(&variant, key.attributes, sequence.expect(SEQUENCE_INVARIANT)))
     }
 
-    /// Returns whether `key` fails the filter, and may be another spelling of a variant that passes.
-    pub(crate) fn may_keep_variant(&self, key: &RowKey<'_>) -> bool {
-        self.filter.as_ref().is_some_and(|filter| {
-            let variant = key.to_variant();
-            key.get_certain_interval().end >= self.min_end
-                && filter.may_match(&variant, key.attributes)
-                && !filter.matches(&variant, key.attributes)
-        })
+    /// Returns whether `key` fails the filter, and may be another spelling of a variant that passes, or may have the
+    /// consequence in another way.
+    pub(crate) fn may_keep_variant(&self, key: &RowKey<'_>, sequence: Option<&dyn ContigSequence>) -> bool {
+        let Some(filter) = self.filter.as_ref().filter(|_| key.get_certain_interval().end >= self.min_end) else {
+            return false;
+        };
+        let variant = key.to_variant();
+        let classify_consequence = || {
+            self.consequences.as_ref().map_or(Match::Certain, |filter| {
+                filter.classify(&variant, key.attributes, sequence.expect(SEQUENCE_INVARIANT))
+            })
+        };
+        match filter.matches(&variant, key.attributes) {
+            true => classify_consequence() == Match::Possible,
+            false => filter.may_match(&variant, key.attributes) && classify_consequence() != Match::No,
+        }
     }
 
     /// Returns whether a region can keep the variant of `possible`.

@@ -24,13 +24,14 @@ impl EvaluationOptions {
         let Self {
             pass_only,
             filter,
+            consequences,
             excluded_variants,
             min_end,
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,
         } = self;
-        if filter.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
+        if filter.is_some() || consequences.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
             return Err(Unsupported);
         }
         Ok(TotalsKey { pass_only: *pass_only })
@@ -43,6 +44,7 @@ impl EvaluationOptions {
         let Self {
             pass_only: _,
             filter: _,
+            consequences: _,
             excluded_variants: _,
             min_end: _,
             lists_possible_intervals: _,

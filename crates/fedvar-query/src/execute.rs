@@ -459,7 +459,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let variants = if is_regions { Vec::new() } else { merge_lookups(&self.merger) };
         let mut rows = RowIndex::default();
         if self.plan.echo.kind == QueryKind::Records {
-            let mut encoder = self.row_merge.map(|(_, encoder)| encoder).unwrap_or_default();
+            let mut encoder =
+                self.row_merge.map_or_else(|| RowEncoder::new(self.plan.target.clone()), |(_, encoder)| encoder);
             if let Some(view) = &self.hot_rows {
                 view.emit_rows(&mut self.merger, |contig_index, variant, totals| {
                     encoder.push_row(contig_index, variant, totals)
@@ -640,8 +641,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 return Ok(MergeStep::Blocked(task_index));
             }
         }
-        let (row_merger, encoder) =
-            self.row_merge.get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::default()));
+        let (row_merger, encoder) = self
+            .row_merge
+            .get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::new(self.plan.target.clone())));
         let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
             if self.plan.max_rare_frequency.is_none() {
                 encoder.push_row(contig_index, variant, totals);

@@ -22,6 +22,7 @@ const MAX_VALUE_SIZE: usize = 256;
 const MAX_PEOPLE_SIZE: usize = 32 << 10;
 /// Every task also carries `filter.ref` and `filter.alt`.
 const MAX_PATTERN_LENGTH: usize = 10_000;
+const MAX_PADDING: u32 = 100_000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
@@ -79,6 +80,9 @@ fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
     if request.combine.is_some() && (request.kind != QueryKind::Count || request.variants.is_none()) {
         return refuse("combine requires kind \"count\" and variants");
     }
+    if let Some(padding) = request.padding.filter(|&padding| padding > MAX_PADDING) {
+        return refuse(&format!("padding {padding} is greater than {MAX_PADDING}; query a region"));
+    }
     if request.dataset_limit.is_some() && (request.kind != QueryKind::Records || !request.include_datasets) {
         return refuse("dataset_limit requires kind \"records\" and include_datasets");
     }
@@ -109,7 +113,9 @@ fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
 }
 
 fn validate_condition_sizes(request: &QueryRequest) -> Result<(), QueryError> {
-    let patterns = request.filter.iter().flat_map(|filter| [("ref", &filter.reference), ("alt", &filter.alternate)]);
+    let patterns = request.filter.iter().flat_map(|filter| {
+        [("ref", &filter.reference), ("alt", &filter.alternate), ("protein_change", &filter.protein_change)]
+    });
     for (field, pattern) in patterns {
         if let Some(length) = pattern.as_ref().map(String::len).filter(|&length| length > MAX_PATTERN_LENGTH) {
             return Err(QueryError::too_large(format!(

@@ -35,9 +35,12 @@ class QueryOptions(TypedDict, total=False):
     on_progress: Callable[[Progress], None]
     idempotency_key: str
     regions: Sequence[str]
+    variants: Sequence[str]
     gene: str
     feature: Literal["gene", "exon", "cds"]
+    padding: int
     transcript: str
+    include_consequences: bool
     sites: Sequence[str]
     exclude_sites: Sequence[str]
     site_detail: Literal["all", "hits", "none"]

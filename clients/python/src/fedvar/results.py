@@ -28,6 +28,8 @@ PAGE_ROW_COUNT = 20_000
 SCOPE_FIELDS = (
     "assembly",
     "feature",
+    "padding",
+    "transcript",
     "pass_only",
     "filter",
     "people",
@@ -43,7 +45,17 @@ def build_query_path(query_id: str) -> str:
     return "/v1/queries/" + quote(query_id, safe="")
 
 
-class Row(TypedDict):
+class Consequence(TypedDict, total=False):
+    """The fields that `include_consequences` adds."""
+
+    gene: str | None
+    transcript: str | None
+    consequence: str | None
+    hgvs_c: str | None
+    hgvs_p: str | None
+
+
+class Row(Consequence):
     """One distinct variant, totalled over the complete sites."""
 
     contig: str
@@ -134,6 +146,11 @@ class Answer:
     off_target_carrier_count = Field[int | None]()
     carrier_frequency = Field[float | None]()
     allele_frequency = Field[float | None]()
+    gene = Field[str | None]()
+    transcript = Field[str | None]()
+    consequence = Field[str | None]()
+    hgvs_c = Field[str | None]()
+    hgvs_p = Field[str | None]()
     groups = Field[list[dict[str, Any]]](list)
     overlapping_variant_count = Field[int | None]()
     variant_count = Field[int | None]()

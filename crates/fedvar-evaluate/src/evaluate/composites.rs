@@ -84,7 +84,8 @@ impl Evaluator<'_> {
 
     pub(super) fn create_region_query(&self, interval: Interval) -> CompositeQuery<'_> {
         let (filter, frequent_variants) = (self.options.filter.as_deref(), &self.options.excluded_variants);
-        CompositeQuery::from_region(RegionTarget { interval, filter, frequent_variants }, self.sequence)
+        let condition = self.options.consequences.as_deref().map(|filter| filter as _);
+        CompositeQuery::from_region(RegionTarget { interval, filter, condition, frequent_variants }, self.sequence)
     }
 
     /// Appends the tiles in which the variants that the filter leaves out of `selection` can form a composite.

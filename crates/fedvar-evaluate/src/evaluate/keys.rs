@@ -172,7 +172,7 @@ impl Evaluator<'_> {
             if matcher.matches(variant) {
                 let has_only_failing_hits =
                     bits != unfiltered_bits && bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == 0;
-                if has_only_failing_hits || !self.options.keeps_variant(&key) {
+                if has_only_failing_hits || !self.options.keeps_variant(&key, self.sequence) {
                     return None;
                 }
                 matching_bits |= bits;

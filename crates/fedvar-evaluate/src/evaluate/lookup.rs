@@ -84,7 +84,7 @@ impl Evaluator<'_> {
                 if variant.end > last_end && self.count_row(&row, &mut decoder)?.counts.exists() {
                     last_end = variant.end;
                 }
-                if self.options.keeps_variant(&row.key) {
+                if self.options.keeps_variant(&row.key, self.sequence) {
                     matching_rows.push(row);
                 } else if !is_filtered {
                     is_filtered = self.count_row(&row, &mut decoder)?.counts.exists();

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, intersect_intervals};
 
 use super::table::CallTable;
 use super::{Evaluator, select_blocks, visit_rows};
@@ -40,7 +40,12 @@ impl Evaluator<'_> {
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
         if !answer.has_hit() {
-            self.find_region_witnesses(selection.interval, selected_blocks, answer)?;
+            match &self.options.consequences {
+                Some(filter) => intersect_intervals(&[selection.interval], filter.get_required_intervals())
+                    .into_iter()
+                    .try_for_each(|interval| self.find_region_witnesses(interval, selected_blocks, answer))?,
+                None => self.find_region_witnesses(selection.interval, selected_blocks, answer)?,
+            }
             self.find_possible_variants(selection, selected_blocks, answer)?;
             self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
@@ -160,7 +165,7 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let mut decoder = SetDecoder::default();
         visit_rows(blocks, selection, |row| {
-            if self.options.keeps_variant(&row.key) {
+            if self.options.keeps_variant(&row.key, self.sequence) {
                 let counts = self.count_row(&row, &mut decoder)?.counts;
                 answer.evidence.counts.has_carrier |= counts.carrier_count > 0;
                 answer.evidence.counts.has_uncounted_evidence |= counts.has_uncounted_evidence();
@@ -188,7 +193,7 @@ impl Evaluator<'_> {
                     self.add_totals(&block.sum_rows(selection, self.options.pass_only, number_count)?, answer)
                 }
                 None => visit_rows(std::slice::from_ref(block), selection, |row| {
-                    if self.options.keeps_variant(&row.key) {
+                    if self.options.keeps_variant(&row.key, self.sequence) {
                         self.add_alleles(&row, &mut decoder, answer)?;
                         if !has_all_carriers {
                             self.insert_carriers(&row, &mut decoder, &mut carriers)?;
@@ -261,7 +266,7 @@ impl Evaluator<'_> {
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
         let keeps_every_variant = self.options.keeps_every_variant();
         visit_rows(blocks, selection, |row| {
-            if !keeps_every_variant && !self.options.keeps_variant(&row.key) {
+            if !keeps_every_variant && !self.options.keeps_variant(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
             }
             let result = table.as_ref().and_then(|table| table.count_row(&row));
@@ -300,8 +305,8 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let (evidence, mut decoder) = (&mut answer.evidence, SetDecoder::default());
         visit_rows(blocks, selection, |row| {
-            let is_kept = self.options.keeps_variant(&row.key);
-            let is_related = !is_kept && self.options.may_keep_variant(&row.key);
+            let is_kept = self.options.keeps_variant(&row.key, self.sequence);
+            let is_related = !is_kept && self.options.may_keep_variant(&row.key, self.sequence);
             let may_exist = is_related && self.count_row(&row, &mut decoder)?.counts.exists();
             if may_exist || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)? {
                 evidence.reasons |= Reason::RelatedVariants;

@@ -41,8 +41,10 @@ pub fn may_have_composite_at_edge<'a>(
     sequence: Option<&dyn ContigSequence>,
 ) -> bool {
     list_region_edges(region).into_iter().any(|interval| {
-        let query =
-            CompositeQuery::from_region(RegionTarget { interval, filter: None, frequent_variants: &[] }, sequence);
+        let query = CompositeQuery::from_region(
+            RegionTarget { interval, filter: None, condition: None, frequent_variants: &[] },
+            sequence,
+        );
         let part = parts.clone().find(|(block, _)| block.interval.contains(query.get_row_interval()));
         part.is_none_or(|(block, part_index)| block.may_have_composite(query, |index| index == part_index))
     })

@@ -14,7 +14,7 @@ mod tests;
 
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
-pub use self::search::{CompositeSearch, RegionTarget, Target};
+pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, is_base};
 use crate::variant_type::MIN_STRUCTURAL_LENGTH;

@@ -26,11 +26,17 @@ pub enum Target<'a> {
     Region(RegionTarget<'a>),
 }
 
+/// A condition on variants that depends on the reference.
+pub trait VariantCondition {
+    fn may_match(&self, variant: &Variant, sequence: &dyn ContigSequence) -> bool;
+}
+
 /// Each variant that overlaps `interval` and is kept.
 #[derive(Clone, Copy)]
 pub struct RegionTarget<'a> {
     pub interval: Interval,
     pub filter: Option<&'a VariantFilter>,
+    pub condition: Option<&'a dyn VariantCondition>,
     /// The sorted variants that are too frequent. A composite counts as being as frequent as its rarest allele.
     pub frequent_variants: &'a [Variant],
 }
@@ -40,9 +46,10 @@ impl RegionTarget<'_> {
         self.frequent_variants.binary_search(variant).is_ok()
     }
 
-    fn keeps_variant(&self, variant: &Variant) -> bool {
+    fn keeps_variant(&self, variant: &Variant, sequence: Option<&dyn ContigSequence>) -> bool {
         !self.is_frequent(variant)
             && self.filter.is_none_or(|filter| filter.matches(variant, VariantAttributes::default()))
+            && self.condition.zip(sequence).is_none_or(|(condition, sequence)| condition.may_match(variant, sequence))
     }
 }
 
@@ -206,10 +213,11 @@ impl<'a> CompositeSearch<'a> {
         let is_in_region =
             |variant: &&Variant| compute_certain_interval(variant, self.sequence).overlaps(region.interval);
         // The whole composite also spans bases that it does not change.
-        let is_whole_kept = decomposition.whole.iter().filter(is_in_region).any(|whole| region.keeps_variant(whole));
+        let is_whole_kept =
+            decomposition.whole.iter().filter(is_in_region).any(|whole| region.keeps_variant(whole, self.sequence));
         let mut rare_parts = decomposition.parts.iter().filter(is_in_region).filter(|part| !region.is_frequent(part));
         decomposition.unaligned_interval.is_some_and(|interval| interval.overlaps(region.interval))
-            || rare_parts.any(|part| is_whole_kept || region.keeps_variant(part))
+            || rare_parts.any(|part| is_whole_kept || region.keeps_variant(part, self.sequence))
     }
 }
 

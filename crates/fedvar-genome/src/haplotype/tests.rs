@@ -62,7 +62,8 @@ fn composite_query_can_consist_of_many_or_distant_alleles() {
 #[test]
 fn region_is_related_only_where_an_alignment_has_a_change() {
     let is_related = |start, end, texts: &[&str]| {
-        let target = RegionTarget { interval: Interval::new(start, end), filter: None, frequent_variants: &[] };
+        let target =
+            RegionTarget { interval: Interval::new(start, end), filter: None, condition: None, frequent_variants: &[] };
         !find_related_alleles(Target::Region(target), texts, &[]).is_empty()
     };
     assert!(is_related(13, 14, &["11 TA T", "15 T TA"]));

@@ -25,6 +25,15 @@ static ANNOTATIONS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("(?i){remarks}(?:{protein}{remarks})?[.,;]?$")).expect("the pattern is valid")
 });
 
+/// Up to three names, and a protein change with or without its prefix.
+static PROTEIN_TARGET: LazyLock<Regex> = LazyLock::new(|| {
+    let (name, separator) = (r"[a-z][a-z0-9_-]*[a-z0-9](?:\.[0-9]+)?", r"[\s:()]+");
+    let residue = "(?:[a-z]{3}|[a-z*])[0-9]+";
+    let change = format!(r"{residue}(?:_{residue})?[a-z0-9*=?]*");
+    let pattern = format!(r"(?i)^((?:{name}{separator}){{1,3}}?)(?:p\.\s*[(\[]?)?({change})[)\]]*$");
+    Regex::new(&pattern).expect("the pattern is valid")
+});
+
 /// A variant in the coordinates of a transcript.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TranscriptText<'a> {
@@ -87,7 +96,8 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
         Ok(VariantSpelling::Transcript(TranscriptText { names, protein_change, positions, operation }))
     };
     Some(match (prefix, sequence_name) {
-        (b'r' | b'p', _) => Err(TargetError::Unsupported("RNA or protein HGVS")),
+        (b'r', _) => Err(TargetError::Unsupported("RNA HGVS")),
+        (b'p', _) => Err(TargetError::Unsupported("except as the only target with its gene, a protein change")),
         _ if range.starts_with('[') => Err(TargetError::Syntax(
             "HGVS alleles in brackets are not supported; list each variant, and use combine for both in one person"
                 .into(),
@@ -109,6 +119,13 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
 pub fn split_protein_change(text: &str) -> Option<&str> {
     let (name, b'p', _) = split_at_prefix(text)? else { return None };
     Some(text[name.len()..].trim_start_matches(is_name_separator))
+}
+
+/// Returns the names and the change, from its `p.`, of a target such as `BRAF V600E` or `NM_004333.6:p.(Val600Glu)`.
+pub fn parse_protein_target(text: &str) -> Option<(Vec<&str>, String)> {
+    let groups = PROTEIN_TARGET.captures(text.trim())?;
+    let names = groups.get(1)?.as_str().split(is_name_separator).filter(|name| !name.is_empty());
+    Some((names.collect(), format!("p.{}", &groups[2])))
 }
 
 pub fn is_name_separator(character: char) -> bool {

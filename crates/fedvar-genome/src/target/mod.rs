@@ -13,7 +13,7 @@ pub use fedvar_syntax::row_error::RowError;
 pub use fedvar_syntax::{MAX_OTHER_SPELLING_COUNT, MAX_TARGET_LENGTH, OTHER_SPELLING_PREFIX};
 
 use self::edit::{Edit, Replacement};
-pub use self::hgvs::{TranscriptText, is_name_separator, split_protein_change};
+pub use self::hgvs::{TranscriptText, is_name_separator, parse_protein_target, split_protein_change};
 pub use self::identifier::IdentifierText;
 pub use self::pasted::PastedTarget;
 pub use self::region::{RegionText, parse_region};

@@ -1,6 +1,6 @@
 //! The public count fields and the frequencies of one variant.
 
-use fedvar_api::query::{AlleleFraction, GroupResult, Nullable, QueryResult, Row};
+use fedvar_api::query::{AlleleFraction, GroupResult, Nullable, QueryResult, Row, SiteResult};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::variant_type::is_tandem_repeat;
 
@@ -88,6 +88,7 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
         carrier_frequency: fields.carrier_frequency,
         allele_frequency: fields.allele_frequency,
         on_target_alleles: fields.on_target_alleles,
+        consequence: None,
     }
 }
 
@@ -113,6 +114,14 @@ pub(super) fn add_variant_counts(
     result.carrier_frequency = fields.carrier_frequency;
     result.allele_frequency = fields.allele_frequency;
     result.on_target_alleles = fields.on_target_alleles;
+}
+
+/// Sets the fields that a site with a known `carrier_count` has for `variant_text`.
+pub(super) fn add_site_counts(site: &mut SiteResult, totals: &VariantTotals, variant_text: &str) {
+    if site.carrier_count.flatten().is_some() {
+        let fields = totals.compute_people_fields().mask_frequencies(!totals.lacks_denominator(variant_text));
+        (site.homozygous_count, site.allele_frequency) = (Some(totals.homozygous_count), fields.allele_frequency);
+    }
 }
 
 /// Sets the fields of the `count` of a variant that the filter leaves out.

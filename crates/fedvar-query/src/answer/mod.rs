@@ -5,6 +5,7 @@
 //! [`StoredDocument::withhold_restricted_variants`]. Earlier formats are converted by field names, so a new field
 //! needs `#[serde(default)]`.
 
+mod consequence_columns;
 mod counts;
 mod document_codec;
 mod format_2;
@@ -16,7 +17,9 @@ mod row_store;
 
 use std::sync::Arc;
 
-use fedvar_api::query::{DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{
+    DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason, VariantConsequence,
+};
 use fedvar_evaluate::{Coverage, Decision, HitCounts};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
@@ -27,7 +30,7 @@ use smallvec::SmallVec;
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
-use crate::merge::{GroupAnswer, Merger, VariantAnswer};
+use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals, sum_site_counts};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Timing;
 use crate::request::as_json;
@@ -60,6 +63,9 @@ pub(crate) struct Answer {
     pub groups: Vec<GroupAnswer>,
     /// With `dataset_limit`: the first rows of each dataset of `sites`.
     pub dataset_rows: Vec<Vec<DatasetRow>>,
+    /// With `include_consequences`: that of the variant, or of each entry of the list.
+    #[serde(default)]
+    pub consequences: Vec<VariantConsequence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +75,9 @@ pub(crate) struct SiteAnswer {
     pub failure: Option<String>,
     pub datasets: SmallVec<[DatasetAnswer; 1]>,
     pub data_age_s: u64,
+    /// For a variant's `count` with `include_datasets`, if the site's counts are known.
+    #[serde(default)]
+    pub totals: Option<Box<VariantTotals>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -176,6 +185,14 @@ impl Answer {
                     Some(merger.get_failure(site_index).unwrap_or("the site is still being read").to_owned());
                 continue;
             }
+            if let TargetAnswer::Variant(variant) = &target
+                && plan.echo.include_datasets
+                && plan.echo.kind == QueryKind::Count
+                && !variant.is_excluded
+            {
+                let counts = sum_site_counts(merger, site_index);
+                site.totals = Some(VariantTotals::new(&counts, 0, variant.totals.has_unknown_ploidy).into());
+            }
             for (dataset, dataset_index) in site.datasets.iter_mut().zip(planned.datasets.clone()) {
                 let totals = merger.get_totals(dataset_index);
                 let (counts, variant_count) = (merger.get_hit_counts(dataset_index), totals.variant_count);
@@ -201,6 +218,7 @@ impl Answer {
             decision,
             may_name_restricted_variants: false,
             groups: merger.merge_groups(),
+            consequences: plan.target.consequences.entries.clone(),
             dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }
     }
@@ -222,7 +240,13 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             is_unverified: planned.dataset.is_unverified(),
             lift_index: planned.lift_index,
         });
-        SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect(), data_age_s: 0 }
+        SiteAnswer {
+            id: site.site.id.clone(),
+            failure: None,
+            datasets: datasets.collect(),
+            data_age_s: 0,
+            totals: None,
+        }
     });
     sites.collect()
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::{
     DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage,
-    RelatedVariant, SiteDetail, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+    RelatedVariant, Row, SiteDetail, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
 };
 use fedvar_evaluate::{Coverage, Decision, Evidence, HitCounts, Reason, Reasons};
 use fedvar_protocol::Name;
 
-use super::counts::{add_unknown_counts, add_variant_counts, build_group, build_row};
+use super::counts::{add_site_counts, add_unknown_counts, add_variant_counts, build_group, build_row};
 use super::list_datasets::ListDatasets;
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
 use crate::merge::{GroupAnswer, VariantAnswer, compute_max_name_count};
@@ -48,6 +48,10 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
                 |site: &SiteAnswer| site.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present));
             let shown_sites = answer.sites.iter().filter(|site| is_site_shown(renderer.request, || has_hit(site)));
             document.sites = shown_sites.clone().map(|site| render_site(site, renderer.has_counts)).collect();
+            for (result, site) in document.sites.iter_mut().zip(shown_sites.clone()) {
+                let variant_text = renderer.request.variant.as_deref().unwrap_or_default();
+                site.totals.iter().for_each(|totals| add_site_counts(result, totals, variant_text));
+            }
             document.site_count = (!renderer.request.names_datasets()).then_some(answer.sites.len() as u32);
             if !renderer.request.has_single_verdict() {
                 for (result, site) in
@@ -162,6 +166,8 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
         exists: evidence.decide_verdict().to_exists(),
         carrier_count,
         allele_count,
+        homozygous_count: None,
+        allele_frequency: None,
         sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
         dataset_sample_counts: Vec::new(),
         reason: site.failure.clone(),
@@ -256,18 +262,18 @@ impl<'a> Renderer<'a> {
         match &answer.target {
             TargetAnswer::Regions => {}
             TargetAnswer::Variant(variant) => {
+                result.consequence = answer.consequences.first().cloned().map(Box::new);
                 self.add_variant_fields(&mut result, variant, self.request.variant.as_deref().unwrap_or_default())
             }
             TargetAnswer::VariantList { entries, variants } => {
                 let datasets = ListDatasets::new(&answer.sites, compute_max_name_count(entries.len()));
-                let entries = entries.iter().zip(self.request.variants.iter().flatten());
-                let entries = entries.map(|((input, variant_index), normalized)| VariantResult {
+                let entries = entries.iter().zip(self.request.variants.iter().flatten()).enumerate();
+                let entries = entries.map(|(entry_index, ((input, variant_index), normalized))| VariantResult {
                     input: input.clone(),
                     variant: variant_index.is_ok().then(|| normalized.clone()),
-                    result: variant_index
-                        .as_ref()
-                        .ok()
-                        .map(|&index| self.render_list_entry(&variants[index as usize], normalized, &datasets)),
+                    result: variant_index.as_ref().ok().map(|&index| {
+                        self.render_list_entry(&variants[index as usize], (entry_index, normalized), &datasets)
+                    }),
                     error: variant_index.clone().err(),
                 });
                 let mut entries: Vec<_> = entries.collect();
@@ -312,24 +318,31 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn render_list_entry(&self, variant: &VariantAnswer, variant_text: &str, datasets: &ListDatasets) -> QueryResult {
+    fn render_list_entry(
+        &self,
+        variant: &VariantAnswer,
+        (entry_index, variant_text): (usize, &str),
+        datasets: &ListDatasets,
+    ) -> QueryResult {
         let mut result = match self.request.names_datasets() {
             true => datasets.render_coverage(variant),
             false => datasets.count_coverage(variant),
         };
         self.add_variant_fields(&mut result, variant, variant_text);
+        result.consequence = self.answer.consequences.get(entry_index).cloned().map(Box::new);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {
                 let (contig, variant) = (&self.answer.contig_names[row.contig_index as usize], &row.variant);
-                build_row(
+                let record = build_row(
                     contig,
                     (variant.position, variant.end),
                     (&variant.reference, &variant.alternate),
                     &row.totals,
-                )
+                );
+                Row { consequence: row.consequence.clone().or_else(|| result.consequence.clone()), ..record }
             });
-            result.variant_count = Some(variant.rows.len() as u64);
             (result.records, result.next_cursor) = (Some(records.collect()), Some(None));
+            result.variant_count = Some(variant.rows.len() as u64);
         }
         result
     }

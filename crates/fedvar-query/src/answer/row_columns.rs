@@ -168,19 +168,21 @@ pub(crate) fn compress_chunk(plain_chunk: &Bytes) -> Bytes {
     chunk.into()
 }
 
-/// Returns the plain columns of a chunk of either form.
-pub(super) fn read_columns(chunk: &Bytes) -> Option<[Bytes; COLUMN_COUNT]> {
+/// Returns the plain columns of a chunk of either form, and those that were appended to them.
+pub(super) fn read_columns(chunk: &Bytes) -> Option<([Bytes; COLUMN_COUNT], Vec<Bytes>)> {
     let (&form @ (PLAIN_FORM | COMPRESSED_FORM), mut input) = chunk.split_first()? else { return None };
-    let mut columns: [Bytes; COLUMN_COUNT] = Default::default();
-    for column in &mut columns {
+    let mut columns = Vec::with_capacity(COLUMN_COUNT);
+    while !input.is_empty() {
         let plain_size = if form == COMPRESSED_FORM { read_varint(&mut input)? as usize } else { 0 };
-        *column = chunk.slice_ref(read_byte_string(&mut input)?);
+        let mut column = chunk.slice_ref(read_byte_string(&mut input)?);
         if column.len() < plain_size {
-            *column =
-                DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(column, plain_size)).ok()?.into();
+            column =
+                DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&column, plain_size)).ok()?.into();
         }
+        columns.push(column);
     }
-    Some(columns)
+    let appended_columns = columns.split_off(COLUMN_COUNT.min(columns.len()));
+    Some((columns.try_into().ok()?, appended_columns))
 }
 
 pub(super) struct ColumnDecoder<'a> {
@@ -293,7 +295,7 @@ mod tests {
             rows.iter().for_each(|(contig_index, variant, totals)| encoder.push_row(*contig_index, variant, totals));
             let plain_chunk = encoder.take_chunk();
             for chunk in [compress_chunk(&plain_chunk), plain_chunk] {
-                let columns = read_columns(&chunk).unwrap();
+                let columns = read_columns(&chunk).unwrap().0;
                 let mut decoder = ColumnDecoder::new(&columns);
                 for (contig_index, variant, totals) in rows {
                     let row = decoder.decode_row().unwrap();

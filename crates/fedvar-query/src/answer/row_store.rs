@@ -1,17 +1,21 @@
 //! The stored form of a query's rows: a list of chunks.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use fedvar_api::query::RecordPage;
+use fedvar_api::query::{RecordPage, Row, VariantConsequence};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_protocol::hash::mix_hash;
 use serde::{Deserialize, Serialize};
 
+use super::consequence_columns::{ConsequenceDecoder, append_consequences};
 use super::counts::build_row;
 use super::row_codec::{DecodedRow, RowCodec};
 use super::row_columns::{ColumnDecoder, ColumnEncoder, read_columns};
 use crate::QueryError;
 use crate::merge::VariantTotals;
+use crate::plan::Target;
 
 /// One position in this many starts a chunk, so that queries of overlapping regions have equal chunks,
 /// which the store keeps once.
@@ -33,8 +37,8 @@ pub(crate) struct RowIndex {
     inline_chunk: Option<Bytes>,
 }
 
-#[derive(Default)]
 pub(crate) struct RowEncoder {
+    target: Arc<Target>,
     columns: ColumnEncoder,
     row_count: u64,
     chunk_ends: Vec<u64>,
@@ -42,6 +46,16 @@ pub(crate) struct RowEncoder {
 }
 
 impl RowEncoder {
+    pub fn new(target: Arc<Target>) -> Self {
+        Self {
+            target,
+            columns: ColumnEncoder::default(),
+            row_count: 0,
+            chunk_ends: Vec::new(),
+            full_chunks: Vec::new(),
+        }
+    }
+
     pub fn push_row(&mut self, contig_index: u32, variant: &Variant, totals: VariantTotals) {
         let is_boundary = mix_hash(0, variant.position).is_multiple_of(MEAN_SHARED_ROW_COUNT)
             && variant.position != self.columns.get_last_position()
@@ -57,8 +71,9 @@ impl RowEncoder {
     }
 
     fn close_chunk(&mut self) {
-        if self.columns.count_rows() > 0 {
-            self.full_chunks.push(self.columns.take_chunk());
+        let row_count = self.columns.count_rows();
+        if row_count > 0 {
+            self.full_chunks.push(append_consequences(self.columns.take_chunk(), row_count, &self.target));
             self.chunk_ends.push(self.row_count);
         }
     }
@@ -76,11 +91,15 @@ impl RowEncoder {
 }
 
 /// Passes the rows of `chunk` in `row_indexes` to `add_row`. Returns `None` if the chunk is malformed.
-fn decode_rows(chunk: &Bytes, row_indexes: std::ops::Range<u64>, mut add_row: impl FnMut(DecodedRow)) -> Option<()> {
-    let mut visit_row = |index, row: Option<DecodedRow>| {
+fn decode_rows(
+    chunk: &Bytes,
+    row_indexes: std::ops::Range<u64>,
+    mut add_row: impl FnMut(DecodedRow, Option<VariantConsequence>),
+) -> Option<()> {
+    let mut visit_row = |index, row: Option<DecodedRow>, consequence| {
         row.map(|row| {
             if index >= row_indexes.start {
-                add_row(row)
+                add_row(row, consequence)
             }
         })
     };
@@ -89,11 +108,17 @@ fn decode_rows(chunk: &Bytes, row_indexes: std::ops::Range<u64>, mut add_row: im
     let chunk = if is_imported { &zstd::decode_all(&chunk[..]).ok()?.into() } else { chunk };
     if let Some(mut input) = chunk.strip_prefix(&[1]) {
         let mut codec = RowCodec::default();
-        return (0..row_indexes.end).try_for_each(|index| visit_row(index, codec.decode_row(&mut input)));
+        return (0..row_indexes.end).try_for_each(|index| visit_row(index, codec.decode_row(&mut input), None));
     }
-    let columns = read_columns(chunk)?;
-    let mut decoder = ColumnDecoder::new(&columns);
-    (0..row_indexes.end).try_for_each(|index| visit_row(index, decoder.decode_row()))
+    let (columns, appended_columns) = read_columns(chunk)?;
+    let (mut decoder, mut consequences) = (ColumnDecoder::new(&columns), ConsequenceDecoder::new(&appended_columns));
+    (0..row_indexes.end).try_for_each(|index| {
+        let consequence = match &mut consequences {
+            Some(consequences) => Some(consequences.decode_row()?),
+            None => None,
+        };
+        visit_row(index, decoder.decode_row(), consequence)
+    })
 }
 
 impl RowIndex {
@@ -128,9 +153,10 @@ impl RowIndex {
             let chunk_start = chunk_index.checked_sub(1).map_or(0, |previous| self.chunk_ends[previous]);
             let row_indexes = next_row - chunk_start..end.min(self.chunk_ends[chunk_index]) - chunk_start;
             next_row = chunk_start + row_indexes.end;
-            let add_row = |row: DecodedRow| {
+            let add_row = |row: DecodedRow, consequence: Option<VariantConsequence>| {
                 allele_size += row.alleles.0.len() + row.alleles.1.len();
-                records.push(build_row(&contig_names[row.contig_index as usize], row.span, row.alleles, &row.totals));
+                let record = build_row(&contig_names[row.contig_index as usize], row.span, row.alleles, &row.totals);
+                records.push(Row { consequence: consequence.map(Box::new), ..record });
             };
             decode_rows(&chunk, row_indexes, add_row)
                 .ok_or_else(|| QueryError::internal(format!("result chunk {chunk_index} is malformed")))?;

@@ -136,6 +136,15 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     builders.into_iter().enumerate().map(finish_variant).collect()
 }
 
+/// Returns the counts of the query's only variant at one complete site.
+pub(crate) fn sum_site_counts(merger: &Merger, site_index: usize) -> VariantCounts {
+    let (plan, mut counts) = (merger.plan, VariantCounts::default());
+    for dataset_index in plan.sites[site_index].datasets.clone().filter(|&index| plan.datasets[index].adds_counts) {
+        merger.get_totals(dataset_index).visit_lookups(|_, _, result| counts += result.counts);
+    }
+    counts
+}
+
 /// Returns all that [`VariantBuilder::add_result`] adds for `result`, if that is only a sum.
 fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupResult) -> Option<UnlistedTotals> {
     let (counts, adds_counts) = (result.counts, merger.plan.datasets[dataset_index].adds_counts);
@@ -253,7 +262,13 @@ impl VariantBuilder {
             }
             for (variant, mut totals) in self.rows.into_iter().filter(|(_, totals)| totals.exists()) {
                 totals.counts += self.baseline;
-                rows.push(MergedRow { contig_index, variant, totals: totals.finish(has_unknown_ploidy) });
+                let annotator = plan.target.consequences.annotator.as_ref();
+                let consequence = annotator
+                    .filter(|_| classify_allele(&variant.alternate) == AlleleKind::Symbolic)
+                    .map(|annotator| {
+                        annotator.lock().annotate(&plan.target.contigs[contig_index as usize].key, &variant).into()
+                    });
+                rows.push(MergedRow { contig_index, variant, totals: totals.finish(has_unknown_ploidy), consequence });
             }
         }
         let mut groups = Vec::new();

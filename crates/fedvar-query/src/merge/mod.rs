@@ -22,7 +22,7 @@ use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
 pub(crate) use self::dataset::DatasetTotals;
 pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
-pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups};
+pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups, sum_site_counts};
 pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};

@@ -1,5 +1,6 @@
 //! The counts of one variant over several datasets.
 
+use fedvar_api::query::VariantConsequence;
 use fedvar_evaluate::VariantCounts;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::GroupValues;
@@ -56,6 +57,9 @@ pub(crate) struct MergedRow {
     pub contig_index: u32,
     pub variant: Variant,
     pub totals: VariantTotals,
+    /// With `include_consequences`, for a symbolic allele, whose end can differ from its entry's.
+    #[serde(default)]
+    pub consequence: Option<Box<VariantConsequence>>,
 }
 
 /// The counts of the people with one value in each column of `group_by`.

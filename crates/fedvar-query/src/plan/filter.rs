@@ -4,6 +4,7 @@
 //! frequency plan, which lists the target's variants for all people. Its own tasks then leave out the common ones.
 
 use fedvar_api::query::QueryRequest;
+use fedvar_consequence::ConsequenceFilter;
 use fedvar_genome::filter::{ReciprocalOverlap, VariantFilter};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -61,12 +62,16 @@ impl Plan {
         *self.early_positions.write() = None;
     }
 
-    fn select_common_variants(&self, contig_index: u32, positions: Interval) -> Vec<Variant> {
-        let variants = self.common_variants.read();
-        let [start, end] = [positions.start, positions.end + 1].map(|bound| {
-            variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound))
-        });
-        variants[start..end].iter().map(|(_, variant)| variant.clone()).collect()
+    fn select_excluded_variants(&self, contig_index: u32, positions: Interval) -> Vec<Variant> {
+        let mut selected = Vec::new();
+        for variants in [&*self.common_variants.read(), &self.target.consequences.excluded_variants] {
+            let [start, end] = [positions.start, positions.end + 1].map(|bound| {
+                variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound))
+            });
+            selected.extend(variants[start..end].iter().map(|(_, variant)| variant.clone()));
+        }
+        selected.sort();
+        selected
     }
 
     /// Returns the filter and the sorted excluded variants of a task.
@@ -90,7 +95,17 @@ impl Plan {
                 return (None, variants);
             }
         };
-        (Some(matcher.clone().into()), self.select_common_variants(task.contig_index, positions))
+        (Some(matcher.clone().into()), self.select_excluded_variants(task.contig_index, positions))
+    }
+
+    /// Returns the consequence filter for the region of a task. It does not depend on how a dataset splits that region.
+    pub(super) fn build_consequence_filter(&self, task_index: usize) -> Option<Box<ConsequenceFilter>> {
+        let task = &self.tasks[task_index];
+        let filter = self.target.consequences.filters.get(task.contig_index as usize)?;
+        let Work::Selection(selection) = &task.work else { return None };
+        let start = (task.contig_index, selection.interval.start);
+        let locus_index = self.target.loci.partition_point(|locus| (locus.contig_index, locus.interval.end) < start);
+        Some(filter.select_interval(self.target.loci[locus_index].interval).into())
     }
 
     /// Returns false if the filter leaves out every variant that matches the locus, whatever a dataset holds.
@@ -99,7 +114,7 @@ impl Plan {
         self.matcher.as_ref().zip(locus.variant.as_ref()).is_none_or(|(matcher, variant)| {
             matcher.can_keep_query(variant)
                 && (classify_allele(&variant.alternate) != AlleleKind::Sequence
-                    || !self.select_common_variants(locus.contig_index, variant.span()).contains(variant))
+                    || !self.select_excluded_variants(locus.contig_index, variant.span()).contains(variant))
         })
     }
 }

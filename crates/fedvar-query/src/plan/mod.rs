@@ -1,5 +1,6 @@
 //! Turns a request and a catalog snapshot into tasks. Planning reads no file and no index.
 
+mod annotator;
 mod cost;
 mod coverage;
 mod dataset;
@@ -27,6 +28,7 @@ use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 use parking_lot::RwLock;
 
+pub(crate) use self::annotator::Annotator;
 use self::cost::classify_cost;
 use self::coverage::ContigPloidy;
 use self::dataset::DatasetPlanner;
@@ -38,8 +40,8 @@ pub(crate) use self::options::select_hot_totals;
 use self::scope::Scope;
 pub(crate) use self::scope::{ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
-pub(crate) use self::target::{Locus, TargetForm, format_variant, matches_stored_entry};
-use self::target::{Target, TargetResolver};
+use self::target::TargetResolver;
+pub(crate) use self::target::{Locus, Target, TargetForm, format_variant, matches_stored_entry};
 pub(crate) use self::task::TaskBuilder;
 use crate::QueryError;
 
@@ -108,7 +110,7 @@ impl Planner<'_> {
         echo.assembly = scope.assembly.id.to_string();
         let resolver = TargetResolver {
             scope,
-            reference: reference.as_deref(),
+            reference: reference.as_ref(),
             references: self.references,
             long_range_lock: self.long_range_lock,
             read_base_count: Default::default(),

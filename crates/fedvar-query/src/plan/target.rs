@@ -1,19 +1,23 @@
 //! Resolves a request's target to sorted loci, and writes its normalized spelling to the echo.
 
+mod consequences;
 mod counted_sequence;
 mod gene;
 mod lift;
 mod other_spellings;
 mod position_limits;
+mod protein_target;
 mod stated_transcripts;
 mod transcript_change;
 mod unknown_genes;
 mod variant;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use fedvar_api::query::QueryRequest;
+use fedvar_api::query::{QueryRequest, VariantConsequence};
+use fedvar_consequence::ConsequenceFilter;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
 use fedvar_genome::assembly_names::{HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH};
 use fedvar_genome::contig::ContigKey;
@@ -29,10 +33,13 @@ use fedvar_protocol::Name;
 use fedvar_reference::{Reference, ReferenceStore};
 use itertools::Itertools;
 
+use self::consequences::ConsequenceQuery;
 use self::lift::LiftedLoci;
 use self::transcript_change::TranscriptCache;
+pub(super) use self::transcript_change::{MAX_TRANSLATION_CACHE_SIZE, select_genetic_code};
 pub(crate) use self::unknown_genes::matches_stored_entry;
 use self::variant::ResolvedVariant;
+use super::Annotator;
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
@@ -84,11 +91,24 @@ pub(crate) struct Target {
     pub lifts: Vec<LiftedLoci>,
     /// The index of each entry with an unknown gene, or 0 for one variant, and the text that is stored instead.
     pub redacted_entries: Vec<(usize, String)>,
+    pub consequences: TargetConsequences,
+}
+
+/// Empty without `include_consequences`.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TargetConsequences {
+    pub annotator: Option<Arc<Annotator>>,
+    /// For one variant, or for each entry of a list.
+    pub entries: Vec<VariantConsequence>,
+    /// For regions with a condition on consequences: the filter of each contig.
+    pub filters: Vec<ConsequenceFilter>,
+    /// For variants with such a condition: the contig index and the variant of each locus that fails it, in order.
+    pub excluded_variants: Vec<(u32, Variant)>,
 }
 
 impl Target {
     fn new(form: TargetForm, contigs: Vec<TargetContig>, loci: Vec<Locus>) -> Self {
-        Self { form, contigs, loci, lifts: Vec::new(), redacted_entries: Vec::new() }
+        Self { form, contigs, loci, lifts: Vec::new(), redacted_entries: Vec::new(), consequences: Default::default() }
     }
 
     /// Returns the first base of each of `contigs`, in the query's assembly and in each of `lifts`.
@@ -103,13 +123,8 @@ impl Target {
             .lifts
             .iter()
             .map(|lift| LiftedLoci { assembly: lift.assembly.clone(), loci: list_loci().map(Ok).collect() });
-        Self {
-            form: TargetForm::Regions,
-            loci: list_loci().collect(),
-            lifts: lifts.collect(),
-            contigs,
-            redacted_entries: Vec::new(),
-        }
+        let (lifts, loci) = (lifts.collect(), list_loci().collect());
+        Self { lifts, ..Self::new(TargetForm::Regions, contigs, loci) }
     }
 
     /// Returns a locus in the query's assembly, or in that of one of `lifts` if it maps there.
@@ -123,7 +138,7 @@ impl Target {
 
 pub(crate) struct TargetResolver<'a> {
     pub scope: &'a Scope,
-    pub reference: Option<&'a Reference>,
+    pub reference: Option<&'a Arc<Reference>>,
     pub references: &'a ReferenceStore,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
     /// The reference bases that normalization has read for the current entry.
@@ -134,6 +149,7 @@ pub(crate) struct TargetResolver<'a> {
 impl TargetResolver<'_> {
     /// Resolves the one target of `echo`, and replaces it with its normalized spelling.
     pub async fn resolve_target(&self, echo: &mut QueryRequest) -> Result<Target, QueryError> {
+        self.expand_protein_target(echo).await?;
         let classify = |text: &str| classify_target(&PastedTarget::new(text).text, |name| self.is_contig(name));
         if let Some(text) = echo.target.take() {
             match classify(&text) {
@@ -144,44 +160,81 @@ impl TargetResolver<'_> {
         } else if let Some(text) = echo.variant.take_if(|text| self.is_single_position(text)) {
             echo.region = Some(text);
         }
-        if echo.feature.is_some() && echo.gene.is_none() {
-            return Err(QueryError::malformed("feature requires gene"));
+        if (echo.feature.is_some() || echo.padding.is_some()) && echo.gene.is_none() {
+            return Err(QueryError::malformed("feature and padding require gene"));
         }
-        if let Some(id) = &echo.transcript {
-            if echo.variant.is_none() {
-                return Err(QueryError::malformed("transcript requires variant"));
+        let query = match echo.include_consequences || echo.transcript.is_some() || echo.filter.is_some() {
+            true => Box::pin(self.prepare_consequences(echo)).await?,
+            false => None,
+        };
+        let mut target = match (&mut echo.variant, &mut echo.variants) {
+            (Some(text), _) => self.resolve_single_variant(text, &mut echo.transcript, query.as_ref()).await?,
+            (_, Some(texts)) => {
+                let transcript_id = echo.transcript.as_deref();
+                self.resolve_variant_list(texts, echo.combine.is_some(), transcript_id, query.as_ref()).await?
             }
-            self.find_transcript(&*self.open_annotation().await?, &[id])
-                .map_err(|error| error.in_field("transcript", id))?;
+            _ => self.resolve_region_target(echo, query.as_ref()).await?,
+        };
+        target.consequences.annotator = query.map(|query| query.annotator);
+        match target.form {
+            TargetForm::Regions => Ok(target),
+            _ => self.lift_target(target).await,
         }
-        if let Some(text) = &mut echo.variant {
-            let result = self.resolve_variant(text, echo.transcript.as_deref()).await;
-            let ResolvedVariant { contig, locus, transcript_id, .. } =
-                result.map_err(|error| error.in_field("variant", text))?;
-            echo.transcript = transcript_id.map(String::from).or(echo.transcript.take());
-            let redacted_entries = Vec::from_iter(self.redact_entry(text, true).await.map(|entry| (0, entry)));
-            *text = format_locus(&contig, &locus);
-            let target = Target { redacted_entries, ..Target::new(TargetForm::Variant, vec![contig], vec![locus]) };
-            return self.lift_target(target).await;
-        }
-        if let Some(texts) = &mut echo.variants {
-            return self.lift_target(self.resolve_variant_list(texts, echo.combine.is_some()).await?).await;
-        }
+    }
+
+    /// Replaces `text` with its normalized spelling, and `transcript_id` with the transcript of its change.
+    async fn resolve_single_variant(
+        &self,
+        text: &mut String,
+        transcript_id: &mut Option<String>,
+        query: Option<&ConsequenceQuery>,
+    ) -> Result<Target, QueryError> {
+        let result = self.resolve_variant(text, transcript_id.as_deref(), query).await;
+        let variant = result.map_err(|error| error.in_field("variant", text))?;
+        let ResolvedVariant { contig, locus, transcript_id: own_id, consequence, is_excluded, .. } = variant;
+        *transcript_id = own_id.map(String::from).or(transcript_id.take());
+        let redacted_entries = Vec::from_iter(self.redact_entry(text, true).await.map(|entry| (0, entry)));
+        *text = format_locus(&contig, &locus);
+        let consequences = TargetConsequences {
+            entries: Vec::from_iter(consequence.map(|consequence| *consequence)),
+            excluded_variants: Vec::from_iter(locus.variant.iter().filter(|_| is_excluded).map(|own| (0, own.clone()))),
+            ..Default::default()
+        };
+        Ok(Target { redacted_entries, consequences, ..Target::new(TargetForm::Variant, vec![contig], vec![locus]) })
+    }
+
+    async fn resolve_region_target(
+        &self,
+        echo: &mut QueryRequest,
+        query: Option<&ConsequenceQuery>,
+    ) -> Result<Target, QueryError> {
         self.move_position_limits(echo)?;
-        let target = match (&mut echo.gene, &echo.region) {
+        let mut target = match (&mut echo.gene, &echo.region) {
             (Some(gene), _) => {
-                let feature = *echo.feature.get_or_insert_default();
-                self.resolve_gene(gene, feature).await.map_err(|error| error.in_field("gene", gene))?
+                let (feature, padding) = (*echo.feature.get_or_insert_default(), echo.padding.unwrap_or(0).into());
+                self.resolve_gene(gene, feature, padding).await.map_err(|error| error.in_field("gene", gene))?
             }
             (_, Some(text)) => self.resolve_regions("region", std::slice::from_ref(text)).await?,
             _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default()).await?,
         };
         self.check_filter_reference(echo, &target)?;
-        let mut texts =
-            target.loci.iter().map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus));
+        let format_loci = |target: &Target| {
+            target
+                .loci
+                .iter()
+                .map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus))
+                .collect_vec()
+        };
+        let mut texts = format_loci(&target);
+        if let Some(query) = query {
+            target = Box::pin(self.apply_condition(query, echo, target)).await?;
+            if echo.gene.is_some() {
+                texts = format_loci(&target);
+            }
+        }
         match &mut echo.region {
-            region @ Some(_) if texts.len() == 1 => *region = texts.next(),
-            _ => echo.regions = Some(texts.collect()),
+            region @ Some(_) if texts.len() == 1 => *region = texts.pop(),
+            _ => echo.regions = Some(texts),
         }
         Ok(target)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_api::query::QueryKind;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, intersect_intervals};
 use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task, TaskSpec};
 
 use super::split::PlannedTask;
@@ -173,7 +173,12 @@ impl Plan {
 
     fn list_regions(&self, contig_index: u32) -> Vec<Interval> {
         let loci = &self.target.loci[self.target.loci.partition_point(|locus| locus.contig_index < contig_index)..];
-        loci.iter().take_while(|locus| locus.contig_index == contig_index).map(|locus| locus.interval).collect()
+        let loci = loci.iter().take_while(|locus| locus.contig_index == contig_index);
+        let regions = loci.map(|locus| locus.interval).collect::<Vec<_>>();
+        match self.target.consequences.filters.get(contig_index as usize) {
+            Some(filter) => intersect_intervals(&regions, filter.get_required_intervals()),
+            None => regions,
+        }
     }
 
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
@@ -181,6 +186,7 @@ impl Plan {
         EvaluationOptions {
             pass_only: self.echo.pass_only,
             filter,
+            consequences: self.build_consequence_filter(task_index),
             excluded_variants,
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),

@@ -151,7 +151,7 @@ impl FeatureGraph {
             has_incomplete_end: attributes.lacks_stop_codon,
             has_recoded_stop: attributes.has_recoded_stop,
         });
-        AnnotatedTranscript { id, contig: node.key.0.clone(), rank: attributes.rank, alignment }
+        AnnotatedTranscript { id, gene: Name::default(), contig: node.key.0.clone(), rank: attributes.rank, alignment }
     }
 }
 

@@ -61,6 +61,8 @@ impl GeneLocus {
 pub struct AnnotatedTranscript {
     /// With its version, if the annotation states one.
     pub id: Name,
+    /// The symbol of its first gene. It is empty if the annotation has none.
+    pub gene: Name,
     pub contig: ContigKey,
     pub rank: TranscriptRank,
     /// `None` if the transcript is incomplete, has no strand, or aligns with gaps.
@@ -86,6 +88,8 @@ pub struct Annotation {
     stated_assemblies: BTreeSet<&'static str>,
     /// The last position of any feature, by the contig's spelling.
     contig_ends: BTreeMap<Name, u64>,
+    /// The greatest of `contig_ends`.
+    last_position: u64,
     digest: Digest,
 }
 
@@ -137,6 +141,7 @@ impl Annotation {
         } else {
             let end = self.contig_ends.entry(line.contig_name.clone()).or_default();
             *end = line.interval.end.max(*end);
+            self.last_position = self.last_position.max(*end);
         }
     }
 
@@ -161,6 +166,7 @@ impl Annotation {
 
     fn add_transcript(&mut self, mut transcript: AnnotatedTranscript, locus_indexes: &[usize]) {
         let index = self.transcripts.len();
+        transcript.gene = locus_indexes.first().map_or_else(Name::default, |&index| self.loci[index].name.clone());
         // UCSC and GENCODE mark a further copy with a suffix such as `_2`, `_dup1` or `_PAR_Y`.
         if is_transcript_accession(&transcript.id)
             && let Some((length, _)) = transcript.id.match_indices('_').find(|&(index, _)| index > "LRG".len())
@@ -210,8 +216,8 @@ impl Annotation {
         loci.min_by_key(|locus| locus.get_intervals(Feature::Cds).is_empty())
     }
 
-    /// Returns the transcripts of the genes that contain `position`.
-    pub fn list_transcripts_at(&self, contig: &ContigKey, position: u64) -> Vec<&AnnotatedTranscript> {
+    /// Returns the genes that overlap `interval`.
+    pub fn list_genes_in(&self, contig: &ContigKey, interval: Interval) -> Vec<&GeneLocus> {
         let indexes_by_bin = self.locus_indexes_by_bin.get_or_init(|| {
             let entries = self.loci.iter().enumerate().flat_map(|(index, locus)| {
                 let spans = locus.get_intervals(Feature::Gene).iter();
@@ -220,12 +226,18 @@ impl Annotation {
             });
             entries.into_group_map()
         });
-        let indexes = indexes_by_bin.get(&(contig.clone(), position / BIN_BASE_COUNT)).into_iter().flatten();
-        indexes
-            .map(|&index| &self.loci[index])
-            .filter(|locus| overlaps_any(locus.get_intervals(Feature::Gene), Interval::new(position, position)))
-            .flat_map(|locus| self.list_transcripts(locus))
-            .collect()
+        let last_position = interval.end.min(self.last_position);
+        let bins = interval.start / BIN_BASE_COUNT..=last_position / BIN_BASE_COUNT;
+        let indexes = bins.filter_map(|bin| indexes_by_bin.get(&(contig.clone(), bin))).flatten();
+        let overlaps_interval =
+            |&&index: &&usize| overlaps_any(self.loci[index].get_intervals(Feature::Gene), interval);
+        indexes.filter(overlaps_interval).sorted().dedup().map(|&index| &self.loci[index]).collect()
+    }
+
+    /// Returns the transcripts of the genes that contain `position`.
+    pub fn list_transcripts_at(&self, contig: &ContigKey, position: u64) -> Vec<&AnnotatedTranscript> {
+        let genes = self.list_genes_in(contig, Interval::new(position, position));
+        genes.into_iter().flat_map(|locus| self.list_transcripts(locus)).collect()
     }
 
     /// Returns the symbols of the genes that have `alias`.

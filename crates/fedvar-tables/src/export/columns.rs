@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use fedvar_api::query::{GroupResult, Row};
+use fedvar_api::query::{GroupResult, Row, VariantConsequence};
 use itertools::Itertools;
 
 use super::table::Answer;
@@ -134,6 +134,28 @@ pub const COLUMNS: &[Column] = &[
     declare_frequency!(allele_frequency),
     declare("unconsulted_datasets")
         .in_answer(|answer| answer.format_text(|result| Some(result.unconsulted_datasets.as_ref()?.iter().join(", ")))),
+];
+
+macro_rules! declare_consequence {
+    ($name:ident) => {
+        declare(stringify!($name))
+            .in_answer(|answer| {
+                let consequence = answer.result.and_then(|result| result.consequence.as_ref());
+                Cell::Text(consequence.and_then(|consequence| consequence.$name.as_deref()).map(Cow::from))
+            })
+            .in_row(|row| {
+                Cell::Text(row.consequence.as_ref().and_then(|consequence| consequence.$name.as_deref()).map(Cow::from))
+            })
+    };
+}
+
+/// With `include_consequences`, these follow [`COLUMNS`].
+pub const CONSEQUENCE_COLUMNS: &[Column; VariantConsequence::FIELD_NAMES.len()] = &[
+    declare_consequence!(gene),
+    declare_consequence!(transcript),
+    declare_consequence!(consequence),
+    declare_consequence!(hgvs_c),
+    declare_consequence!(hgvs_p),
 ];
 
 /// With a `site_detail` other than `all`, each replaces the column of the dataset IDs that precedes it.

@@ -66,7 +66,7 @@ pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Res
     let result = document.result.as_ref().ok_or_else(|| io::Error::other("the query has no result"))?;
     let (query, metadata) = (&document.query, list_metadata(&document, result));
     let (answers, table) = (list_answers(query, result), AnswerTable::new(query));
-    let columns = if answers.is_empty() { list_row_columns() } else { table.list_columns() };
+    let columns = if answers.is_empty() { list_row_columns(query) } else { table.list_columns() };
     let mut writer: Box<dyn TableWriter> = match format {
         ExportFormat::Json => return Ok(Box::new(json::JsonExporter::new(document)?)),
         ExportFormat::Vcf => return Ok(Box::new(vcf::VcfExporter::new(query, result, &metadata)?)),

@@ -4,7 +4,7 @@ use std::io;
 
 use fedvar_api::query::{GroupResult, QueryKind, QueryRequest, QueryResult, Row};
 
-use super::columns::{COLUMNS, Cell, Column, DATASET_COUNT_COLUMNS};
+use super::columns::{COLUMNS, CONSEQUENCE_COLUMNS, Cell, Column, DATASET_COUNT_COLUMNS};
 
 /// A cell and the name of its column.
 pub type NamedCell<'a> = (&'static str, Cell<'a>);
@@ -55,7 +55,8 @@ impl<'a> AnswerTable<'a> {
             let replacement = DATASET_COUNT_COLUMNS.iter().find(|(name, _)| *name == column.name);
             replacement.filter(|_| !query.names_datasets()).map_or(column, |(_, replacement)| replacement)
         };
-        let columns = COLUMNS.iter().filter(|column| column.get_answer_cell.is_some());
+        let has_consequences = query.include_consequences && (query.variant.is_some() || query.variants.is_some());
+        let columns = select_columns(has_consequences).filter(|column| column.get_answer_cell.is_some());
         Self { query, columns: columns.map(select_column).collect() }
     }
 
@@ -86,13 +87,17 @@ impl<'a> AnswerTable<'a> {
         cells.extend(self.columns.iter().filter_map(|column| Some((column.name, column.get_answer_cell?(answer)))));
         if self.query.kind == QueryKind::Records {
             let is_added = |(name, _): &NamedCell<'_>| self.columns.iter().all(|column| column.name != *name);
-            cells.extend(list_row_columns().into_iter().filter(is_added));
+            cells.extend(list_row_columns(self.query).into_iter().filter(is_added));
         } else {
             cells.extend(self.query.feature.map(|feature| ("feature", Cell::from_text(feature.name()))));
             cells.extend(self.query.group_by.as_ref().map(|_| ("group", Cell::Text(None))));
         }
         cells
     }
+}
+
+fn select_columns(has_consequences: bool) -> impl Iterator<Item = &'static Column> {
+    COLUMNS.iter().chain(CONSEQUENCE_COLUMNS.iter().filter(move |_| has_consequences))
 }
 
 fn replace_cells<'a>(cells: &[NamedCell<'a>], replacements: Vec<NamedCell<'a>>) -> Vec<NamedCell<'a>> {
@@ -105,12 +110,13 @@ fn list_group_cells<'a>(group: &GroupResult) -> Vec<NamedCell<'a>> {
 }
 
 pub fn list_row_cells(row: &Row) -> impl Iterator<Item = NamedCell<'_>> {
-    COLUMNS.iter().filter_map(|column| Some((column.name, column.get_row_cell?(row))))
+    select_columns(row.consequence.is_some()).filter_map(|column| Some((column.name, column.get_row_cell?(row))))
 }
 
 /// Returns a null cell for each column of a record list.
-pub fn list_row_columns() -> Vec<NamedCell<'static>> {
-    list_row_cells(&Row::default()).map(|(name, cell)| (name, cell.create_null())).collect()
+pub fn list_row_columns(query: &QueryRequest) -> Vec<NamedCell<'static>> {
+    let row = Row { consequence: query.include_consequences.then(Default::default), ..Row::default() };
+    list_row_cells(&row).map(|(name, cell)| (name, cell.create_null())).collect()
 }
 
 /// Returns no answers for a record list.

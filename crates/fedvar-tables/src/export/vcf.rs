@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use fedvar_api::query::{AlleleFraction, Nullable, QueryRequest, QueryResult, Row};
+use fedvar_api::query::{AlleleFraction, Nullable, QueryRequest, QueryResult, Row, VariantConsequence};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::{parse_normalized_end, split_normalized_variant};
 use itertools::Itertools;
@@ -42,6 +42,15 @@ const OTHER_FIELDS: [(&str, &str, &str, &str); 6] = [
     ("UNCONSULTED", ".", "String", "Datasets that were not consulted for this variant, besides those in the header"),
 ];
 
+/// Key and description, in the order of [`VariantConsequence::FIELD_NAMES`].
+const CONSEQUENCE_FIELDS: [(&str, &str); 5] = [
+    ("GENE", "Gene of TRANSCRIPT"),
+    ("TRANSCRIPT", "Transcript of CONSEQUENCE, HGVS_C and HGVS_P"),
+    ("CONSEQUENCE", "Most severe Sequence Ontology term"),
+    ("HGVS_C", "Change of the transcript"),
+    ("HGVS_P", "Change of the protein"),
+];
+
 struct Record<'a> {
     /// CHROM, POS, REF and ALT.
     variant: (&'a str, u64, &'a str, &'a str),
@@ -50,6 +59,7 @@ struct Record<'a> {
     allele_frequency: Option<f64>,
     carrier_frequency: Option<f64>,
     lists: Vec<(&'static str, Vec<&'a str>)>,
+    consequence: Option<&'a VariantConsequence>,
 }
 
 impl<'a> Record<'a> {
@@ -81,6 +91,7 @@ impl<'a> Record<'a> {
             allele_frequency: row.allele_frequency.flatten(),
             carrier_frequency: row.carrier_frequency.flatten(),
             lists: Vec::new(),
+            consequence: row.consequence.as_deref(),
         }
     }
 
@@ -112,6 +123,7 @@ impl<'a> Record<'a> {
             counts,
             allele_frequency: decided_result.and(result.allele_frequency.flatten()),
             carrier_frequency: decided_result.and(result.carrier_frequency.flatten()),
+            consequence: result.consequence.as_deref(),
             lists: vec![
                 ("REASONS", result.verdict_reasons.iter().map(|reason| reason.name()).collect()),
                 ("RELATED", result.related_variants.iter().flatten().map(|related| related.variant.as_str()).collect()),
@@ -137,6 +149,10 @@ impl<'a> Record<'a> {
         for (key, values) in self.lists.iter().filter(|(_, values)| !values.is_empty()) {
             let values = values.iter().map(|value| utf8_percent_encode(value, INFO_DELIMITERS));
             write!(output, ";{key}={}", values.format(","))?;
+        }
+        let consequence_values = self.consequence.into_iter().flat_map(VariantConsequence::list_values);
+        for ((key, _), value) in CONSEQUENCE_FIELDS.iter().zip(consequence_values) {
+            value.map_or(Ok(()), |value| write!(output, ";{key}={}", utf8_percent_encode(value, INFO_DELIMITERS)))?;
         }
         output.write_all(b"\n")
     }
@@ -183,7 +199,11 @@ impl VcfExporter {
             writeln!(output, "##contig=<ID={}>", utf8_percent_encode(contig, FIELD_DELIMITERS))?;
         }
         let count_fields = COUNT_FIELDS.map(|(key, number, description)| (key, number, "Integer", description));
-        for (key, number, value_type, description) in count_fields.into_iter().chain(OTHER_FIELDS) {
+        let consequence_fields = CONSEQUENCE_FIELDS.map(|(key, description)| (key, "A", "String", description));
+        let consequence_fields = consequence_fields.into_iter().filter(|_| query.include_consequences);
+        for (key, number, value_type, description) in
+            count_fields.into_iter().chain(OTHER_FIELDS).chain(consequence_fields)
+        {
             writeln!(output, "##INFO=<ID={key},Number={number},Type={value_type},Description=\"{description}\">")?;
         }
         writeln!(output, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO")?;

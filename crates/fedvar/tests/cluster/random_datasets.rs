@@ -194,7 +194,7 @@ async fn check_region(
     // With `pass_only`, a deletion that the scan lacks can explain `*`.
     let is_possible =
         list_possible_alleles(interval).any(|allele| allele != "*" || !pass_only || count_result["exists"].is_null());
-    let target = Target::Region(RegionTarget { interval, filter: None, frequent_variants: &[] });
+    let target = Target::Region(RegionTarget { interval, filter: None, condition: None, frequent_variants: &[] });
     let is_inconclusive =
         lacks_genotypes || is_possible || has_composite(&count_result, target, scan, contig, interval, dataset);
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);

@@ -27,7 +27,12 @@ impl TargetResolver<'_> {
     }
 
     /// Replaces `gene` with its symbol. Only a copy on an alternate contig can be left out for lack of coverage.
-    pub(super) async fn resolve_gene(&self, gene: &mut String, feature: GeneFeature) -> Result<Target, QueryError> {
+    pub(super) async fn resolve_gene(
+        &self,
+        gene: &mut String,
+        feature: GeneFeature,
+        padding: u64,
+    ) -> Result<Target, QueryError> {
         let annotation = self.open_annotation().await?;
         let (feature, feature_name) = match feature {
             GeneFeature::Gene => (Feature::Gene, "gene"),
@@ -47,6 +52,7 @@ impl TargetResolver<'_> {
         for locus in &gene_loci {
             self.check_cambridge_sequence(&locus.contig)?;
             for &interval in locus.get_intervals(feature) {
+                let interval = Interval::new(interval.start.saturating_sub(padding).max(1), interval.end + padding);
                 match self.split_region(locus.contig.as_str(), interval) {
                     Ok(parts) => {
                         parts.into_iter().for_each(|(contig, part)| regions.entry(contig).or_default().push(part))
@@ -162,7 +168,7 @@ pub(super) fn partition_names<'a>(annotation: &Annotation, names: &[&'a str]) ->
     names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_")).partition(is_transcript)
 }
 
-fn add_suggestions(mut error: QueryError, annotation: &Annotation, name: &str) -> QueryError {
+pub(super) fn add_suggestions(mut error: QueryError, annotation: &Annotation, name: &str) -> QueryError {
     let suggestions = annotation.suggest_genes(name);
     if error.code == "unknown_gene" && !suggestions.is_empty() {
         error.message += &format!("; similar genes are {}", format_choices(suggestions));

@@ -15,7 +15,7 @@ use super::{TargetContig, TargetResolver, prefer_primary_copies};
 use crate::QueryError;
 
 /// Bounds the translations that one query keeps. Those of all main human transcripts take about 70 MiB.
-const MAX_TRANSLATION_CACHE_SIZE: usize = 96 << 20;
+pub(in crate::plan) const MAX_TRANSLATION_CACHE_SIZE: usize = 96 << 20;
 
 /// A transcript whose positions map to the reference.
 pub(super) struct PlacedTranscript {
@@ -30,7 +30,7 @@ pub(crate) struct TranscriptCache {
     size: usize,
 }
 
-pub(super) fn select_genetic_code(contig: &ContigKey) -> GeneticCode {
+pub(in crate::plan) fn select_genetic_code(contig: &ContigKey) -> GeneticCode {
     if contig.as_str() == "MT" { GeneticCode::VertebrateMitochondrial } else { GeneticCode::Standard }
 }
 

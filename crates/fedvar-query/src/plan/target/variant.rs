@@ -2,19 +2,22 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use fedvar_api::query::VariantConsequence;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
 use fedvar_genome::target::{IdentifierText, PastedTarget, TargetError, VariantSpelling, VariantText, parse_spelling};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 
+use super::consequences::ConsequenceQuery;
 use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
 use super::other_spellings::{Reading, split_spellings};
 use super::stated_transcripts::StatedTranscripts;
 use super::unknown_genes::check_placeholder;
 use super::{
-    Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
+    Locus, Target, TargetConsequences, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies,
+    yield_periodically,
 };
 use crate::QueryError;
 
@@ -32,6 +35,9 @@ pub(super) struct ResolvedVariant {
     pub transcript_id: Option<Name>,
     /// Another notation of the entry confirms that transcript.
     pub is_confirmed: bool,
+    pub consequence: Option<Box<VariantConsequence>>,
+    /// It fails the query's condition on consequences.
+    pub is_excluded: bool,
 }
 
 impl TargetResolver<'_> {
@@ -52,6 +58,7 @@ impl TargetResolver<'_> {
         &self,
         text: &str,
         transcript_id: Option<&str>,
+        query: Option<&ConsequenceQuery>,
     ) -> Result<ResolvedVariant, QueryError> {
         check_placeholder(text)?;
         let target = PastedTarget::new(text);
@@ -59,7 +66,7 @@ impl TargetResolver<'_> {
         let (text, other_texts) = split_spellings(&text);
         let spelling = parse_spelling(text)?;
         let notations = self.collect_notations(&spelling, other_texts).await?;
-        let variant = match spelling {
+        let mut variant = match spelling {
             VariantSpelling::Genomic(variant) => {
                 if is_hg19 && !variant.is_mitochondrial_hgvs {
                     self.check_hg19_contig(variant.contig)?;
@@ -77,6 +84,7 @@ impl TargetResolver<'_> {
             Box::pin(self.compare_notations(Reading { variant: &variant, transcript: None }, &notations)).await?;
         }
         self.check_variant_coverage(&variant.contig, &variant.locus).await?;
+        query.map_or(Ok(()), |query| self.annotate_variant(query, &mut variant))?;
         Ok(variant)
     }
 
@@ -104,7 +112,14 @@ impl TargetResolver<'_> {
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
         let locus = Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 };
-        Ok(ResolvedVariant { contig, locus, transcript_id: None, is_confirmed: false })
+        Ok(ResolvedVariant {
+            contig,
+            locus,
+            transcript_id: None,
+            is_confirmed: false,
+            consequence: None,
+            is_excluded: false,
+        })
     }
 
     async fn resolve_identifier(&self, identifier: IdentifierText<'_>) -> Result<ResolvedVariant, QueryError> {
@@ -145,16 +160,19 @@ impl TargetResolver<'_> {
         &self,
         texts: &mut [String],
         is_combined: bool,
+        transcript_id: Option<&str>,
+        query: Option<&ConsequenceQuery>,
     ) -> Result<Target, QueryError> {
         let mut entries = Vec::with_capacity(texts.len());
         let mut resolved = Vec::with_capacity(texts.len());
         let (mut allele_length, mut total_base_count, mut long_range_guard) = (0, 0, None);
-        let mut redacted_entries = Vec::new();
+        let (mut redacted_entries, mut consequences) = (Vec::new(), TargetConsequences::default());
+        let mut kept_indexes = Vec::new();
         let transcripts = StatedTranscripts::collect(texts).await;
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
-            let result = match self.resolve_variant(text, None).await {
-                Ok(variant) if !transcripts.is_empty() && !variant.is_confirmed => {
+            let mut result = match self.resolve_variant(text, transcript_id, query).await {
+                Ok(variant) if !transcripts.is_empty() && transcript_id.is_none() && !variant.is_confirmed => {
                     Box::pin(self.check_main_transcript(text, &variant.locus, &transcripts)).await.map(|()| variant)
                 }
                 result => result,
@@ -169,6 +187,11 @@ impl TargetResolver<'_> {
                 tokio::task::yield_now().await;
             }
             redacted_entries.extend(self.redact_entry(text, result.is_ok()).await.map(|entry| (index, entry)));
+            if query.is_some() {
+                let consequence = result.as_mut().ok().and_then(|variant| variant.consequence.take());
+                consequences.entries.push(consequence.map_or_else(Default::default, |consequence| *consequence));
+                kept_indexes.extend(result.as_ref().is_ok_and(|variant| !variant.is_excluded).then_some(index));
+            }
             match result.map_err(|error| error.in_field(&format!("variants[{index}]"), text)) {
                 Ok(ResolvedVariant { contig, locus, .. }) => {
                     entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
@@ -208,9 +231,13 @@ impl TargetResolver<'_> {
                 contigs.push(contig.clone());
             }
             equal_entries.iter().for_each(|&(.., index)| entries[index].1 = Ok(loci.len() as u32));
-            loci.push(Locus { contig_index: contigs.len() as u32 - 1, ..locus.clone() });
+            let contig_index = contigs.len() as u32 - 1;
+            if query.is_some() && equal_entries.iter().all(|(.., index)| kept_indexes.binary_search(index).is_err()) {
+                consequences.excluded_variants.extend(locus.variant.clone().map(|variant| (contig_index, variant)));
+            }
+            loci.push(Locus { contig_index, ..locus.clone() });
         }
-        Ok(Target { redacted_entries, ..Target::new(TargetForm::VariantList(entries), contigs, loci) })
+        Ok(Target { redacted_entries, consequences, ..Target::new(TargetForm::VariantList(entries), contigs, loci) })
     }
 }
 

@@ -94,7 +94,9 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(id) => fetch_answer(&client, id).await?,
         None => {
             let assembly = resolve_assembly(&client, arguments.assembly).await?;
-            let (request, row_numbers) = arguments.request.build_request(&client, assembly).await?;
+            let (mut request, row_numbers) = arguments.request.build_request(&client, assembly).await?;
+            // It gives each site the allele frequency of a variant.
+            request.include_datasets |= arguments.by_site && request.target.is_some();
             let mut document = run_request(&client, request).await?;
             name_rows(&mut document, &row_numbers);
             document

@@ -3,13 +3,18 @@
 use std::collections::BTreeMap;
 
 use fedvar_api::query::{
-    GroupResult, Matching, Nullable, QueryDocument, QueryResult, Row, SiteResult, SiteState, VariantResult,
+    GroupResult, Matching, Nullable, QueryDocument, QueryResult, Row, SiteResult, SiteState, VariantConsequence,
+    VariantResult,
 };
+use fedvar_genome::text::truncate_text;
 
 use crate::table::format_table;
 
 const MAX_ALLELE_LENGTH: usize = 30;
+const MAX_DESCRIPTION_LENGTH: usize = 40;
 const SIGNIFICANT_DIGIT_COUNT: f64 = 3.0;
+
+const CONSEQUENCE_TITLES: [&str; 5] = ["GENE", "TRANSCRIPT", "CONSEQUENCE", "HGVS_C", "HGVS_P"];
 
 type SummaryLine = (&'static str, String);
 
@@ -24,39 +29,28 @@ pub fn format_document(document: &QueryDocument, include_sites: bool) -> String 
     let sites = document.sites.iter().filter(|site| include_sites || site.state == SiteState::Incomplete);
     let unlisted_failures = document.incomplete_reasons.iter().filter(|_| !document.query.names_datasets());
     let failure_rows =
-        unlisted_failures.map(|(id, reason)| [id, "incomplete", "", "", reason].map(str::to_owned).into());
+        unlisted_failures.map(|(id, reason)| [id, "incomplete", "", "", "", "", "", reason].map(str::to_owned).into());
     append_table(
-        &["SITE", "ANSWER", "CARRIERS", "PEOPLE", "REASON"],
+        &["SITE", "ANSWER", "CARRIERS", "PEOPLE", "ALLELES", "AF", "HOMOZYGOUS", "REASON"],
         sites.map(list_site_cells).chain(failure_rows).collect(),
     );
     let Some(result) = &document.result else { return text };
     let groups = result.groups.iter().flatten().filter(|_| result.exists.is_some());
-    append_table(&["GROUP", "CARRIERS", "PEOPLE", "FREQUENCY", "ALLELES"], groups.map(list_group_cells).collect());
+    let group_titles: &[_] = match document.query.variant {
+        Some(_) => &["GROUP", "CARRIERS", "PEOPLE", "ALLELES", "AF", "HOMOZYGOUS"],
+        None => &["GROUP", "CARRIERS", "PEOPLE", "ALLELES", "CARRIER_FREQUENCY"],
+    };
+    append_table(group_titles, groups.map(list_group_cells).collect());
+    let consequence_titles = if document.query.include_consequences { &CONSEQUENCE_TITLES[..] } else { &[] };
+    let entry_titles =
+        [&["INPUT", "ANSWER", "CARRIERS", "PEOPLE", "AF", "HOMOZYGOUS"], consequence_titles, &["NOTE"]].concat();
     let entries = result.variants.iter().flatten();
-    append_table(
-        &["INPUT", "ANSWER", "CARRIERS", "PEOPLE", "FREQUENCY", "NOTE"],
-        entries.map(list_variant_cells).collect(),
-    );
+    append_table(&entry_titles, entries.map(|entry| list_variant_cells(entry, entry_titles.len())).collect());
     let rows = result.records.as_deref().unwrap_or_default();
-    append_table(
-        &[
-            "CONTIG",
-            "POSITION",
-            "END",
-            "REF",
-            "ALT",
-            "CARRIERS",
-            "ALLELES",
-            "HOMOZYGOUS",
-            "CALLED",
-            "SITES",
-            "UNLISTED",
-            "MISSING",
-            "FREQUENCY",
-            "AF",
-        ],
-        rows.iter().map(list_row_cells).collect(),
-    );
+    let count_titles =
+        ["CARRIERS", "ALLELES", "HOMOZYGOUS", "CALLED", "SITES", "UNLISTED", "MISSING", "CARRIER_FREQUENCY", "AF"];
+    let row_titles = [&["CONTIG", "POSITION", "END", "REF", "ALT"][..], &count_titles, consequence_titles].concat();
+    append_table(&row_titles, rows.iter().map(list_row_cells).collect());
     if let Some(variant_count) = result.variant_count.filter(|&count| count > rows.len() as u64) {
         text += &format!("The first {} of {variant_count} rows are shown; --output FILE.tsv saves all.\n", rows.len());
     }
@@ -97,6 +91,9 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
     if let Some(result) = &document.result {
         let site_count = document.site_count.unwrap_or(document.sites.len() as u32);
         let incomplete_count = document.incomplete_sites.len();
+        let consequence = result.consequence.iter().flat_map(|consequence| consequence.list_values()).flatten();
+        lines
+            .extend(Some(("Consequence", consequence.collect::<Vec<_>>().join(" "))).filter(|line| !line.1.is_empty()));
         if query.has_single_verdict() {
             lines.push(("Answer", result.verdict.name().into()));
             lines.extend(result.verdict_reasons.iter().map(|reason| ("Reason", reason.to_string())));
@@ -177,27 +174,42 @@ fn list_site_cells(site: &SiteResult) -> Vec<String> {
         (SiteState::Complete, _) => "no hit",
         _ => "incomplete",
     };
-    let carrier_count = site.carrier_count.filter(|_| site.exists.is_some()).map(format_count).unwrap_or_default();
-    let reason = site.reason.clone().unwrap_or_default();
-    vec![site.id.clone(), finding.into(), carrier_count, site.sample_count.to_string(), reason]
-}
-
-fn list_group_cells(group: &GroupResult) -> Vec<String> {
-    // A region has no `carrier_frequency` of its own.
-    let carrier_share = (group.sample_count > 0).then(|| group.carrier_count as f64 / group.sample_count as f64);
+    let [carrier_count, allele_count, homozygous_count] =
+        [site.carrier_count, site.allele_count, site.homozygous_count.map(Some)]
+            .map(|count| site.exists.and(count).map(format_count).unwrap_or_default());
+    let frequency = format_optional_frequency(site.exists.and(site.allele_frequency));
+    let (sample_count, reason) = (site.sample_count.to_string(), site.reason.clone().unwrap_or_default());
     vec![
-        group.format_values(),
-        group.carrier_count.to_string(),
-        group.sample_count.to_string(),
-        format_frequency(group.carrier_frequency.unwrap_or(carrier_share)),
-        group.allele_count.to_string(),
+        site.id.clone(),
+        finding.into(),
+        carrier_count,
+        sample_count,
+        allele_count,
+        frequency,
+        homozygous_count,
+        reason,
     ]
 }
 
-fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
+fn list_group_cells(group: &GroupResult) -> Vec<String> {
+    let counts = [group.carrier_count, group.sample_count, group.allele_count].map(|count| count.to_string());
+    // Only one variant has an allele frequency.
+    let carrier_share = (group.sample_count > 0).then(|| group.carrier_count as f64 / group.sample_count as f64);
+    let frequency = format_frequency(group.allele_frequency.unwrap_or(carrier_share));
+    let homozygous_count = group.homozygous_count.map(|count| count.to_string());
+    [group.format_values()].into_iter().chain(counts).chain([frequency]).chain(homozygous_count).collect()
+}
+
+fn list_consequence_cells(consequence: Option<&VariantConsequence>) -> impl Iterator<Item = String> {
+    let values = consequence.into_iter().flat_map(VariantConsequence::list_values);
+    values.map(|value| truncate_text(value.unwrap_or_default(), MAX_DESCRIPTION_LENGTH))
+}
+
+fn list_variant_cells(entry: &VariantResult, column_count: usize) -> Vec<String> {
     let Some(result) = &entry.result else {
         let message = entry.error.as_ref().map_or("", |error| &error.message);
-        return [&entry.input, "error", "", "", "", message].map(str::to_owned).into();
+        let empty_cells = std::iter::repeat_n("", column_count - 3);
+        return [&entry.input, "error"].into_iter().chain(empty_cells).chain([message]).map(str::to_owned).collect();
     };
     let mut notes: Vec<_> = result.verdict_reasons.iter().map(|reason| reason.name().to_owned()).collect();
     notes.extend(result.related_variants.iter().flatten().map(|related| format!("related: {related}")));
@@ -205,18 +217,19 @@ fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
     for group in result.groups.iter().flatten().filter(|group| group.carrier_count > 0) {
         notes.push(format!("{}: {} of {}", group.format_values(), group.carrier_count, group.sample_count));
     }
-    vec![
+    let cells = [
         entry.input.clone(),
         result.verdict.name().into(),
         result.exists.and(result.carrier_count).map(format_count).unwrap_or_default(),
         result.sample_count.to_string(),
-        format_optional_frequency(result.exists.and(result.carrier_count.flatten()).and(result.carrier_frequency)),
-        notes.join("; "),
-    ]
+        format_optional_frequency(result.exists.and(result.carrier_count.flatten()).and(result.allele_frequency)),
+        result.exists.and(result.homozygous_count).map(|count| count.to_string()).unwrap_or_default(),
+    ];
+    cells.into_iter().chain(list_consequence_cells(result.consequence.as_deref())).chain([notes.join("; ")]).collect()
 }
 
 fn list_row_cells(row: &Row) -> Vec<String> {
-    vec![
+    let cells = [
         row.contig.to_string(),
         row.position.to_string(),
         row.end.to_string(),
@@ -231,5 +244,6 @@ fn list_row_cells(row: &Row) -> Vec<String> {
         format_count(row.missing_sample_count),
         format_optional_frequency(row.carrier_count.and(row.carrier_frequency)),
         format_optional_frequency(row.carrier_count.and(row.allele_frequency)),
-    ]
+    ];
+    cells.into_iter().chain(list_consequence_cells(row.consequence.as_deref())).collect()
 }

@@ -18,7 +18,7 @@ pub struct RequestArguments {
     /// exists, count or records.
     #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id", "recent"])]
     kind: Option<QueryKind>,
-    /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1) or a gene. Several
+    /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1), a gene or a protein change ('BRAF V600E'). Several
     /// arguments are a list of variants.
     #[arg(group = "input")]
     target: Vec<String>,
@@ -36,7 +36,13 @@ pub struct RequestArguments {
     /// The part of a gene: gene, exon or cds [default: gene].
     #[arg(long, value_parser = parse_api_name::<GeneFeature>)]
     feature: Option<GeneFeature>,
-    /// The transcript of a variant's c. or n. change [default: the gene's main one].
+    /// Adds this many bases at both ends of each part of a gene. 2 adds the splice sites.
+    #[arg(long, value_name = "BASES")]
+    padding: Option<u32>,
+    /// Adds each variant's gene, transcript, consequence and HGVS descriptions.
+    #[arg(long)]
+    include_consequences: bool,
+    /// The transcript of a c., n. or p. change, and of the consequences [default: the gene's main one].
     #[arg(long, value_name = "ID")]
     transcript: Option<String>,
     /// Consults only these sites, separated by commas.
@@ -55,7 +61,7 @@ pub struct RequestArguments {
     /// Counts only records whose FILTER is PASS or missing.
     #[arg(long)]
     pass_only: bool,
-    /// Counts only the variants that meet a condition of the API's filter, such as max_carrier_frequency=0.01 or
+    /// Counts only the variants that meet a condition of the API's filter, such as consequences=lof, max_carrier_frequency=0.01 or
     /// variant_types=DEL,DUP. It can be repeated, or be a JSON object.
     #[arg(long, value_name = "FIELD=VALUE", value_parser = parse_conditions)]
     filter: Vec<Map<String, Value>>,
@@ -106,6 +112,8 @@ impl RequestArguments {
             variants,
             regions: regions.map(|list| list.entries),
             feature: self.feature,
+            padding: self.padding,
+            include_consequences: self.include_consequences,
             transcript: self.transcript,
             sites: self.sites,
             exclude_sites: self.exclude_sites,
@@ -172,8 +180,8 @@ fn parse_conditions(text: &str) -> Result<Map<String, Value>> {
     let (field, text) = parse_assignment(text)?;
     let field = field.replace('-', "_");
     let value = match field.as_str() {
-        "variant_types" => text.split(',').map(str::trim).collect(),
-        "ref" | "alt" => text.into(),
+        "variant_types" | "consequences" => text.split(',').map(str::trim).collect(),
+        "ref" | "alt" | "protein_change" => text.into(),
         _ => {
             Value::Number(text.parse().with_context(|| format!("{field} {text:?} is not a number such as 50 or 0.01"))?)
         }

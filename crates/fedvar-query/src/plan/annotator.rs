@@ -1,0 +1,179 @@
+//! Gives a variant its gene, transcript, consequence and HGVS descriptions.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use fedvar_api::query::VariantConsequence;
+use fedvar_consequence::{Consequence, ConsequenceSet, Effect, FLANK_LENGTH, TranscriptModel};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::Name;
+use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, Reference};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::target::{MAX_TRANSLATION_CACHE_SIZE, select_genetic_code};
+
+/// The genes of this many bases after a variant are kept for the next ones, because rows are sorted.
+const WINDOW_LENGTH: u64 = 8192;
+
+#[derive(Clone)]
+pub(crate) struct NamedTranscript {
+    pub gene: Name,
+    pub id: Name,
+    pub contig: ContigKey,
+    pub model: Arc<TranscriptModel>,
+}
+
+/// A gene's main transcript, or its name and its span if none of its transcripts maps to the reference.
+type MainTranscript = Arc<Result<NamedTranscript, (Name, Vec<Interval>)>>;
+
+pub(crate) struct Annotator {
+    annotation: Arc<Annotation>,
+    reference: Arc<Reference>,
+    /// The copies of the transcript that the request states or implies.
+    stated_transcripts: Vec<NamedTranscript>,
+    /// Among several genes, one is preferred in which the variant has one of these.
+    terms: ConsequenceSet,
+    cache: Mutex<GeneCache>,
+}
+
+#[derive(Default)]
+struct GeneCache {
+    /// By the gene's address in the annotation.
+    transcripts: foldhash::HashMap<usize, MainTranscript>,
+    size: usize,
+    /// It has the main transcript of each gene within [`FLANK_LENGTH`] of its interval.
+    window: Option<(ContigKey, Interval, Vec<MainTranscript>)>,
+}
+
+pub(crate) struct AnnotatorGuard<'a> {
+    annotator: &'a Annotator,
+    cache: MutexGuard<'a, GeneCache>,
+}
+
+/// Sorts by rank, and then by the lengths of the coding sequence and of the exons.
+pub(crate) fn sort_by_preference(mut transcripts: Vec<&AnnotatedTranscript>) -> Vec<&AnnotatedTranscript> {
+    transcripts.sort_by_cached_key(|transcript| {
+        let lengths = transcript.alignment.as_ref().map(|alignment| {
+            let exon_length: u64 = alignment.exons.iter().map(|exon| exon.base_count()).sum();
+            (alignment.find_coding_indexes().map(Interval::base_count), exon_length)
+        });
+        Reverse((transcript.rank, lengths))
+    });
+    transcripts
+}
+
+impl std::fmt::Debug for Annotator {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Annotator").field("terms", &self.terms).finish_non_exhaustive()
+    }
+}
+
+impl Annotator {
+    pub fn new(
+        annotation: Arc<Annotation>,
+        reference: Arc<Reference>,
+        stated_transcripts: Vec<NamedTranscript>,
+        terms: ConsequenceSet,
+    ) -> Self {
+        Self { annotation, reference, stated_transcripts, terms, cache: Mutex::default() }
+    }
+
+    pub fn lock(&self) -> AnnotatorGuard<'_> {
+        AnnotatorGuard { annotator: self, cache: self.cache.lock() }
+    }
+
+    fn find_main_transcript(&self, gene: &GeneLocus, sequence: &dyn ContigSequence) -> MainTranscript {
+        let translate = |transcript: &AnnotatedTranscript| {
+            let model =
+                TranscriptModel::new(transcript.alignment.clone()?, sequence, select_genetic_code(&gene.contig));
+            let (id, contig) = (transcript.id.clone(), gene.contig.clone());
+            Some(NamedTranscript { gene: gene.name.clone(), id, contig, model: model.ok()?.into() })
+        };
+        let transcript = sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().find_map(translate);
+        transcript.ok_or_else(|| (gene.name.clone(), gene.get_intervals(Feature::Gene).to_vec())).into()
+    }
+}
+
+impl GeneCache {
+    fn list_nearby(
+        &mut self,
+        annotator: &Annotator,
+        (contig, span): (&ContigKey, Interval),
+        sequence: &dyn ContigSequence,
+    ) -> &[MainTranscript] {
+        if !self.window.as_ref().is_some_and(|(key, interval, _)| interval.contains(span) && key == contig) {
+            if self.size > MAX_TRANSLATION_CACHE_SIZE {
+                *self = Self::default();
+            }
+            let interval = span.extend_right(WINDOW_LENGTH);
+            let reach = interval.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH + 1);
+            let transcripts = annotator.annotation.list_genes_in(contig, reach).into_iter().map(|gene| {
+                let entry = self.transcripts.entry(std::ptr::from_ref(gene).addr()).or_insert_with(|| {
+                    let transcript = annotator.find_main_transcript(gene, sequence);
+                    self.size += transcript.as_ref().as_ref().map_or(0, |named| named.model.estimate_size());
+                    transcript
+                });
+                entry.clone()
+            });
+            self.window = Some((contig.clone(), interval, transcripts.collect()));
+        }
+        self.window.as_ref().map_or(&[], |(.., transcripts)| transcripts)
+    }
+}
+
+impl AnnotatorGuard<'_> {
+    pub fn annotate(&mut self, contig: &ContigKey, variant: &Variant) -> VariantConsequence {
+        self.annotate_on(&[], contig, variant).0
+    }
+
+    /// Also returns whether the variant has one of the filter's terms. `own_transcripts` replace the annotator's choice.
+    pub fn annotate_on(
+        &mut self,
+        own_transcripts: &[NamedTranscript],
+        contig: &ContigKey,
+        variant: &Variant,
+    ) -> (VariantConsequence, bool) {
+        let annotator = self.annotator;
+        let Some(sequence) = annotator.reference.get_contig(contig) else { return Default::default() };
+        let stated = if own_transcripts.is_empty() { &annotator.stated_transcripts } else { own_transcripts };
+        let stated = stated.iter().filter(|named| named.contig == *contig);
+        let nearby = match stated.clone().next() {
+            Some(_) => &[],
+            None => self.cache.list_nearby(annotator, (contig, variant.span()), sequence),
+        };
+        let transcripts = stated.chain(nearby.iter().flat_map(|transcript| transcript.as_ref()));
+        let effects =
+            transcripts.map(|named| (named, named.model.predict_effect(variant, Default::default(), sequence)));
+        let has_terms = |effect: &Effect<'_>| !effect.terms.is_disjoint(annotator.terms);
+        let most_severe =
+            effects.filter(|(_, effect)| effect.terms != Consequence::Intergenic).min_by_key(|(named, effect)| {
+                (!has_terms(effect), effect.get_most_severe(), named.model.get_protein().is_none())
+            });
+        let is_in_transcript =
+            most_severe.as_ref().is_some_and(|(_, effect)| effect.get_most_severe() < Consequence::Upstream);
+        let mut unmapped_genes = nearby.iter().filter_map(|transcript| transcript.as_ref().as_ref().err());
+        if let Some((gene, _)) =
+            unmapped_genes.find(|(_, spans)| !is_in_transcript && overlaps_any(spans, variant.span()))
+        {
+            return (VariantConsequence { gene: Some(gene.clone()), ..Default::default() }, false);
+        }
+        let Some((named, effect)) = most_severe else {
+            let consequence = Some(Name::const_new(Consequence::Intergenic.get_name()));
+            return (
+                VariantConsequence { consequence, ..Default::default() },
+                annotator.terms.contains(Consequence::Intergenic),
+            );
+        };
+        let consequence = VariantConsequence {
+            gene: Some(named.gene.clone()),
+            transcript: Some(named.id.clone()),
+            consequence: Some(Name::const_new(effect.get_most_severe().get_name())),
+            hgvs_c: effect.format_transcript_change(),
+            hgvs_p: effect.format_protein_change(),
+        };
+        (consequence, has_terms(&effect))
+    }
+}
