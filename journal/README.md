@@ -14,6 +14,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
 - [cluster-time](cluster-time.md): One node's clock and settings
 - [commit-cost](commit-cost.md): The cost of a commit
+- [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants
 - [control-plane](control-plane.md): Keeping overload away from the control plane
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together

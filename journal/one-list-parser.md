@@ -19,3 +19,6 @@ The old cases caught two wrong guesses. Allowing `c.1=` made the footer "c.1 = A
 without a role as a remark let `GRCh38 location` override a row on GRCh37; such a title can now only refuse.
 
 The statements of assemblies and transcripts were kept, because each prevents a wrong "absent". So the crate is no shorter than the old Rust parser alone.
+
+Seven sample lists were saved again in 271 ways, with other encodings, delimiters, number formats and extra rows. None was misread silently: each gave the same entries, an error for the
+changed or added row, or a refusal with its cause.

@@ -38,7 +38,9 @@ def client(genes):
 
 
 def test_every_export_has_the_consequences_of_rows(client, tmp_path):
-    result = client.records("GENEA", assembly="GRCh38", datasets=["carriers"], filter={"consequences": ["lof"]}, limit=1)
+    result = client.records(
+        "GENEA", assembly="GRCh38", datasets=["carriers"], filter={"consequences": ["lof"]}, limit=1
+    )
     assert [row["consequence"] for row in result] == LOSS_OF_FUNCTION
     for extension in ("tsv", "vcf"):
         result.save(tmp_path / f"rows.{extension}")
