@@ -89,6 +89,4 @@ def test_answers_agree_with_the_true_haplotypes(federation, seed, spelling, layo
         verdicts = [results[edit]["verdict"] for edit in variants if variants[edit] == query_class]
         if verdicts.count("inconclusive") > max_share * len(verdicts):
             failures.append(f"{verdicts.count('inconclusive')} of {len(verdicts)} {query_class} edits are inconclusive")
-    if failures and all(failure.startswith("uncallable_") for failure in failures):
-        pytest.xfail("a target can be absent although nobody is called on its affected bases")
     assert not failures, "\n".join(failures)

@@ -14,13 +14,19 @@ use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
 use crate::track::{TrackCursor, Tracks};
+use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
-/// Returns the position whose callability counts for the variant `key` of `types`: the first affected base of a small
-/// variant, and POS for any other.
+/// Returns the bases whose callability counts for the variant `key` of `types`: the affected bases of a small variant,
+/// and POS for any other.
 #[inline]
-pub(crate) fn find_counted_position(key: &RowKey<'_>, types: TypeSet, has_version_4_blocks: bool) -> u64 {
-    let skips_anchor = types == VariantClass::ShortDeletion.into() && !has_version_4_blocks;
-    if skips_anchor { key.get_affected_bases().start } else { key.span.start }
+pub(crate) fn find_counted_bases(key: &RowKey<'_>, types: TypeSet, has_version_4_blocks: bool) -> Interval {
+    let position = key.span.start;
+    if types == VariantClass::Snv.into() || !TypeSet::SMALL.contains(types) || has_version_4_blocks {
+        return Interval::new(position, position);
+    }
+    let Interval { start, end } = key.get_affected_bases();
+    let start = start.max(position);
+    Interval::new(start, end.min(start + MAX_COUNTED_BASE_COUNT - 1))
 }
 
 pub(crate) fn create_unlisted_result(person_count: u32) -> LookupResult {
@@ -78,21 +84,22 @@ impl BaselineView<'_> {
         advance_cursors(&mut cursor.cursors, &self.tracks[index], position)
     }
 
-    /// Returns the counts of each stratum for a variant with `span` and `types`, at the base of `cursors`.
+    /// Returns the counts of each stratum for a variant with `span` and `types`. `people` has the stratum, the
+    /// callability and the number of people of each track.
     #[inline]
     fn count_strata(
         &self,
-        cursors: &[TrackCursor],
+        people: impl Iterator<Item = (u32, Callability, i32)>,
         span: Interval,
         types: TypeSet,
     ) -> impl Iterator<Item = VariantCounts> {
-        let mut cursors = cursors.iter().peekable();
+        let mut people = people.peekable();
         (0..).zip(self.person_counts).map(move |(stratum, &person_count)| {
             let coverage = self.coverage.cover_variant(stratum, span, types);
             let (mut counts, mut remaining_count) = (VariantCounts::default(), person_count.cast_signed());
-            while let Some(cursor) = cursors.next_if(|cursor| cursor.stratum == stratum) {
-                counts.add_people(cursor.person_count, (&Call::default(), cursor.callability), coverage, false);
-                remaining_count = remaining_count.wrapping_sub(cursor.person_count);
+            while let Some((_, callability, person_count)) = people.next_if(|entry| entry.0 == stratum) {
+                counts.add_people(person_count, (&Call::default(), callability), coverage, false);
+                remaining_count = remaining_count.wrapping_sub(person_count);
             }
             counts.add_people(remaining_count, (&Call::default(), Callability::NONE), coverage, false);
             counts
@@ -103,30 +110,33 @@ impl BaselineView<'_> {
         Ok(self.count_next_variant(&mut TracksCursor::default(), key, types)?.0)
     }
 
-    /// Also returns the last position with the same callability as the start of `key`.
+    /// Also returns the last position up to which the counted bases of a later variant have the same callability.
     fn count_next_variant(
         &self,
         cursor: &mut TracksCursor,
         key: &RowKey<'_>,
         types: TypeSet,
     ) -> Result<(VariantCounts, u64), EvaluateError> {
-        let sum_strata = |cursors: &[TrackCursor]| {
-            let mut total = VariantCounts::default();
-            self.count_strata(cursors, key.span, types).for_each(|counts| total += counts);
-            total
+        let (position, mut total) = (key.span.start, VariantCounts::default());
+        let last_position = if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
+        let Some(index) = cursor.index.filter(|_| last_position < u64::MAX) else {
+            self.count_strata(std::iter::empty(), key.span, types).for_each(|counts| total += counts);
+            return Ok((total, last_position));
         };
-        if !self.coverage.needs_tracks(types) {
-            return Ok((sum_strata(&[]), u64::MAX));
+        let (bases, mut is_malformed) = (find_counted_bases(key, types, self.coverage.has_version_4_blocks), false);
+        let people = cursor.cursors.iter_mut().map(|cursor| {
+            let person_count = cursor.count_people(&self.tracks[index], position, bases);
+            is_malformed |= person_count.is_none();
+            (cursor.stratum, cursor.callability, person_count.unwrap_or(0))
+        });
+        self.count_strata(people, key.span, types).for_each(|counts| total += counts);
+        if is_malformed {
+            return Err(EvaluateError::Malformed { position });
         }
-        let last_position = self.seek_position(cursor, key.span.start)?;
-        let position = find_counted_position(key, types, self.coverage.has_version_4_blocks);
-        let Some(index) = cursor.index.filter(|_| position > last_position) else {
-            return Ok((sum_strata(&cursor.cursors), last_position));
-        };
-        // The next variant can be counted at this one's anchor base, so `cursor` stays there.
-        let mut cursors = cursor.cursors.clone();
-        advance_cursors(&mut cursors, &self.tracks[index], position)?;
-        Ok((sum_strata(&cursors), last_position))
+        // Different people can make up a constant number, unless it is 0.
+        let is_one_base = types == VariantClass::Snv.into() || !TypeSet::SMALL.contains(types);
+        let is_constant = is_one_base || cursor.cursors.iter().all(|cursor| cursor.person_count == 0);
+        Ok((total, if is_constant { last_position } else { 0 }))
     }
 
     /// Visits the first base of each part of `interval` with constant counts for `types`, and those counts by stratum.
@@ -140,7 +150,8 @@ impl BaselineView<'_> {
         while position <= interval.end.min(MAX_POSITION) {
             let (base, last_position) = (Interval::new(position, position), self.seek_position(&mut cursor, position)?);
             counts.clear();
-            counts.extend(self.count_strata(&cursor.cursors, base, types));
+            let people = cursor.cursors.iter().map(|cursor| (cursor.stratum, cursor.callability, cursor.person_count));
+            counts.extend(self.count_strata(people, base, types));
             if visit(base, &counts).is_break() {
                 break;
             }
@@ -282,12 +293,14 @@ impl BaselineCursor {
         true
     }
 
-    /// Returns what the dataset adds to its row of the variant `key`, if it has one. `types` are those of `key`.
+    /// Returns what the dataset adds to its row of the variant `key`, if it has one. `types` are those of `key`, which
+    /// has its attributes.
     ///
     /// Fails with [`EvaluateError::MissingBlock`] if the baseline [`Baseline::lacks_variant`].
     #[inline]
     pub fn count_variant(&mut self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        let span = key.span;
+        // The base after an insertion counts too.
+        let span = key.get_certain_interval().extend_right((types != VariantClass::Snv.into()).into());
         match self.cached_counts {
             Some((interval, cached_types, counts)) if interval.contains(span) && cached_types == types => Ok(counts),
             _ => {

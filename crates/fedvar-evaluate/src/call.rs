@@ -223,8 +223,8 @@ impl Call {
     }
 }
 
-/// The people of one stratum who have the same call for a variant, and the same callability at its first
-/// affected base.
+/// The people of one stratum who have the same call for a variant, and the same callability over its
+/// affected bases.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallClass {
     pub stratum: u32,

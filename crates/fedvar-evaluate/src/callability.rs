@@ -71,6 +71,20 @@ impl Callability {
         )
     }
 
+    /// Compares the levels for small variants, in the order in which the lowest of several bases applies: a missing
+    /// call is below a base without a statement.
+    #[inline]
+    pub(crate) fn exceeds(self, other: Self) -> bool {
+        const { assert!(NO_CALL_LEVEL.wrapping_add(1) == 0) };
+        self.0[0].wrapping_add(1) > other.0[0].wrapping_add(1)
+    }
+
+    /// Returns the callability over the bases of both, for a small variant.
+    #[inline]
+    pub(crate) fn combine_bases(self, next: Self) -> Self {
+        if self.exceeds(next) { Self([next.0[0], self.0[1]]) } else { self }
+    }
+
     /// If the file `has_reference_blocks`, a missing call equals an omitted base, which encodes shorter.
     pub(crate) fn remove_small_call(self, has_reference_blocks: bool) -> Self {
         Self([if has_reference_blocks { 0 } else { NO_CALL_LEVEL }, self.0[1]])

@@ -41,7 +41,7 @@ macro_rules! declare_counts {
 // The fields that are most often stored come first, and a row packs the first four.
 declare_counts! {
     carrier_count,
-    /// People with a called allele on a line of the variant, or a reference call at its first affected base.
+    /// People with a called allele on a line of the variant, or a reference call at each affected base.
     called_sample_count,
     missing_sample_count,
     /// Carriers with two or more copies and no other called allele.

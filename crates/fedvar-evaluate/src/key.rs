@@ -2,9 +2,10 @@
 //! and the alleles unless the flags hold them.
 
 use compact_str::CompactString;
-use fedvar_genome::ambiguity::select_affected_bases;
+use fedvar_genome::ambiguity::{compute_repeat_extension, select_affected_bases};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::possible_interval::{POSSIBLE_ROW_PREFIX, PossibleInterval, PossibleKey};
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
@@ -49,6 +50,11 @@ impl<'a> RowKey<'a> {
     #[inline]
     pub fn new(variant: &'a Variant, attributes: VariantAttributes) -> Self {
         Self { span: variant.span(), reference: &variant.reference, alternate: &variant.alternate, attributes }
+    }
+
+    /// Returns the key that a record of the normalized `variant` has if its INFO is empty.
+    pub fn from_query(variant: &'a Variant, sequence: Option<&dyn ContigSequence>) -> Self {
+        Self::new(variant, VariantAttributes::from_repeat_extension(compute_repeat_extension(variant, sequence)))
     }
 
     /// Returns a key that [`Self::is_invariant`].

@@ -29,6 +29,7 @@ mod shortcuts;
 mod strata;
 mod summed_rows;
 mod track;
+mod track_steps;
 
 pub use answer::{
     GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RelatedVariant, TaskAnswer,
@@ -57,6 +58,7 @@ pub use sample_set::{PersonNumber, SampleSet};
 pub use shortcuts::{TotalsKey, Unsupported};
 pub use strata::{FileProfile, Group, Strata, StrataBuilder, StrataGaps};
 pub use summed_rows::SummedRows;
+pub use track_steps::MAX_COUNTED_BASE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvaluateError {

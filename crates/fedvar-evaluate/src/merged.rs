@@ -292,7 +292,7 @@ impl MergedBlock {
                 totals.site_count +=
                     u32::from(counts.exists() && last_site_index.replace(site_index) != Some(site_index));
             }
-            let key = RowKey::new(&self.rows[row_index].variant, VariantAttributes::default());
+            let key = self.get_key(row_index);
             let types = key.classify();
             for (_, person_count) in uniform_counts.iter().filter(|(covered_types, _)| covered_types.overlaps(types)) {
                 totals.counts.unlisted_sample_count += person_count.cast_signed();
@@ -380,7 +380,7 @@ impl MergedBlock {
         sequence: Option<&dyn ContigSequence>,
         query: &Variant,
     ) -> Option<Vec<LookupResult>> {
-        let key = RowKey::new(query, VariantAttributes::default());
+        let key = RowKey::from_query(query, sequence);
         let (matcher, types) = (VariantMatcher::new(contig, query, None, sequence), key.classify());
         let is_small = TypeSet::SMALL.contains(types) && classify_allele(key.alternate) == AlleleKind::Sequence;
         if !is_small || !self.interval.contains(matcher.get_interval().extend_right(1)) {
@@ -421,7 +421,7 @@ impl MergedBlock {
         }
         let (bases, mut deleted_counts) = (compute_affected_bases(query, sequence), vec![0; results.len()]);
         for row_index in overlapping_indexes {
-            let other_key = RowKey::new(&self.rows[row_index].variant, self.rows[row_index].attributes);
+            let other_key = self.get_key(row_index);
             let (hash, is_deletion) = (other_key.compute_hash(), other_key.deletes_bases(bases));
             for (part_index, counts) in self.iter_entries(row_index) {
                 let result = &mut results[part_index];

@@ -3,7 +3,7 @@
 //! Adding a row costs one table lookup, whatever the number of datasets (journal/row-merge.md).
 
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::Variant;
+use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use crate::key::RowKey;
 use crate::sample_set::for_each_set_bit;
@@ -19,6 +19,8 @@ struct Entry<T> {
     code: u64,
     totals: T,
     variant: Variant,
+    /// Those of the first row. All rows of a small variant have the same.
+    attributes: VariantAttributes,
 }
 
 pub struct RowTable<T> {
@@ -63,7 +65,7 @@ impl<T: Default> RowTable<T> {
             }
         }
         let index = self.entries.len() as u32;
-        self.entries.push(Entry { next_index, code, totals: T::default(), variant: row.to_variant() });
+        self.entries.push(Entry { next_index, code, totals: T::default(), variant: row.to_variant(), attributes: row.attributes });
         match previous_index {
             Some(previous_index) => self.entries[previous_index as usize].next_index = index,
             None => self.first_indexes[offset] = index,
@@ -82,11 +84,11 @@ impl<T: Default> RowTable<T> {
     }
 
     /// Visits the entries in row order, and empties the table.
-    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, &mut T)) {
+    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, VariantAttributes, &mut T)) {
         for_each_set_bit(&self.occupancy, |offset| {
             let mut index = std::mem::replace(&mut self.first_indexes[offset as usize], NO_ENTRY);
             while let Some(entry) = self.entries.get_mut(index as usize) {
-                visit(&entry.variant, &mut entry.totals);
+                visit(&entry.variant, entry.attributes, &mut entry.totals);
                 index = entry.next_index;
             }
         });

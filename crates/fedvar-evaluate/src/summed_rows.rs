@@ -33,8 +33,8 @@ impl SummedRows {
                 });
                 next_start = next_start.into_iter().chain(next_position).min();
             }
-            table.drain_entries(|variant, &mut (counts, site_count)| {
-                sum.rows.push_row(&RowKey::new(variant, Default::default()), counts);
+            table.drain_entries(|variant, attributes, &mut (counts, site_count)| {
+                sum.rows.push_row(&RowKey::new(variant, attributes), counts);
                 sum.site_counts.push(site_count);
             });
         }

@@ -2,6 +2,7 @@
 //!
 //! A track is its stratum, its callability and a byte string of steps. A step is the change of the number, and
 //! the distance from the previous step unless that is 1, so a number that changes at every base takes a byte a base.
+//! The [corrections](crate::track_steps) of a track follow it in the same form, each with its distance unless that is 1.
 
 use bytes::Bytes;
 use fedvar_genome::interval::Interval;
@@ -10,7 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::callability::Callability;
 use crate::key::{decode_zigzag, encode_zigzag};
+use crate::track_steps::TrackStep;
 
+/// In the byte with the code of a track's callability.
+const HAS_CORRECTIONS: u8 = 4;
+
+#[derive(Clone, Default)]
 struct TrackEncoder {
     callability: Callability,
     /// The number of people from `position` on, which is not written yet.
@@ -19,6 +25,8 @@ struct TrackEncoder {
     written_count: i64,
     written_position: u64,
     steps: Vec<u8>,
+    corrected_position: u64,
+    corrections: Vec<u8>,
 }
 
 impl TrackEncoder {
@@ -35,9 +43,20 @@ impl TrackEncoder {
         }
         self.steps.len() - old_size
     }
+
+    /// Returns the number of bytes written.
+    fn write_correction(&mut self, step: &TrackStep) -> usize {
+        let old_size = self.corrections.len();
+        let offset = step.position - std::mem::replace(&mut self.corrected_position, step.position);
+        write_varint(offset << 1 | u64::from(step.distance != 1), &mut self.corrections);
+        self.corrections.extend((step.distance != 1).then_some(step.distance));
+        write_varint(encode_zigzag(step.person_count), &mut self.corrections);
+        self.corrections.len() - old_size
+    }
 }
 
-/// Turns people's changes of callability, in ascending order of position, into tracks.
+/// Turns steps, in ascending order of position, into tracks.
+#[derive(Clone)]
 pub(crate) struct TrackWriter {
     start: u64,
     /// By stratum.
@@ -55,15 +74,10 @@ impl TrackWriter {
     }
 
     #[inline]
-    pub fn add_change(&mut self, position: u64, stratum: u32, old: Callability, new: Callability) {
-        self.add_people(position, stratum, old, -1);
-        self.add_people(position, stratum, new, 1);
-    }
-
-    /// Removes people if `person_count` is negative.
-    #[inline]
-    pub fn add_people(&mut self, position: u64, stratum: u32, callability: Callability, person_count: i64) {
-        if callability == Callability::NONE {
+    pub fn add_step(&mut self, step: &TrackStep) {
+        let &TrackStep { position, stratum, callability, distance, person_count } = step;
+        // No interval of these tracks contains such a correction.
+        if position < self.start + u64::from(distance) {
             return;
         }
         if stratum as usize >= self.encoders.len() {
@@ -71,11 +85,15 @@ impl TrackWriter {
         }
         let encoders = &mut self.encoders[stratum as usize];
         let index = encoders.iter().position(|encoder| encoder.callability == callability).unwrap_or_else(|| {
-            let (written_position, steps) = (self.start, Vec::new());
-            encoders.push(TrackEncoder { callability, count: 0, position, written_count: 0, written_position, steps });
+            let (position, written_position, corrected_position) = (self.start, self.start, self.start);
+            encoders.push(TrackEncoder { callability, position, written_position, corrected_position, ..Default::default() });
             encoders.len() - 1
         });
         let encoder = &mut encoders[index];
+        if distance > 0 {
+            self.size += encoder.write_correction(step);
+            return;
+        }
         if encoder.position != position {
             self.size += encoder.write_step();
             encoder.position = position;
@@ -89,13 +107,19 @@ impl TrackWriter {
         for (stratum, encoders) in (0..).zip(&mut self.encoders) {
             for encoder in encoders {
                 encoder.write_step();
-                if !encoder.steps.is_empty() {
+                let has_corrections = !encoder.corrections.is_empty();
+                if !encoder.steps.is_empty() || has_corrections {
                     write_varint(stratum, output);
-                    output.push(encoder.callability.get_code());
+                    output.push(encoder.callability.get_code() | (HAS_CORRECTIONS * u8::from(has_corrections)));
                     encoder.callability.encode_suffix(output);
                     write_byte_string(&encoder.steps, output);
                 }
+                if has_corrections {
+                    write_byte_string(&encoder.corrections, output);
+                }
                 encoder.steps.clear();
+                encoder.corrections.clear();
+                encoder.corrected_position = next_start;
                 (encoder.position, encoder.written_position, encoder.written_count) = (next_start, next_start, 0);
                 self.size += if encoder.count == 0 { 0 } else { TRACK_HEADER_SIZE };
             }
@@ -105,7 +129,7 @@ impl TrackWriter {
 
 const TRACK_HEADER_SIZE: usize = 8;
 
-/// The tracks of one interval and of the next base, at which a deletion that starts at its end is counted.
+/// The tracks of one interval and of the next [`crate::MAX_COUNTED_BASE_COUNT`] bases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tracks {
     pub(crate) interval: Interval,
@@ -128,16 +152,41 @@ impl Tracks {
         Some(())
     }
 
+    /// Appends the steps and the corrections that start in `interval`, as those of `stratum`. The steps end after it.
+    pub(crate) fn list_steps(&self, interval: Interval, stratum: u32, steps: &mut Vec<TrackStep>) -> Option<()> {
+        self.visit_runs(interval, |cursor, run| {
+            let (callability, person_count) = (cursor.callability, cursor.person_count.into());
+            let step = TrackStep { position: run.start, stratum, callability, distance: 0, person_count };
+            steps.extend([step, TrackStep { position: run.end + 1, person_count: -person_count, ..step }]);
+        })?;
+        for TrackCursor { callability, mut corrections, .. } in self.create_cursors()? {
+            while !corrections.unread_range.is_empty() {
+                let (position, distance, person_count) = corrections.read_correction(self)?;
+                if (interval.start..=interval.end).contains(&position.checked_sub(distance.into())?) {
+                    steps.push(TrackStep { position, stratum, callability, distance, person_count });
+                }
+            }
+        }
+        Some(())
+    }
+
     /// Returns a cursor before the first step of each track, or `None` if they are malformed.
     pub(crate) fn create_cursors(&self) -> Option<Vec<TrackCursor>> {
         let (mut input, mut cursors) = (&*self.bytes, Vec::new());
         while !input.is_empty() {
             let stratum = read_varint_u32(&mut input)?;
-            let callability = Callability::decode(*input.split_off_first()?, &mut input)?;
-            let size = read_byte_string(&mut input)?.len();
-            let end = self.bytes.len() - input.len();
+            let code = *input.split_off_first()?;
+            let callability = Callability::decode(code, &mut input)?;
+            let mut read_range = || {
+                let size = read_byte_string(&mut input)?.len();
+                let end = self.bytes.len() - input.len();
+                Some(end - size..end)
+            };
+            let steps = read_range()?;
+            let unread_range = if code & HAS_CORRECTIONS == 0 { 0..0 } else { read_range()? };
             let position = self.interval.start;
-            cursors.push(TrackCursor { stratum, callability, person_count: 0, position, steps: end - size..end });
+            let corrections = CorrectionCursor { position, unread_range };
+            cursors.push(TrackCursor { stratum, callability, person_count: 0, position, steps, corrections });
         }
         Some(cursors)
     }
@@ -152,9 +201,52 @@ pub(crate) struct TrackCursor {
     position: u64,
     /// The unread steps, in the bytes of the [`Tracks`].
     steps: std::ops::Range<usize>,
+    corrections: CorrectionCursor,
+}
+
+#[derive(Clone, Debug)]
+struct CorrectionCursor {
+    position: u64,
+    /// In the bytes of the [`Tracks`].
+    unread_range: std::ops::Range<usize>,
+}
+
+impl CorrectionCursor {
+    /// Returns the position, the distance and the number of people, or `None` if they are malformed.
+    #[inline]
+    fn read_correction(&mut self, tracks: &Tracks) -> Option<(u64, u8, i64)> {
+        let mut input = &tracks.bytes[self.unread_range.clone()];
+        let code = read_varint(&mut input)?;
+        let distance = if code & 1 == 1 { *input.split_off_first().filter(|&&distance| distance > 0)? } else { 1 };
+        let person_count = decode_zigzag(read_varint(&mut input)?) as i32;
+        self.position = self.position.checked_add(code >> 1)?;
+        self.unread_range.start = self.unread_range.end - input.len();
+        Some((self.position, distance, person_count.into()))
+    }
 }
 
 impl TrackCursor {
+    /// Returns the number of people whose lowest callability over `bases` is that of the track. They start at or after
+    /// `position`, where the cursor is, and stays.
+    #[inline]
+    pub fn count_people(&mut self, tracks: &Tracks, position: u64, bases: Interval) -> Option<i32> {
+        let mut cursor = self.clone();
+        if bases.start > position {
+            cursor.advance(tracks, bases.start)?;
+        }
+        while bases.end > bases.start && !cursor.corrections.unread_range.is_empty() {
+            let (corrected_position, distance, person_count) = cursor.corrections.read_correction(tracks)?;
+            if corrected_position > bases.end {
+                break;
+            } else if corrected_position <= position {
+                self.corrections = cursor.corrections.clone();
+            } else if corrected_position >= bases.start + u64::from(distance) {
+                cursor.person_count = cursor.person_count.wrapping_add(person_count as i32);
+            }
+        }
+        Some(cursor.person_count)
+    }
+
     /// Takes the steps up to `position`, and returns the position of the next one, or `u64::MAX` after the last.
     #[inline]
     pub fn advance(&mut self, tracks: &Tracks, position: u64) -> Option<u64> {

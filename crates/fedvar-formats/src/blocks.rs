@@ -83,7 +83,8 @@ impl<'a> SortedLines<'a> {
         }
     }
 
-    /// Returns the blocks of `interval`. They are exact if every record that overlaps it or the next base was decoded.
+    /// Returns the blocks of `interval`. They are exact if every record was decoded that overlaps it or the next
+    /// [`fedvar_evaluate::MAX_COUNTED_BASE_COUNT`] bases.
     pub fn build_blocks(&self, strata: &Strata, interval: Interval, options: BlockOptions) -> Vec<Block> {
         let mut builder = BlockBuilder::new(strata, interval, &self.spans, &[options]);
         self.push_rows(interval, &mut builder);

@@ -9,6 +9,7 @@ use crate::callability::Callability;
 use crate::sample_set::{Members, SetDecoder};
 use crate::strata::{Group, NO_STRATUM, Strata};
 use crate::track::{TrackWriter, Tracks};
+use crate::track_steps::{MAX_COUNTED_BASE_COUNT, StepCounter, TrackStep, merge_steps};
 
 /// The flags of a change of callability, below the distance from the previous change and above the callability's code.
 pub(crate) const IS_TRANSIENT: u64 = 1 << 2;
@@ -23,10 +24,12 @@ impl Block {
         self.split_content().is_ok_and(|(_, callability)| !callability.is_empty())
     }
 
-    /// Returns each of the ascending `blocks` with its part of `interval`. That of the last can include the next base.
+    /// Returns each of the ascending `blocks` with its part of `interval`. That of the last can include the
+    /// bases after it whose callability it holds.
     pub(crate) fn divide_interval(blocks: &[Self], interval: Interval) -> impl Iterator<Item = (&Self, Interval)> {
         blocks.iter().enumerate().filter_map(move |(index, block)| {
-            Some((block, block.interval.extend_right((index + 1 == blocks.len()).into()).intersect(interval)?))
+            let margin = if index + 1 == blocks.len() { MAX_COUNTED_BASE_COUNT } else { 0 };
+            Some((block, block.interval.extend_right(margin).intersect(interval)?))
         })
     }
 
@@ -49,18 +52,13 @@ impl Block {
     pub fn sum_tracks<'a>(&mut self, files: impl Iterator<Item = (u32, &'a [Self])>) -> Result<(), EvaluateError> {
         let (mut steps, mut writer) = (Vec::new(), TrackWriter::new(self.interval.start));
         for (stratum, blocks) in files {
-            for (block, part) in Self::divide_interval(blocks, self.interval.extend_right(1)) {
-                let outcome = block.get_stored_tracks()?.visit_runs(part, |cursor, run| {
-                    steps.push((run.start, stratum, cursor.callability, i64::from(cursor.person_count)));
-                    steps.push((run.end + 1, stratum, cursor.callability, -i64::from(cursor.person_count)));
-                });
+            for (block, part) in Self::divide_interval(blocks, self.interval.extend_right(MAX_COUNTED_BASE_COUNT)) {
+                let outcome = block.get_stored_tracks()?.list_steps(part, stratum, &mut steps);
                 outcome.ok_or_else(|| block.describe_malformed())?;
             }
         }
-        steps.sort_by_key(|&(position, ..)| position);
-        for (position, stratum, callability, person_count) in steps {
-            writer.add_people(position, stratum, callability, person_count);
-        }
+        merge_steps(&mut steps);
+        steps.iter().for_each(|step| writer.add_step(step));
         let mut content = Vec::from(std::mem::take(&mut self.content));
         writer.flush(self.interval.end, &mut content);
         self.content = content.into();
@@ -79,14 +77,23 @@ impl Block {
         }
         let interval = interval.intersect(self.interval).expect("the caller selected an overlapping block");
         let mut writers: Vec<_> = (0..groups.map_or(1, <[_]>::len)).map(|_| TrackWriter::new(interval.start)).collect();
-        let strata_by_person = strata.get_strata_by_person();
-        self.visit_changes(interval.extend_right(1), strata.number_count(), |position, person, old, new| {
+        let (strata_by_person, stratum_count) = (strata.get_strata_by_person(), strata.person_counts().len() as u32);
+        let (mut counter, mut steps) = (StepCounter::new(strata_by_person.len()), Vec::new());
+        let bases = interval.extend_right(MAX_COUNTED_BASE_COUNT);
+        self.visit_changes(bases, strata.number_count(), |position, person, old, new| {
             let find_group = |groups: &[Group]| groups.iter().position(|group| group.people.contains(person));
             let stratum = strata_by_person[person as usize];
+            // Each group has its own range of strata in `steps`.
             if let Some(group_index) = groups.map_or(Some(0), find_group).filter(|_| stratum != NO_STRATUM) {
-                writers[group_index].add_change(position, stratum, old, new);
+                let stratum = group_index as u32 * stratum_count + stratum;
+                counter.add_change(position, (person, stratum), [old, new], &mut steps);
             }
         })?;
+        counter.flush_steps(&mut steps);
+        for step in steps {
+            let group_index = (step.stratum / stratum_count) as usize;
+            writers[group_index].add_step(&TrackStep { stratum: step.stratum % stratum_count, ..step });
+        }
         let finish_tracks = |mut writer: TrackWriter| {
             let mut bytes = Vec::new();
             writer.flush(interval.end, &mut bytes);
@@ -95,15 +102,12 @@ impl Block {
         Ok(writers.into_iter().map(finish_tracks).collect())
     }
 
-    /// Returns the callability at `position` of each person number below `number_count`.
-    pub(crate) fn list_callabilities(
-        &self,
-        position: u64,
-        number_count: u32,
-    ) -> Result<Vec<Callability>, EvaluateError> {
+    /// Returns the lowest callability over `bases` of each person number below `number_count`.
+    pub(crate) fn list_callabilities(&self, bases: Interval, number_count: u32) -> Result<Vec<Callability>, EvaluateError> {
         let mut callabilities = vec![Callability::NONE; number_count as usize];
-        self.visit_changes(Interval::new(position, position), number_count, |_, person, _, callability| {
-            callabilities[person as usize] = callability;
+        self.visit_changes(bases, number_count, |position, person, _, new| {
+            let callability = &mut callabilities[person as usize];
+            *callability = if position == bases.start { new } else { callability.combine_bases(new) };
         })?;
         Ok(callabilities)
     }

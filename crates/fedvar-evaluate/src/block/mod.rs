@@ -54,7 +54,8 @@ impl Totals {
 /// The totals of the rows that start in a block, without and with `pass_only`.
 pub type BlockTotals = [Totals; 2];
 
-/// The rows that overlap `interval`, in ascending order, and the callability of its bases and of the next one.
+/// The rows that overlap `interval`, in ascending order, and the callability of its bases and of the next
+/// [`crate::MAX_COUNTED_BASE_COUNT`].
 ///
 /// A row that starts before `interval` is *repeated*. Its classes need not have the right callability.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ pub(super) enum ChangeKind {
 /// A person has at most one change at a position.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Change {
+    pub position: u64,
     pub kind: ChangeKind,
     pub old: Callability,
     pub new: Callability,
@@ -174,7 +175,7 @@ impl<'a> ChangeSweep<'a> {
                 if self.strata_by_person.get(person as usize).is_some_and(|&stratum| stratum != NO_STRATUM) {
                     self.open_spans.update_span(person, span, position <= span.interval.end);
                     let (old, new) = Default::default();
-                    self.next_changes.push(Change { kind: ChangeKind::Lasting, old, new, set_number, person });
+                    self.next_changes.push(Change { position, kind: ChangeKind::Lasting, old, new, set_number, person });
                 }
             });
         }

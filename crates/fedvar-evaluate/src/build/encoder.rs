@@ -8,11 +8,13 @@ use fedvar_genome::varint::{read_byte_string, write_byte_string, write_varint};
 
 use super::changes::{Change, ChangeKind};
 use super::draft::RowDraft;
+use super::queue::Changes;
 use crate::block::{Block, BlockTotals, DISTANCE_SHIFT, Detail, IS_ONE_PERSON, IS_TRANSIENT, ROW_SET_MARKER, Row};
 use crate::callability::Callability;
 use crate::key::RowKey;
 use crate::sample_set::encode_list;
 use crate::track::TrackWriter;
+use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
 /// A shorter set takes no more bytes than a reference to it.
 const MIN_SHARED_SET_SIZE: usize = 5;
@@ -79,11 +81,12 @@ impl BlockEncoder {
         self.rows.len() + self.tracks.size() + self.changes.len()
     }
 
-    /// Follows the changes at `position`, and precedes its rows. `states` holds each person's callability there.
+    /// Follows the changes at `position`, and precedes its rows. `states` holds each person's callability there,
+    /// and `later_changes` are at least those that a block holds after its end.
     #[inline]
-    pub fn start_position(&mut self, position: u64, states: &[Callability]) {
+    pub fn start_position(&mut self, position: u64, states: &[Callability], later_changes: Changes<'_>) {
         if self.measure_size() >= self.options.size.max(2 * self.repeated_size) {
-            self.cut_block(position, states);
+            self.cut_block(position, states, later_changes.truncate(position - 1 + MAX_COUNTED_BASE_COUNT));
         }
     }
 
@@ -115,19 +118,17 @@ impl BlockEncoder {
         }
     }
 
-    /// Adds the sorted changes at `position`.
-    pub fn push_changes(&mut self, position: u64, changes: &[Change], strata_by_person: &[u32]) {
-        if self.options.detail == Detail::Calls {
-            return self.encode_changes(position, changes);
-        }
-        for change in changes {
-            self.tracks.add_change(position, strata_by_person[change.person as usize], change.old, change.new);
+    pub fn push_changes(&mut self, Changes { changes, steps }: Changes<'_>) {
+        match self.options.detail {
+            Detail::Calls => self.encode_changes(changes),
+            Detail::Counts | Detail::Carriers => steps.iter().for_each(|step| self.tracks.add_step(step)),
         }
     }
 
-    fn encode_changes(&mut self, position: u64, changes: &[Change]) {
-        for changes in changes.chunk_by(|left, right| left.get_set_key() == right.get_set_key()) {
-            let Change { kind, new: callability, person, .. } = changes[0];
+    fn encode_changes(&mut self, changes: &[Change]) {
+        let get_key = |change: &Change| (change.position, change.get_set_key());
+        for changes in changes.chunk_by(|left, right| get_key(left) == get_key(right)) {
+            let Change { position, kind, new: callability, person, .. } = changes[0];
             // A reversion is implied, except after the first base, whose callability a block states as lasting.
             if kind == ChangeKind::Reversion && position > self.start + 1 {
                 continue;
@@ -152,8 +153,12 @@ impl BlockEncoder {
 
     /// Ends the block before `position`, and starts the next with the rows and the callability that continue.
     #[cold]
-    fn cut_block(&mut self, position: u64, states: &[Callability]) {
+    fn cut_block(&mut self, position: u64, states: &[Callability], later_changes: Changes<'_>) {
+        let mut tracks = self.tracks.clone();
+        self.push_changes(later_changes);
         let block = self.finish_block(position - 1);
+        tracks.flush(position, &mut Vec::new());
+        self.tracks = tracks;
         (self.start, self.base_position, self.change_position) = (position, position, position);
         if std::mem::take(&mut self.max_end) >= position {
             let mut rows = block.read_rows().expect("the block was just encoded");
@@ -168,6 +173,7 @@ impl BlockEncoder {
             let mut changes = Vec::new();
             for (person, &callability) in (0..).zip(states).filter(|(_, state)| **state != Callability::NONE) {
                 changes.push(Change {
+                    position,
                     kind: ChangeKind::Lasting,
                     old: Callability::NONE,
                     new: callability,
@@ -176,7 +182,7 @@ impl BlockEncoder {
                 });
             }
             changes.sort_by_key(Change::get_set_key);
-            self.encode_changes(position, &changes);
+            self.encode_changes(&changes);
         }
         self.repeated_size = self.measure_size();
     }

@@ -4,20 +4,21 @@ mod changes;
 mod draft;
 mod encoder;
 mod line;
+mod queue;
 mod spans;
 
 use fedvar_genome::interval::Interval;
 
-use self::changes::{Change, ChangeSweep};
 pub(crate) use self::draft::RowDraft;
 use self::encoder::BlockEncoder;
 pub use self::encoder::BlockOptions;
 use self::line::StratumColumns;
 pub use self::line::{FileColumns, Line, SampleNumbering};
+use self::queue::ChangeQueue;
 pub use self::spans::CallSpans;
 pub(crate) use self::spans::{Effect, SpanSource};
 use crate::EvaluateError;
-use crate::baseline::find_counted_position;
+use crate::baseline::find_counted_bases;
 use crate::block::{Block, ClassMembers, Detail};
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::callability::Callability;
@@ -38,9 +39,10 @@ pub struct BlockBuilder<'a> {
     /// The last position that the encoders were told of.
     position: u64,
     row_position: u64,
-    sweep: ChangeSweep<'a>,
-    changes: Vec<Change>,
+    queue: ChangeQueue<'a>,
     base: BaseCalls,
+    /// The people whose entry in `base` is that over the bases of the current row, each with the entry before.
+    replaced_callabilities: Vec<(u32, Callability)>,
     /// By person, the calls of the current row. Empty until a row needs it.
     calls: Vec<Call>,
     /// The people with an entry in `calls`.
@@ -49,14 +51,16 @@ pub struct BlockBuilder<'a> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    /// Builds one list of blocks for each of `options`. `spans` are complete for `interval` and the next base.
+    /// Builds one list of blocks for each of `options`. `spans` are complete for `interval` and the next
+    /// [`crate::MAX_COUNTED_BASE_COUNT`] bases.
     ///
     /// # Panics
     /// If `options` has both [`Detail::Carriers`] and [`Detail::Calls`].
     pub fn new(strata: &'a Strata, interval: Interval, spans: &'a CallSpans, options: &[BlockOptions]) -> Self {
         let strata_by_person = strata.get_strata_by_person();
-        let sweep = ChangeSweep::new(spans, interval.extend_right(1), strata_by_person);
-        let person_count = if sweep.next_changes.is_empty() { 0 } else { strata_by_person.len() };
+        let needs_steps = options.iter().any(|options| options.detail < Detail::Calls);
+        let queue = ChangeQueue::new(spans, interval, strata_by_person, needs_steps);
+        let person_count = if queue.find_next_position().is_none() { 0 } else { strata_by_person.len() };
         let encoded_detail = options.iter().map(|options| options.detail).max().unwrap_or(Detail::Counts);
         assert!(options.iter().all(|options| [Detail::Counts, encoded_detail].contains(&options.detail)));
         let has_totals = options.iter().any(|options| options.has_totals);
@@ -70,8 +74,8 @@ impl<'a> BlockBuilder<'a> {
             position: interval.start,
             row_position: 0,
             base: BaseCalls { callabilities: vec![Callability::NONE; person_count], ..BaseCalls::default() },
-            sweep,
-            changes: Vec::new(),
+            queue,
+            replaced_callabilities: Vec::new(),
             calls: Vec::new(),
             listed_people: Vec::new(),
             draft: RowDraft::default(),
@@ -116,28 +120,32 @@ impl<'a> BlockBuilder<'a> {
     /// If `key` starts before the previous row, or does not overlap the interval.
     #[inline]
     pub fn end_row(&mut self, key: RowKey<'_>) {
-        let is_ahead = self.start_row(&key);
-        self.encode_row(key, is_ahead);
+        self.start_row(&key);
+        self.encode_row(key);
     }
 
-    /// Advances `self.base` to the base at which `key` is counted. Returns whether that took the sweep's next changes.
+    /// Sets `self.base` to everybody's callability over the bases at which `key` is counted.
     #[inline]
-    fn start_row(&mut self, key: &RowKey<'_>) -> bool {
+    fn start_row(&mut self, key: &RowKey<'_>) {
         let span = key.get_certain_interval();
         assert!(span.start >= self.row_position && span.overlaps(self.interval), "the row at {span:?} is misplaced");
         self.row_position = span.start;
         self.apply_changes(span.start);
+        self.queue.read_ahead(span.start);
         self.start_position(span.start);
-        let is_ahead = self.sweep.next_position == span.start + 1
-            && self.sweep.next_position == find_counted_position(key, key.classify(), self.strata.has_version_4_blocks);
-        for change in self.sweep.next_changes.iter().take_while(|_| is_ahead) {
-            self.base.set_callability(change.person, change.new);
+        let bases = find_counted_bases(key, key.classify(), self.strata.has_version_4_blocks);
+        for change in self.queue.get_changes().changes.iter().take_while(|change| change.position <= bases.end) {
+            let old = self.base.callabilities[change.person as usize];
+            let new = if change.position <= bases.start { change.new } else { old.combine_bases(change.new) };
+            if new != old {
+                self.replaced_callabilities.push((change.person, old));
+                self.base.set_callability(change.person, new);
+            }
         }
-        is_ahead
     }
 
     #[inline]
-    fn encode_row(&mut self, key: RowKey<'_>, is_ahead: bool) {
+    fn encode_row(&mut self, key: RowKey<'_>) {
         for person in self.listed_people.drain(..) {
             let draft = self.draft.find_class(CallClass {
                 stratum: self.strata_by_person[person as usize],
@@ -154,8 +162,8 @@ impl<'a> BlockBuilder<'a> {
             }
         }
         self.draft.clear();
-        for change in self.sweep.next_changes.iter().take_while(|_| is_ahead) {
-            self.base.set_callability(change.person, change.old);
+        while let Some((person, callability)) = self.replaced_callabilities.pop() {
+            self.base.set_callability(person, callability);
         }
     }
 
@@ -174,7 +182,7 @@ impl<'a> BlockBuilder<'a> {
         for line in &lines[1..] {
             key.attributes = key.attributes.merge(line.key().attributes);
         }
-        let is_ahead = self.start_row(&key);
+        self.start_row(&key);
         for line in lines {
             let file = line.file();
             self.add_sites_only_evidence(line.sites_only_evidence());
@@ -185,7 +193,7 @@ impl<'a> BlockBuilder<'a> {
                 })?,
             }
         }
-        self.encode_row(key, is_ahead);
+        self.encode_row(key);
         Ok(())
     }
 
@@ -272,20 +280,18 @@ impl<'a> BlockBuilder<'a> {
         if position > self.position && position <= self.interval.end {
             self.position = position;
             for encoder in &mut self.encoders {
-                encoder.start_position(position, &self.base.callabilities);
+                encoder.start_position(position, &self.base.callabilities, self.queue.get_changes());
             }
         }
     }
 
     #[inline]
     fn apply_changes(&mut self, last_position: u64) {
-        while !self.sweep.next_changes.is_empty() && self.sweep.next_position <= last_position {
-            let position = self.sweep.next_position;
-            self.sweep.take_changes(&mut self.changes);
-            for encoder in &mut self.encoders {
-                encoder.push_changes(position, &self.changes, self.strata_by_person);
-            }
-            self.changes.iter().for_each(|change| self.base.set_callability(change.person, change.new));
+        while let Some(position) = self.queue.find_next_position().filter(|&position| position <= last_position) {
+            self.queue.pop_changes(position, |next| {
+                self.encoders.iter_mut().for_each(|encoder| encoder.push_changes(next));
+                next.changes.iter().for_each(|change| self.base.set_callability(change.person, change.new));
+            });
             self.start_position(position);
         }
     }

@@ -11,6 +11,7 @@ use crate::call::Call;
 use crate::callability::Callability;
 use crate::key::RowKey;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, encode_list};
+use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
@@ -178,7 +179,7 @@ impl CallSpans {
     ) -> Result<(), EvaluateError> {
         let (mut people, mut current_run) = (Vec::new(), (interval, Effect::NoCall));
         for (block, part) in
-            Block::divide_interval(blocks, interval.extend_right(1)).filter(|entry| entry.0.has_tracks())
+            Block::divide_interval(blocks, interval.extend_right(MAX_COUNTED_BASE_COUNT)).filter(|entry| entry.0.has_tracks())
         {
             block.visit_person_runs(part, number_count, |number, interval, callability| {
                 let Some(person) = map_number(number).filter(|_| callability != Callability::NONE) else { return };

@@ -8,7 +8,7 @@ use fedvar_genome::variant::Variant;
 use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
 use crate::answer::{LookupResult, TaskAnswer};
-use crate::baseline::find_counted_position;
+use crate::baseline::find_counted_bases;
 use crate::block::{Block, Row};
 use crate::call::Call;
 use crate::combination::{CombinedPeople, LookupPeople, SetOperation};
@@ -42,9 +42,9 @@ impl Evaluator<'_> {
             return Ok(people);
         }
         let (mut calls, mut callabilities) = (vec![Call::default(); number_count as usize], Vec::new());
-        let position = find_counted_position(key, types, self.coverage.has_version_4_blocks);
+        let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
         for block in select_blocks(blocks, Interval::new(key.span.start, key.span.start))? {
-            callabilities = block.list_callabilities(position, number_count)?;
+            callabilities = block.list_callabilities(bases, number_count)?;
         }
         for (person, class) in self.merge_people(rows, decoder)? {
             calls[person.0 as usize] = class.call;

@@ -189,7 +189,7 @@ impl Evaluator<'_> {
         if matching_bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == 0 {
             has_related_variant = has_related_variant || self.may_have_composite(&matcher, lookup, keys);
         }
-        let key = lookup.create_key(last_end, self.coverage);
+        let key = lookup.create_key(last_end, self.coverage, self.sequence);
         self.add_variant_coverage(&key, &mut result);
         if matching_bits == 0 && !has_related_variant && !needs_blocks {
             let mut details = LookupDetails::default();

@@ -38,7 +38,7 @@ impl Evaluator<'_> {
     fn find_empty_interval(&self, lookups: &[Lookup], blocks: &[Block]) -> Result<Option<Interval>, EvaluateError> {
         let [first, second, ..] = lookups else { return Ok(None) };
         let blocks @ [block] = select_blocks(blocks, first.interval)? else { return Ok(None) };
-        if !block.interval.contains(second.interval) || self.coverage.has_blocks() {
+        if !block.interval.contains(second.interval) || self.coverage.has_blocks() || block.has_tracks() {
             return Ok(None);
         }
         let (start, mut next_position) = (first.interval.start, block.interval.end + 1);
@@ -116,7 +116,7 @@ impl Evaluator<'_> {
         if has_withdrawn_evidence {
             result.reasons |= Reason::RelatedVariants;
         }
-        let key = lookup.create_key(last_end, self.coverage);
+        let key = lookup.create_key(last_end, self.coverage, self.sequence);
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
             self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;

@@ -9,7 +9,7 @@ use crate::composite_query::{CompositeQuery, list_region_edges};
 use crate::key::RowKey;
 
 impl MergedBlock {
-    fn get_key(&self, row_index: usize) -> RowKey<'_> {
+    pub(super) fn get_key(&self, row_index: usize) -> RowKey<'_> {
         RowKey::new(&self.rows[row_index].variant, self.rows[row_index].attributes)
     }
 

@@ -105,10 +105,19 @@ fn is_small(variant: &Variant) -> bool {
 }
 
 impl NaiveScan {
-    /// Returns the reference calls and the missing calls at the first affected base of a small `variant`.
-    pub fn find_base_calls(&self, contig: &str, variant: &Variant) -> NaiveVariant {
-        let position = compute_affected_bases(variant, None).start.max(variant.position);
-        if is_small(variant) { self.find_position_calls(contig, position) } else { NaiveVariant::default() }
+    /// Returns the people who have a reference call at every affected base of a small `variant`, or are missing at one.
+    pub fn find_base_calls(&self, contig: &str, variant: &Variant, sequence: Option<&dyn ContigSequence>) -> NaiveVariant {
+        let (Interval { start, end }, mut calls) = (compute_affected_bases(variant, sequence), NaiveVariant::default());
+        let positions = (start.max(variant.position)..=end).take(if is_small(variant) { 64 } else { 0 });
+        let bases = Vec::from_iter(positions.map(|position| self.find_position_calls(contig, position).calls));
+        for &sample_number in bases.iter().flat_map(BTreeMap::keys) {
+            let sample_calls = bases.iter().map(|calls| calls.get(&sample_number));
+            let lowest_call = sample_calls.clone().flatten().min_by_key(|call| call.called_count).unwrap();
+            if lowest_call.called_count == 0 || sample_calls.clone().all(|call| call.is_some()) {
+                calls.add_call(sample_number, *lowest_call);
+            }
+        }
+        calls
     }
 
     /// Returns whether there are people, and none of the `person_count` is a witness of the listed, small `variant`.
@@ -121,7 +130,7 @@ impl NaiveScan {
     ) -> bool {
         let (own_line, bases) = (&self.contigs[contig][variant], compute_affected_bases(variant, Some(sequence)));
         let lines = (bases.start..=bases.end).map(|position| self.find_position_calls(contig, position));
-        let lines = lines.chain([own_line.clone().add_base_calls(&self.find_base_calls(contig, variant))]);
+        let lines = lines.chain([own_line.clone().add_base_calls(&self.find_base_calls(contig, variant, Some(sequence)))]);
         let mut excluded_people =
             BTreeMap::from_iter(lines.flat_map(|line| line.calls).filter(|(_, call)| call.called_count == 0));
         for (other, line) in &self.contigs[contig] {

@@ -130,7 +130,7 @@ impl TestDataset {
         for operation in self.generate_operations(random, contig, query_count) {
             let interval =
                 query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
-            let parts: Vec<(Records, _)> = read_interval(random, interval.extend_right(1));
+            let parts: Vec<(Records, _)> = read_interval(random, interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT));
             let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }));
             for layout in [(200, true), (usize::MAX, false)] {
                 self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
@@ -197,7 +197,7 @@ impl TestDataset {
         }
         if let Operation::Rows(_) = operation {
             for ((variant, counts), (_, calls)) in rows.iter_mut().zip(variants()) {
-                let base_calls = self.expected.find_base_calls(contig, variant);
+                let base_calls = self.expected.find_base_calls(contig, variant, self.get_sequence());
                 *counts = calls.clone().add_base_calls(&base_calls).compute_counts();
                 *counts -= base_calls.compute_counts();
             }
@@ -215,7 +215,7 @@ impl TestDataset {
         let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
         let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
         let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
-        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant)).compute_counts();
+        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, self.get_sequence())).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
             let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;

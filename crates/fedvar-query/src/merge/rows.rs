@@ -158,11 +158,11 @@ impl<'a> RowMerger<'a> {
     ) -> Result<(), BaselineError> {
         let (uniform_counts, mut varying_cursors) = partition_baselines(&mut self.cursors, positions);
         let (ploidy, mut outcome) = (self.plan.get_ploidy(contig_index), Ok(()));
-        self.table.drain_entries(|variant, totals| {
+        self.table.drain_entries(|variant, attributes, totals| {
             if !totals.exists() {
                 return;
             }
-            let (key, position) = (RowKey::new(variant, Default::default()), (contig_index, variant.position));
+            let (key, position) = (RowKey::new(variant, attributes), (contig_index, variant.position));
             while self.loci.len() > 1 && (self.loci[0].contig_index, self.loci[0].interval.end) < position {
                 self.loci = &self.loci[1..];
             }

@@ -146,7 +146,7 @@ impl Part<'_> {
 
     /// Returns the bases whose callability its blocks hold.
     pub fn get_track_interval(&self) -> Interval {
-        self.interval.extend_right(1)
+        self.interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)
     }
 
     fn read_previous_blocks(&self) -> Result<Vec<Block>> {

@@ -28,7 +28,7 @@ use crate::synth::line::{Line, format_header};
 use crate::synth::vcf::{encode_multi_field_samples, write_allele_columns};
 
 const TEMPLATE_FILE_NAME: &str = "template.bin";
-const TEMPLATE_VERSION: u32 = 3;
+const TEMPLATE_VERSION: u32 = 4;
 const POOL_FILE_NAME: &str = "sample-columns.bgzf";
 /// It gives about 1,400 files for a human genome.
 const PERIODS_PER_FILE: u64 = 17;

@@ -41,10 +41,6 @@ impl<'a> Oracle<'a> {
         BaseVariants { contig_index, position, alleles }
     }
 
-    pub(super) fn find_counted_base(&self, contig_index: usize, variant: &Variant) -> BaseVariants<'a> {
-        self.list_base_variants(contig_index, find_first_base(variant))
-    }
-
     /// Returns nothing for a structural variant.
     pub(super) fn list_affected_bases(&self, contig_index: usize, variant: &Variant) -> Vec<BaseVariants<'a>> {
         let positions = find_first_base(variant)..=find_certain_end(&self.model.contigs[contig_index], variant);

@@ -1,7 +1,9 @@
 //! The counts of one variant in one dataset.
 
+use fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fixedbitset::FixedBitSet;
 
 use super::Oracle;
 use super::bases::BaseVariants;
@@ -72,16 +74,17 @@ impl Counts {
 pub(super) type Listing<'a> = Option<(&'a Record, u8)>;
 
 impl Oracle<'_> {
-    /// Adds the included people of `dataset` to `counts`. `base` is the first affected base of `variant`.
+    /// Adds the included people of `dataset` to `counts`. `bases` are the affected bases of a small `variant`.
     pub(super) fn add_dataset(
         &self,
         counts: &mut Counts,
-        base: &BaseVariants,
+        contig_index: usize,
+        bases: &[BaseVariants],
         variant: &Variant,
         dataset: &Dataset,
         listing: Listing,
     ) {
-        let contig_index = base.contig_index;
+        let bases = &bases[..bases.len().min(MAX_COUNTED_BASE_COUNT as usize)];
         let people = &self.get_people(contig_index)[dataset.index];
         let is_covered = self.is_covered(contig_index, dataset, variant.span(), is_structural(variant));
         let is_joint = dataset.file_layout != FileLayout::FilePerPerson;
@@ -109,12 +112,17 @@ impl Oracle<'_> {
         let covered_count = if is_covered { people.covered_count } else { 0 };
         let mut unlisted_count =
             if is_joint && listing.is_some() { 0 } else { covered_count.saturating_sub(called_count) };
-        if unlisted_count > 0 && !is_structural(variant) {
-            unlisted_count -= self.find_uncalled_samples(base, dataset).count_ones(..) as u64;
+        if unlisted_count > 0 {
+            let mut uncalled = FixedBitSet::new();
+            bases.iter().for_each(|base| uncalled.union_with(&self.find_uncalled_samples(base, dataset)));
+            unlisted_count -= uncalled.count_ones(..) as u64;
         }
         if has_blocks && is_covered {
-            let (line_count, block_calls) = self.count_block_calls(base, dataset);
-            unlisted_count = line_count - called_count;
+            let calls = listing.iter().flat_map(|&(record, code)| {
+                self.iter_included_calls(dataset, record).filter(move |call| call.genotype.count_copies(code) > 0)
+            });
+            let block_calls;
+            (unlisted_count, block_calls) = self.count_block_calls(bases, dataset, calls.map(|call| call.sample_index as usize).collect());
             called_count += block_calls.0;
             allele_number += block_calls.1;
         }
@@ -124,17 +132,32 @@ impl Oracle<'_> {
         counts.missing_sample_count += covered_count.saturating_sub(called_count + unlisted_count);
     }
 
-    /// Returns how many included people have a variant's line over `base`, and the people and the alleles
-    /// that a reference block calls there.
-    fn count_block_calls(&self, base: &BaseVariants, dataset: &Dataset) -> (u64, (u64, u64)) {
-        let &BaseVariants { contig_index, position, .. } = base;
-        let (model, contig) = (self.model, &self.model.contigs[contig_index]);
-        let [mut samples, dropouts] = self.find_samples_without_blocks(base, dataset);
-        let line_count = samples.count_ones(..) as u64;
-        if !model.is_targeted(contig_index, dataset, Interval::new(position, position)) {
+    /// Returns, of the included people other than `carriers`, how many have another variant's line over some of `bases`
+    /// and are missing at none, and the people and the alleles that reference blocks call at all of them.
+    fn count_block_calls(&self, bases: &[BaseVariants], dataset: &Dataset, carriers: FixedBitSet) -> (u64, (u64, u64)) {
+        let (model, contig_index) = (self.model, bases[0].contig_index);
+        let contig = &model.contigs[contig_index];
+        let ([mut samples, mut missing], mut is_targeted) = (<[FixedBitSet; 2]>::default(), true);
+        let mut line_samples = Vec::new();
+        for base in bases {
+            let [on_lines, dropouts] = self.find_samples_without_blocks(base, dataset);
+            let is_base_targeted = model.is_targeted(contig_index, dataset, Interval::new(base.position, base.position));
+            is_targeted &= is_base_targeted;
+            missing.extend(dropouts.difference(&on_lines));
+            samples.union_with(&on_lines);
+            line_samples.push((on_lines, is_base_targeted));
+        }
+        let has_genotype = |&sample_index: &usize| {
+            let has_blocks = dataset.get_default_genotype(contig.inheritance, sample_index as u32).count_called_alleles() > 0;
+            !missing.contains(sample_index)
+                && line_samples.iter().all(|(on_lines, is_targeted)| on_lines.contains(sample_index) || *is_targeted && has_blocks)
+        };
+        let line_count = samples.difference(&carriers).filter(has_genotype).count() as u64;
+        if !is_targeted {
             return (line_count, (0, 0));
         }
-        samples.union_with(&dropouts);
+        samples.union_with(&missing);
+        samples.union_with(&carriers);
         let (mut called_count, mut allele_number) = self.get_people(contig_index)[dataset.index].default_calls;
         for sample_index in samples.ones() {
             let ploidy = dataset.get_default_genotype(contig.inheritance, sample_index as u32).count_called_alleles();

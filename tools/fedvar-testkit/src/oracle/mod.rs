@@ -336,19 +336,19 @@ impl<'a> Oracle<'a> {
         mut carriers: Option<&mut FixedBitSet>,
     ) -> Row {
         let (mut counts, mut carrier_sites) = (Counts::default(), SmallVec::<[usize; 64]>::new());
-        let base = self.find_counted_base(contig_index, &variant);
+        let bases = self.list_affected_bases(contig_index, &variant);
         let mut listing_datasets = FixedBitSet::with_capacity(self.model.datasets.len());
         if let Some((locus, alternate_index)) = allele {
             self.visit_listings(&locus, alternate_index, |dataset, record| {
                 listing_datasets.insert(dataset.index);
-                self.add_dataset(&mut counts, &base, &variant, dataset, Some((record, alternate_index as u8 + 1)));
+                self.add_dataset(&mut counts, contig_index, &bases, &variant, dataset, Some((record, alternate_index as u8 + 1)));
                 if self.add_carriers(dataset, record, alternate_index, carriers.as_deref_mut()) > 0 {
                     carrier_sites.push(self.serving_site_indexes[dataset.site_index]);
                 }
             });
         }
         for dataset in self.iter_datasets().filter(|dataset| !listing_datasets[dataset.index]) {
-            self.add_dataset(&mut counts, &base, &variant, dataset, None);
+            self.add_dataset(&mut counts, contig_index, &bases, &variant, dataset, None);
         }
         carrier_sites.sort_unstable();
         carrier_sites.dedup();

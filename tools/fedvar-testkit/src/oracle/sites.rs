@@ -40,12 +40,11 @@ impl Oracle<'_> {
 
     pub fn list_variant_support(&self, contig_index: usize, variant: &Variant) -> AbsenceSupport {
         let mut support = vec![None; self.model.options.site_count];
-        let (base, bases) =
-            (self.find_counted_base(contig_index, variant), self.list_affected_bases(contig_index, variant));
+        let bases = self.list_affected_bases(contig_index, variant);
         let mut has_complete_call = vec![false; self.model.datasets.len()];
         let has_genotypes = |dataset: &Dataset, listing: super::counts::Listing| {
             let mut counts = Counts::default();
-            self.add_dataset(&mut counts, &base, variant, dataset, listing);
+            self.add_dataset(&mut counts, contig_index, &bases, variant, dataset, listing);
             counts.called_sample_count + counts.unlisted_sample_count > 0
         };
         let mut listed_genotypes = vec![None; self.model.datasets.len()];

@@ -20,10 +20,6 @@ fn get_affected_bases(variant: &Variant) -> Interval {
     Interval::new(variant.end.min(variant.position + 1), variant.end)
 }
 
-pub fn get_counted_position(variant: &Variant) -> u64 {
-    if is_structural(variant) { variant.position } else { get_affected_bases(variant).start }
-}
-
 fn create_probe(position: u64, is_structural: bool) -> Variant {
     Variant {
         position,
@@ -72,8 +68,18 @@ impl File {
 }
 
 impl Model {
+    /// A person is missing if they are at any affected base of a small `variant`, and called if they are at all.
+    pub fn get_variant_state(&self, person: u32, variant: &Variant, is_covered: bool) -> BaseState {
+        if is_structural(variant) {
+            return self.get_base_state(person, variant.position, true, is_covered);
+        }
+        let bases = get_affected_bases(variant);
+        let states = (bases.start..=bases.end).map(|position| self.get_base_state(person, position, false, is_covered));
+        states.min_by_key(|&state| (state != BaseState::Missing, state)).unwrap()
+    }
+
     /// Lines in files without blocks apply only if the person `is_covered`.
-    pub fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
+    fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
         let files = || self.files.iter().filter(move |file| file.people.contains(&person));
         let has_gvcf = files().any(|file| file.content.has_reference_blocks);
         let uses_small_state =

@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use self::bases::{BaseState, get_counted_position};
+use self::bases::BaseState;
 use self::files::Record;
 #[allow(unused_imports, reason = "shared with the cluster's tests")]
 pub use self::files::{BASE_COUNT, File, get_symbolic_type, is_structural};
@@ -184,7 +184,7 @@ impl Model {
                 }
             }
         }
-        let state = self.get_base_state(person, get_counted_position(variant), is_structural, is_covered);
+        let state = self.get_variant_state(person, variant, is_covered);
         let has_hidden_call = self.pass_only && is_listed && (is_filtered || !has_visible_line);
         let block_ploidy = if let BaseState::Called { ploidy } = state { ploidy } else { 0 };
         let ((allele_count, is_exclusive), allele_number) =

@@ -1,0 +1,85 @@
+//! Reads the changes of callability ahead of the rows, which are counted over the bases after their position.
+
+use fedvar_genome::interval::Interval;
+
+use super::changes::{Change, ChangeSweep};
+use super::spans::CallSpans;
+use crate::track_steps::{MAX_COUNTED_BASE_COUNT, StepCounter, TrackStep};
+
+/// Changes and their steps, in ascending order of position.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Changes<'a> {
+    pub changes: &'a [Change],
+    pub steps: &'a [TrackStep],
+}
+
+impl Changes<'_> {
+    #[inline]
+    pub fn truncate(self, last_position: u64) -> Self {
+        let change_count = self.changes.iter().take_while(|change| change.position <= last_position).count();
+        let step_count = self.steps.iter().take_while(|step| step.position <= last_position).count();
+        Self { changes: &self.changes[..change_count], steps: &self.steps[..step_count] }
+    }
+}
+
+pub(super) struct ChangeQueue<'a> {
+    sweep: ChangeSweep<'a>,
+    strata_by_person: &'a [u32],
+    /// `None` if no block needs steps.
+    step_counter: Option<StepCounter>,
+    new_changes: Vec<Change>,
+    changes: Vec<Change>,
+    steps: Vec<TrackStep>,
+    /// The numbers of `changes` and of `steps` that were removed from the queue.
+    removed_counts: (usize, usize),
+}
+
+impl<'a> ChangeQueue<'a> {
+    /// Yields the changes in `interval` and in the bases after it whose callability a block holds.
+    pub fn new(spans: &'a CallSpans, interval: Interval, strata_by_person: &'a [u32], needs_steps: bool) -> Self {
+        let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
+        let step_counter = (needs_steps && !sweep.next_changes.is_empty()).then(|| StepCounter::new(strata_by_person.len()));
+        let (new_changes, changes, steps, removed_counts) = Default::default();
+        Self { sweep, strata_by_person, step_counter, new_changes, changes, steps, removed_counts }
+    }
+
+    #[inline]
+    pub fn find_next_position(&self) -> Option<u64> {
+        let next_change = self.changes.get(self.removed_counts.0).or(self.sweep.next_changes.first());
+        next_change.map(|change| change.position)
+    }
+
+    /// Makes [`Self::get_changes`] complete for a variant or a block that ends at `position`.
+    #[inline]
+    pub fn read_ahead(&mut self, position: u64) {
+        while !self.sweep.next_changes.is_empty() && self.sweep.next_position <= position + MAX_COUNTED_BASE_COUNT {
+            self.sweep.take_changes(&mut self.new_changes);
+            self.changes.extend_from_slice(&self.new_changes);
+            let Some(counter) = &mut self.step_counter else { continue };
+            for &Change { position, person, old, new, .. } in &self.new_changes {
+                let stratum = self.strata_by_person[person as usize];
+                counter.add_change(position, (person, stratum), [old, new], &mut self.steps);
+            }
+            counter.flush_steps(&mut self.steps);
+        }
+    }
+
+    #[inline]
+    pub fn get_changes(&self) -> Changes<'_> {
+        Changes { changes: &self.changes[self.removed_counts.0..], steps: &self.steps[self.removed_counts.1..] }
+    }
+
+    /// Passes the changes at the next `position` to `visit`, and removes them.
+    #[inline]
+    pub fn pop_changes(&mut self, position: u64, visit: impl FnOnce(Changes<'_>)) {
+        self.read_ahead(position);
+        let next = self.get_changes().truncate(position);
+        visit(next);
+        self.removed_counts = (self.removed_counts.0 + next.changes.len(), self.removed_counts.1 + next.steps.len());
+        if self.removed_counts.0 > self.changes.len() / 2 {
+            let (change_count, step_count) = std::mem::take(&mut self.removed_counts);
+            self.changes.drain(..change_count);
+            self.steps.drain(..step_count);
+        }
+    }
+}
