@@ -123,7 +123,10 @@ fn computed_files_agree_with_summarize_and_the_oracle() {
         let interval = [Interval::new(0, 300_000), Interval::new(2_340_000, 2_650_000)][file_index];
         let rows = written.list_rows(Selection::overlapping(interval));
         assert!(rows.len() > 10_000 && rows == computed.list_rows(Selection::overlapping(interval)));
-        assert_eq!(computed.contig.strata.get_profiles(0), written.contig.strata.get_profiles(0));
+        // Only a dataset has call sets.
+        let profiles = computed.contig.strata.get_profiles(0).iter();
+        let profiles = Vec::from_iter(profiles.map(|&profile| fedvar_evaluate::FileProfile { call_set: None, ..profile }));
+        assert_eq!(profiles, written.contig.strata.get_profiles(0));
         computed.check_dosages(Section::Dosages, interval);
         computed.check_dosages(Section::PassingDosages, interval);
         if file_index == 1 {

@@ -116,7 +116,11 @@ impl Evaluator<'_> {
         if has_withdrawn_evidence {
             result.reasons |= Reason::RelatedVariants;
         }
-        let key = lookup.create_key(last_end, self.coverage, self.sequence);
+        let mut key = lookup.create_key(last_end, self.coverage, self.sequence);
+        // The baseline must be over the same bases as the classes of the row.
+        if let Some(row) = matching_rows.iter().find(|row| row.key.attributes.has_repeat()) {
+            key.attributes = row.key.attributes;
+        }
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
             self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;

@@ -35,12 +35,13 @@ impl Evaluator<'_> {
         overlapping_rows: &[Row<'_>],
     ) -> Result<bool, EvaluateError> {
         let get_genotype = |class: &CallClass| class.call.get_genotype(self.options.pass_only).unwrap_or_default();
-        let half_call_count = self.count_people(own_rows, &|class| get_genotype(class).is_half_call)?;
-        if self.count_people(own_rows, &|class| get_genotype(class).called_count > 0)? > half_call_count {
+        let has_complete_call = |class: &CallClass| get_genotype(class).called_count > 0 && !get_genotype(class).is_half_call;
+        if self.count_people(own_rows, &has_complete_call)? > 0 {
             return Ok(true);
         }
         let types = key.classify();
         if !TypeSet::SMALL.contains(types) {
+            let half_call_count = self.count_distinct_people(own_rows, &|class| get_genotype(class).is_half_call)?;
             return Ok(counts.unlisted_sample_count > 0 || i64::from(counts.called_sample_count) > half_call_count);
         }
         let bases = compute_affected_bases(&key.to_variant(), self.sequence);
@@ -88,6 +89,17 @@ impl Evaluator<'_> {
             }
         }
         Ok(total)
+    }
+
+    /// As [`Self::count_people`], with one class for each person.
+    fn count_distinct_people(&self, rows: &[Row<'_>], is_selected: ClassFilter<'_>) -> Result<i64, EvaluateError> {
+        let total = self.count_people(rows, is_selected)?;
+        if total == 0 || rows.len() == 1 {
+            return Ok(total);
+        }
+        let is_counted = |person| self.list_groups().any(|group| group.is_none_or(|group| group.contains(person)));
+        let people = self.merge_people(rows, &mut SetDecoder::default())?;
+        Ok(people.iter().filter(|(person, class)| is_counted(person.0) && is_selected(class)).count() as i64)
     }
 
     /// Returns whether the people of `class` are called or unlisted for a variant with `span` and `types`.

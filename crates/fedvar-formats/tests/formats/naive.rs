@@ -35,6 +35,8 @@ struct SmallLine {
 pub struct NaiveVariant {
     calls: BTreeMap<u32, SampleCall>,
     has_uncounted_evidence: bool,
+    /// It counts the lines that `pass_only` leaves out too.
+    pub has_any_uncounted_evidence: bool,
     /// The last end among the variant's representations.
     certain_end: u64,
 }
@@ -289,9 +291,10 @@ impl NaiveScan {
                 let has_copy_numbers = columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"))
                     && convert_copy_number(Some(2), &alternate).is_some();
                 if sample_numbers.is_empty() || (key_index.is_none() && !has_copy_numbers) {
-                    variant.has_uncounted_evidence |= is_visible
-                        && (indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)))
-                            || get_info("AN") == [Some(0)]);
+                    let is_evidence = indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)))
+                        || get_info("AN") == [Some(0)];
+                    variant.has_uncounted_evidence |= is_visible && is_evidence;
+                    variant.has_any_uncounted_evidence |= is_evidence;
                     continue;
                 }
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {

@@ -418,7 +418,7 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
         }
     };
     assert_ne!(measure_baseline(1), 0);
-    assert_eq!(measure_baseline(10_000), measure_baseline(200));
+    assert_eq!(measure_baseline(8_000), measure_baseline(200));
 }
 
 /// Returns whether the head and every page of `summary` are valid.

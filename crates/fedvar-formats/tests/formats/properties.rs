@@ -215,7 +215,9 @@ impl TestDataset {
         let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
         let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
         let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
-        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, self.get_sequence())).compute_counts();
+        // The evaluator has no sequence, so only a row gives it the repeat.
+        let sequence = self.get_sequence().filter(|_| matches().count() > 0);
+        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, sequence)).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
             let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;

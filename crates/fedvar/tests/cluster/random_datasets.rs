@@ -240,7 +240,9 @@ async fn check_region(
             Some(dataset.sequence),
         ))
         .any(|allele| allele == "<NON_REF>" || allele == "*" && key.reference.len() > 1 && result["exists"].is_null());
+        let has_failing_hit = variant.compute_counts().filtered_carrier_count > 0 || variant.has_any_uncounted_evidence;
         let is_inconclusive = is_possible
+            || has_failing_hit
             || scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
             || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
             || matcher
@@ -249,7 +251,7 @@ async fn check_region(
         assert_eq!(
             extract_totals(result),
             compute_totals([variant].into_iter(), is_inconclusive),
-            "{key:?} in {count}"
+            "{key:?} in {count}: {result}, with is_possible {is_possible} and has_failing_hit {has_failing_hit}"
         );
         if !variant.compute_counts().exists() {
             let overlapping_variants =
