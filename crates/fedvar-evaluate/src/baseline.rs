@@ -118,7 +118,8 @@ impl BaselineView<'_> {
         types: TypeSet,
     ) -> Result<(VariantCounts, u64), EvaluateError> {
         let (position, mut total) = (key.span.start, VariantCounts::default());
-        let last_position = if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
+        let last_position =
+            if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
         let Some(index) = cursor.index.filter(|_| last_position < u64::MAX) else {
             self.count_strata(std::iter::empty(), key.span, types).for_each(|counts| total += counts);
             return Ok((total, last_position));

@@ -4,8 +4,8 @@
 use compact_str::CompactString;
 use fedvar_genome::ambiguity::{compute_repeat_extension, select_affected_bases};
 use fedvar_genome::interval::Interval;
-use fedvar_genome::possible_interval::{POSSIBLE_ROW_PREFIX, PossibleInterval, PossibleKey};
 use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::possible_interval::{POSSIBLE_ROW_PREFIX, PossibleInterval, PossibleKey};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};

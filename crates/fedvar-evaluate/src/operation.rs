@@ -97,7 +97,12 @@ impl Lookup {
     /// end, and `last_end`, the last end of the dataset's existing variants that match. A record whose POS is in a
     /// gap would be missing whatever its end, so the stated end does not apply there unless a variant matches.
     /// Nor does the end of a spelled structural variant, for which `last_end` is 0 without a match.
-    pub(crate) fn create_key(&self, last_end: u64, coverage: &ContigCoverage, sequence: Option<&dyn ContigSequence>) -> RowKey<'_> {
+    pub(crate) fn create_key(
+        &self,
+        last_end: u64,
+        coverage: &ContigCoverage,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> RowKey<'_> {
         let key = RowKey::from_query(&self.variant, sequence);
         if classify_allele(key.alternate) != AlleleKind::Symbolic {
             let position = key.span.start;

@@ -65,7 +65,13 @@ impl<T: Default> RowTable<T> {
             }
         }
         let index = self.entries.len() as u32;
-        self.entries.push(Entry { next_index, code, totals: T::default(), variant: row.to_variant(), attributes: row.attributes });
+        self.entries.push(Entry {
+            next_index,
+            code,
+            totals: T::default(),
+            variant: row.to_variant(),
+            attributes: row.attributes,
+        });
         match previous_index {
             Some(previous_index) => self.entries[previous_index as usize].next_index = index,
             None => self.first_indexes[offset] = index,

@@ -86,7 +86,13 @@ impl TrackWriter {
         let encoders = &mut self.encoders[stratum as usize];
         let index = encoders.iter().position(|encoder| encoder.callability == callability).unwrap_or_else(|| {
             let (position, written_position, corrected_position) = (self.start, self.start, self.start);
-            encoders.push(TrackEncoder { callability, position, written_position, corrected_position, ..Default::default() });
+            encoders.push(TrackEncoder {
+                callability,
+                position,
+                written_position,
+                corrected_position,
+                ..Default::default()
+            });
             encoders.len() - 1
         });
         let encoder = &mut encoders[index];

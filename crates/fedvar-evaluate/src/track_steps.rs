@@ -97,7 +97,8 @@ impl StepCounter {
             self.free_indexes.extend((index > 0).then_some(index));
             (start, previous, index) = (suffix.start, current, suffix.longer_index);
         }
-        self.suffix_indexes[person as usize] = self.store_suffix(Suffix { start, callability: new, longer_index: index });
+        self.suffix_indexes[person as usize] =
+            self.store_suffix(Suffix { start, callability: new, longer_index: index });
     }
 
     /// Appends the steps of all changes so far.

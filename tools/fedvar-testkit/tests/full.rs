@@ -125,7 +125,8 @@ fn computed_files_agree_with_summarize_and_the_oracle() {
         assert!(rows.len() > 10_000 && rows == computed.list_rows(Selection::overlapping(interval)));
         // Only a dataset has call sets.
         let profiles = computed.contig.strata.get_profiles(0).iter();
-        let profiles = Vec::from_iter(profiles.map(|&profile| fedvar_evaluate::FileProfile { call_set: None, ..profile }));
+        let profiles =
+            Vec::from_iter(profiles.map(|&profile| fedvar_evaluate::FileProfile { call_set: None, ..profile }));
         assert_eq!(profiles, written.contig.strata.get_profiles(0));
         computed.check_dosages(Section::Dosages, interval);
         computed.check_dosages(Section::PassingDosages, interval);

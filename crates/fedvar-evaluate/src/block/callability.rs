@@ -103,7 +103,11 @@ impl Block {
     }
 
     /// Returns the lowest callability over `bases` of each person number below `number_count`.
-    pub(crate) fn list_callabilities(&self, bases: Interval, number_count: u32) -> Result<Vec<Callability>, EvaluateError> {
+    pub(crate) fn list_callabilities(
+        &self,
+        bases: Interval,
+        number_count: u32,
+    ) -> Result<Vec<Callability>, EvaluateError> {
         let mut callabilities = vec![Callability::NONE; number_count as usize];
         self.visit_changes(bases, number_count, |position, person, _, new| {
             let callability = &mut callabilities[person as usize];

@@ -175,7 +175,14 @@ impl<'a> ChangeSweep<'a> {
                 if self.strata_by_person.get(person as usize).is_some_and(|&stratum| stratum != NO_STRATUM) {
                     self.open_spans.update_span(person, span, position <= span.interval.end);
                     let (old, new) = Default::default();
-                    self.next_changes.push(Change { position, kind: ChangeKind::Lasting, old, new, set_number, person });
+                    self.next_changes.push(Change {
+                        position,
+                        kind: ChangeKind::Lasting,
+                        old,
+                        new,
+                        set_number,
+                        person,
+                    });
                 }
             });
         }

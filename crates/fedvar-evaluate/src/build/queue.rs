@@ -38,7 +38,8 @@ impl<'a> ChangeQueue<'a> {
     /// Yields the changes in `interval` and in the bases after it whose callability a block holds.
     pub fn new(spans: &'a CallSpans, interval: Interval, strata_by_person: &'a [u32], needs_steps: bool) -> Self {
         let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
-        let step_counter = (needs_steps && !sweep.next_changes.is_empty()).then(|| StepCounter::new(strata_by_person.len()));
+        let step_counter =
+            (needs_steps && !sweep.next_changes.is_empty()).then(|| StepCounter::new(strata_by_person.len()));
         let (new_changes, changes, steps, removed_counts) = Default::default();
         Self { sweep, strata_by_person, step_counter, new_changes, changes, steps, removed_counts }
     }

@@ -178,8 +178,8 @@ impl CallSpans {
         map_number: impl Fn(u32) -> Option<PersonNumber>,
     ) -> Result<(), EvaluateError> {
         let (mut people, mut current_run) = (Vec::new(), (interval, Effect::NoCall));
-        for (block, part) in
-            Block::divide_interval(blocks, interval.extend_right(MAX_COUNTED_BASE_COUNT)).filter(|entry| entry.0.has_tracks())
+        for (block, part) in Block::divide_interval(blocks, interval.extend_right(MAX_COUNTED_BASE_COUNT))
+            .filter(|entry| entry.0.has_tracks())
         {
             block.visit_person_runs(part, number_count, |number, interval, callability| {
                 let Some(person) = map_number(number).filter(|_| callability != Callability::NONE) else { return };

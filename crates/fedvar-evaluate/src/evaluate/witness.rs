@@ -35,7 +35,8 @@ impl Evaluator<'_> {
         overlapping_rows: &[Row<'_>],
     ) -> Result<bool, EvaluateError> {
         let get_genotype = |class: &CallClass| class.call.get_genotype(self.options.pass_only).unwrap_or_default();
-        let has_complete_call = |class: &CallClass| get_genotype(class).called_count > 0 && !get_genotype(class).is_half_call;
+        let has_complete_call =
+            |class: &CallClass| get_genotype(class).called_count > 0 && !get_genotype(class).is_half_call;
         if self.count_people(own_rows, &has_complete_call)? > 0 {
             return Ok(true);
         }

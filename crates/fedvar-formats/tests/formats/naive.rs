@@ -99,6 +99,7 @@ pub struct NaiveScan {
     pub possible_intervals: Vec<(String, Interval, String)>,
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
     small_lines: HashMap<String, Vec<SmallLine>>,
+    sites_only_contigs: std::collections::HashSet<String>,
     file_count: usize,
 }
 
@@ -108,7 +109,12 @@ fn is_small(variant: &Variant) -> bool {
 
 impl NaiveScan {
     /// Returns the people who have a reference call at every affected base of a small `variant`, or are missing at one.
-    pub fn find_base_calls(&self, contig: &str, variant: &Variant, sequence: Option<&dyn ContigSequence>) -> NaiveVariant {
+    pub fn find_base_calls(
+        &self,
+        contig: &str,
+        variant: &Variant,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> NaiveVariant {
         let (Interval { start, end }, mut calls) = (compute_affected_bases(variant, sequence), NaiveVariant::default());
         let positions = (start.max(variant.position)..=end).take(if is_small(variant) { 64 } else { 0 });
         let bases = Vec::from_iter(positions.map(|position| self.find_position_calls(contig, position).calls));
@@ -131,8 +137,13 @@ impl NaiveScan {
         person_count: usize,
     ) -> bool {
         let (own_line, bases) = (&self.contigs[contig][variant], compute_affected_bases(variant, Some(sequence)));
+        let calls = own_line.clone().add_base_calls(&self.find_base_calls(contig, variant, Some(sequence)));
+        // A sites-only file is a witness, unless the variant is listed and nobody has a genotype.
+        if self.sites_only_contigs.contains(contig) {
+            return own_line.calls.values().any(|call| call.is_visible) && calls.is_uncalled(person_count);
+        }
         let lines = (bases.start..=bases.end).map(|position| self.find_position_calls(contig, position));
-        let lines = lines.chain([own_line.clone().add_base_calls(&self.find_base_calls(contig, variant, Some(sequence)))]);
+        let lines = lines.chain([calls]);
         let mut excluded_people =
             BTreeMap::from_iter(lines.flat_map(|line| line.calls).filter(|(_, call)| call.called_count == 0));
         for (other, line) in &self.contigs[contig] {
@@ -188,6 +199,7 @@ impl NaiveScan {
         for line in text.lines().filter(|line| !line.starts_with('#') && !line.is_empty()) {
             let columns: Vec<&str> = line.split('\t').collect();
             let variants = self.contigs.entry(columns[0].into()).or_default();
+            self.sites_only_contigs.extend(sample_numbers.is_empty().then(|| columns[0].into()));
             let is_passing = matches!(columns[6], "PASS" | ".");
             let get_info = |key: &str| -> Vec<Option<i64>> {
                 let entry =

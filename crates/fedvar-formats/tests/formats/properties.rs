@@ -130,7 +130,8 @@ impl TestDataset {
         for operation in self.generate_operations(random, contig, query_count) {
             let interval =
                 query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
-            let parts: Vec<(Records, _)> = read_interval(random, interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT));
+            let parts: Vec<(Records, _)> =
+                read_interval(random, interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT));
             let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }));
             for layout in [(200, true), (usize::MAX, false)] {
                 self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
@@ -217,7 +218,8 @@ impl TestDataset {
         let own_calls = matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next));
         // The evaluator has no sequence, so only a row gives it the repeat.
         let sequence = self.get_sequence().filter(|_| matches().count() > 0);
-        let mut expected = own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, sequence)).compute_counts();
+        let mut expected =
+            own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, sequence)).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
             let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;

@@ -111,7 +111,9 @@ impl TaskContext {
             }
             Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
                 let interval = self.create_evaluator().list_intervals(operation)[0];
-                interval.extend_left(selection.has_earlier_variants().into()).extend_right(self.right_margin + fedvar_evaluate::MAX_COUNTED_BASE_COUNT)
+                interval
+                    .extend_left(selection.has_earlier_variants().into())
+                    .extend_right(self.right_margin + fedvar_evaluate::MAX_COUNTED_BASE_COUNT)
             }
         }
     }

@@ -210,7 +210,13 @@ async fn check_region(
     let existing_variants = variants
         .iter()
         .map(|(key, variant)| {
-            (key, (*variant).clone().add_base_calls(&scan.find_base_calls(contig, key, Some(dataset.sequence))).compute_counts())
+            (
+                key,
+                (*variant)
+                    .clone()
+                    .add_base_calls(&scan.find_base_calls(contig, key, Some(dataset.sequence)))
+                    .compute_counts(),
+            )
         })
         .filter(|(_, counts)| counts.exists());
     let expected_rows = existing_variants.map(|(key, counts)| {

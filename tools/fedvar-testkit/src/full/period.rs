@@ -83,7 +83,9 @@ pub(super) fn encode_part(
             sort_variants(&locus).into_iter().map(|(variant, code)| (locus.find_certain_end(&variant), variant, code));
         model.build_record(&locus, dataset, &mut record).then(|| (record, Vec::from_iter(variants)))
     };
-    let loci = loci.iter_spanning(interval.start).chain(loci.iter_within(interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)));
+    let loci = loci
+        .iter_spanning(interval.start)
+        .chain(loci.iter_within(interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)));
     let records = Vec::from_iter(loci.filter_map(build_record));
     let lines = records.iter().flat_map(|(record, variants)| {
         let variants = variants.iter().filter(|&&(certain_end, ..)| certain_end >= interval.start);

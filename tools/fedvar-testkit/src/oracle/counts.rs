@@ -122,7 +122,8 @@ impl Oracle<'_> {
                 self.iter_included_calls(dataset, record).filter(move |call| call.genotype.count_copies(code) > 0)
             });
             let block_calls;
-            (unlisted_count, block_calls) = self.count_block_calls(bases, dataset, calls.map(|call| call.sample_index as usize).collect());
+            (unlisted_count, block_calls) =
+                self.count_block_calls(bases, dataset, calls.map(|call| call.sample_index as usize).collect());
             called_count += block_calls.0;
             allele_number += block_calls.1;
         }
@@ -141,16 +142,20 @@ impl Oracle<'_> {
         let mut line_samples = Vec::new();
         for base in bases {
             let [on_lines, dropouts] = self.find_samples_without_blocks(base, dataset);
-            let is_base_targeted = model.is_targeted(contig_index, dataset, Interval::new(base.position, base.position));
+            let is_base_targeted =
+                model.is_targeted(contig_index, dataset, Interval::new(base.position, base.position));
             is_targeted &= is_base_targeted;
             missing.extend(dropouts.difference(&on_lines));
             samples.union_with(&on_lines);
             line_samples.push((on_lines, is_base_targeted));
         }
         let has_genotype = |&sample_index: &usize| {
-            let has_blocks = dataset.get_default_genotype(contig.inheritance, sample_index as u32).count_called_alleles() > 0;
+            let has_blocks =
+                dataset.get_default_genotype(contig.inheritance, sample_index as u32).count_called_alleles() > 0;
             !missing.contains(sample_index)
-                && line_samples.iter().all(|(on_lines, is_targeted)| on_lines.contains(sample_index) || *is_targeted && has_blocks)
+                && line_samples
+                    .iter()
+                    .all(|(on_lines, is_targeted)| on_lines.contains(sample_index) || *is_targeted && has_blocks)
         };
         let line_count = samples.difference(&carriers).filter(has_genotype).count() as u64;
         if !is_targeted {

@@ -341,7 +341,14 @@ impl<'a> Oracle<'a> {
         if let Some((locus, alternate_index)) = allele {
             self.visit_listings(&locus, alternate_index, |dataset, record| {
                 listing_datasets.insert(dataset.index);
-                self.add_dataset(&mut counts, contig_index, &bases, &variant, dataset, Some((record, alternate_index as u8 + 1)));
+                self.add_dataset(
+                    &mut counts,
+                    contig_index,
+                    &bases,
+                    &variant,
+                    dataset,
+                    Some((record, alternate_index as u8 + 1)),
+                );
                 if self.add_carriers(dataset, record, alternate_index, carriers.as_deref_mut()) > 0 {
                     carrier_sites.push(self.serving_site_indexes[dataset.site_index]);
                 }

@@ -35,7 +35,8 @@ impl CellBlocks {
 /// Tasks with less than the contig's own margin share the work that is done with that margin.
 /// Blocks also hold the callability of the bases after them.
 pub(super) fn create_cell_key(context: &TaskContext, cell: u64) -> CellKey {
-    let right_margin = context.right_margin.max(context.get_contig().right_margin) + fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
+    let right_margin =
+        context.right_margin.max(context.get_contig().right_margin) + fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
     CellKey { contig_number: context.contig_number, cell, right_margin }
 }
 

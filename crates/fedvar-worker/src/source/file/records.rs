@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
 use fedvar_evaluate::{BlockOptions, Detail, Strata};
 use fedvar_formats::{FileRecords, Records, SortedLines, coalesce_ranges};
-use fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -162,7 +162,9 @@ pub(crate) async fn read_part(
         contig_number: contig.index_number,
         reference: dataset.reference.clone(),
         // Blocks also hold the callability of the bases after them.
-        intervals: merge_intervals(intervals.iter().map(|interval| interval.extend_right(MAX_COUNTED_BASE_COUNT)).collect()),
+        intervals: merge_intervals(
+            intervals.iter().map(|interval| interval.extend_right(MAX_COUNTED_BASE_COUNT)).collect(),
+        ),
         last_position: read_interval.end,
         has_people: file.has_people(),
         moved_region: contig.moved_region,
