@@ -12,6 +12,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [calls-at-a-base](calls-at-a-base.md): Calls at a base, and witnesses
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
+- [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
 - [cluster-time](cluster-time.md): One node's clock and settings
 - [commit-cost](commit-cost.md): The cost of a commit
 - [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants

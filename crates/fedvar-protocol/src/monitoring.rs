@@ -23,6 +23,7 @@ pub struct SiteReport {
     /// Over the latest reads; `None` before the first.
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
+    pub is_slow: bool,
     /// The latest failure, unless a read has succeeded since.
     pub error: Option<String>,
 }
@@ -32,10 +33,10 @@ pub struct SiteReport {
 pub struct SiteCondition {
     /// The worker's requests fail or are overdue, or its permits are withheld.
     pub is_failing: bool,
-    /// The time for which the site has left all of the worker's requests unanswered.
-    pub silence_ms: u32,
-    /// The time since the site last sent anything to the worker.
-    pub response_age_ms: Option<u32>,
+    /// The site's circuit breaker is open, so its reads fail at once.
+    pub is_open: bool,
+    /// The site's own response time has degraded.
+    pub is_slow: bool,
 }
 
 impl Method for FetchWorkerReport {

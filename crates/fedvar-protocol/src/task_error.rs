@@ -68,6 +68,12 @@ pub enum SiteFailure {
     /// No attempt got a valid response.
     #[error("{cause}")]
     ReadFailed { cause: String },
+    /// The site or a file has returned no data for `silence`. A later attempt can succeed.
+    #[error("the site has returned no data for {} s: {cause}", .silence.as_secs())]
+    CircuitOpen { silence: std::time::Duration, cause: String },
+    /// The read would have waited too long for a permit. A later attempt can succeed.
+    #[error("the site is slow: it takes {} ms for a read, and its permits are in use", .latency.as_millis())]
+    Slow { latency: std::time::Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Error)]

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use fedvar_rpc::Socket;
+use http::StatusCode;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::connection::{Connection, ExchangeError, Progress, Response};
@@ -13,8 +14,9 @@ use crate::early_close::free_if_undelivered;
 use crate::endpoint::{Endpoint, Target};
 use crate::lease::{Epoch, Lease, LeasedSocket, WriteLock};
 use crate::permits::Permit;
-use crate::schedule::Outcome;
-use crate::validation::has_site_finished;
+use crate::probe::ABSENT_PATH;
+use crate::schedule::{Observation, Outcome, RequestFailure};
+use crate::validation::{has_site_finished, validate_status};
 use crate::{Connector, ReadError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +34,12 @@ pub(crate) enum FailureKind {
     Rejected,
 }
 
+impl FailureKind {
+    pub fn get_retry_after(self) -> Option<Duration> {
+        if let Self::Throttled { retry_after } = self { retry_after } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) enum Failure {
     Retryable(FailureKind, String),
@@ -46,6 +54,22 @@ impl From<ReadError> for Failure {
 
 fn report_outdated_endpoint() -> Failure {
     Failure::Retryable(FailureKind::Transient, "the site's access settings changed while the read waited".into())
+}
+
+/// `has_finished` tells whether the site has stopped working on the request.
+fn observe_response(response: &Response, has_finished: bool, target: &Target) -> Observation {
+    let (kind, cause) = match validate_status(response, "") {
+        Ok(()) if has_finished => return Observation::Data,
+        Ok(()) => (FailureKind::Transient, "the site's response is incomplete".into()),
+        Err(Failure::Final(_)) => return Observation::Absence,
+        Err(Failure::Retryable(kind, cause)) => (kind, cause),
+    };
+    let is_refusal = kind == FailureKind::Rejected;
+    // A bucket answers 403 for an absent key.
+    if response.head.status == StatusCode::RANGE_NOT_SATISFIABLE || (is_refusal && target.get_path() == ABSENT_PATH) {
+        return Observation::Absence;
+    }
+    Observation::ErrorResponse(RequestFailure { cause, is_refusal, retry_after: kind.get_retry_after() })
 }
 
 /// Opens the connections to one site.
@@ -95,8 +119,10 @@ impl Dialer {
             return Err(error.into());
         }
         let mut connection = connection.map_err(|error| {
-            permit.outcome = Outcome::Unreachable;
-            Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}"))
+            let (cause, is_refusal) = (format!("cannot connect: {error}"), error.kind() != io::ErrorKind::TimedOut);
+            permit.observation =
+                Observation::NoResponse(RequestFailure { cause: cause.clone(), is_refusal, retry_after: None });
+            Failure::Retryable(FailureKind::Unreachable, cause)
         })?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
@@ -104,7 +130,7 @@ impl Dialer {
         if permit.is_endpoint_outdated(endpoint) {
             return Err(report_outdated_endpoint());
         }
-        (permit.outcome, permit.path) = (Outcome::Outstanding, target.get_path().into());
+        permit.outcome = Outcome::Outstanding;
         permit.unused_byte_count = 0;
         let result = tokio::select! {
             biased;
@@ -113,7 +139,9 @@ impl Dialer {
         };
         match result {
             Ok(response) => {
-                if has_site_finished(&response) {
+                let has_finished = has_site_finished(&response);
+                permit.observation = observe_response(&response, has_finished, target);
+                if has_finished {
                     // A listing is charged with the largest possible page.
                     if let (Target::Listing { .. }, Some(body)) = (target, &response.body) {
                         let size = body.len() + response.error_body.len();
@@ -128,16 +156,16 @@ impl Dialer {
                 Err(Failure::Retryable(FailureKind::Transient, "the site closed the connection".into()))
             }
             Err(ExchangeError::Closed(socket)) => {
+                let cause = "the site closed the connection without a response";
+                permit.observation = Observation::NoResponse(RequestFailure::new(cause));
                 tokio::spawn(free_if_undelivered(permit.withhold(), socket));
-                Err(Failure::Retryable(
-                    FailureKind::Transient,
-                    "the site closed the connection without a response".into(),
-                ))
+                Err(Failure::Retryable(FailureKind::Transient, cause.into()))
             }
             Err(ExchangeError::Interrupted(cause)) => {
                 // The socket refuses the first write if the grant or the lease has ended since the checks above.
-                if !connection.has_written_request() {
-                    permit.outcome = Outcome::NotSent;
+                match connection.has_written_request() {
+                    true => permit.observation = Observation::NoResponse(RequestFailure::new(&cause)),
+                    false => permit.outcome = Outcome::NotSent,
                 }
                 Err(Failure::Retryable(FailureKind::Transient, cause))
             }

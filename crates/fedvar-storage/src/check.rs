@@ -126,7 +126,7 @@ impl SiteCheck {
             quota.charge_bytes(size);
         }
         let mut permit =
-            self.reserved_pool.as_ref().unwrap_or(&state.permits).acquire_permit(context, size).await?.permit;
+            self.reserved_pool.as_ref().unwrap_or(&state.permits).acquire_permit(context, size, None).await?.permit;
         // An open connection can have been made with certificates that have since been replaced.
         if self.latencies.is_empty() {
             permit.connection = None;
@@ -135,8 +135,7 @@ impl SiteCheck {
         state.metrics.requests.inc();
         let is_withheld = permit.watch_withholding();
         // The task keeps the permit until the request ends, even if the check is cancelled.
-        let attempt =
-            async move { state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await };
+        let attempt = async move { state.dialer.run_attempt(&endpoint, &target, permit, &Default::default()).await };
         let result = tokio::spawn(attempt).await;
         self.has_open_request = is_withheld.await.unwrap_or(true);
         let response = result.map_err(|error| ReadError::SiteUnavailable(error.to_string()))??;

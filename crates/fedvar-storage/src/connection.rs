@@ -76,11 +76,12 @@ pub(crate) struct Response {
 /// The last time at which bytes of a response arrived.
 pub(crate) type ArrivalTime = Mutex<Option<Instant>>;
 
+/// Over the attempts of one read.
+#[derive(Default)]
 pub(crate) struct Progress {
-    /// Over the attempts of one read.
-    pub read: Arc<ArrivalTime>,
-    /// Over all reads of the site.
-    pub site: Arc<ArrivalTime>,
+    pub response_time: ArrivalTime,
+    /// Only of the body of a successful response.
+    pub body_time: Arc<ArrivalTime>,
 }
 
 pub(crate) enum ExchangeError {
@@ -174,8 +175,10 @@ async fn receive_response(
     let (mut error_body, mut byte_count) = (Vec::new(), 0);
     while declared_size.max(byte_count) <= max_size {
         let now = Some(Instant::now());
-        *progress.read.lock() = now;
-        *progress.site.lock() = now;
+        *progress.response_time.lock() = now;
+        if !body.is_empty() {
+            *progress.body_time.lock() = now;
+        }
         let Some(frame) = timeout(INACTIVITY_TIMEOUT, incoming.frame()).await.map_err(describe_timeout)? else {
             let body = (byte_count <= max_body_size).then(|| body.into());
             return Ok(Response { head, body, error_body, is_complete: true, head_time });

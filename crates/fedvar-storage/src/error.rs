@@ -1,6 +1,7 @@
 //! The failures of a read.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use fedvar_protocol::task::{DataFailure, SiteFailure, TaskError, WorkerFailure};
 
@@ -21,6 +22,11 @@ pub enum ReadError {
     /// No attempt got a valid response, or the site is paused or past its daily limit.
     #[error("{0}")]
     SiteUnavailable(String),
+    /// The site or the object has returned no data for `silence`, so the read was not tried.
+    #[error("the site has returned no data for {} s: {cause}", .silence.as_secs())]
+    CircuitOpen { silence: Duration, cause: String },
+    #[error("the site takes {} ms for a read, and its permits are in use", .latency.as_millis())]
+    SiteSlow { latency: Duration },
     #[error("this worker holds no permits for the site")]
     NoPermits,
     #[error("this worker's permits for the site are withheld for max_read_duration_s after failed reads")]
@@ -36,6 +42,8 @@ impl From<ReadError> for TaskError {
             ReadError::PermitsWithheld => WorkerFailure::PermitsWithheld.into(),
             ReadError::QueueFull => WorkerFailure::QueueFull.into(),
             ReadError::SiteUnavailable(cause) => SiteFailure::ReadFailed { cause }.into(),
+            ReadError::CircuitOpen { silence, cause } => SiteFailure::CircuitOpen { silence, cause }.into(),
+            ReadError::SiteSlow { latency } => SiteFailure::Slow { latency }.into(),
             ReadError::Changed { path, difference } => DataFailure::FileChanged { path, difference }.into(),
             ReadError::NotFound { path } => DataFailure::FileNotFound { path }.into(),
             ReadError::InvalidPath { .. } | ReadError::InvalidRange { .. } | ReadError::Unsupported(_) => {

@@ -17,7 +17,6 @@ mod credentials;
 mod early_close;
 mod endpoint;
 mod error;
-mod first_reads;
 mod hedging;
 mod lease;
 mod listing;

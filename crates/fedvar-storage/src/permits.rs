@@ -8,17 +8,24 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, Progress, Response};
+use crate::connection::{Connection, Response};
 use crate::endpoint::{Endpoint, has_equal_access};
 use crate::lease::{Epoch, Lease};
 use crate::metrics::SiteMetrics;
-use crate::schedule::{Outcome, RequestStart, Schedule, Waiter};
+use crate::schedule::{ObjectRequest, Observation, Outcome, RequestStart, Schedule, Waiter};
 use crate::{ReadContext, ReadError};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Closed connections and cancelled reads are looked for in one of this many maintenance passes.
 const SWEEP_PERIOD: u64 = 4;
+
+/// How often a read that a circuit breaker has deferred tries again, at first and at last.
+const MIN_DEFERRAL_INTERVAL: Duration = Duration::from_millis(15);
+const MAX_DEFERRAL_INTERVAL: Duration = Duration::from_millis(400);
+
+/// A scan or a registration would lose much work, so it waits for an open circuit breaker until this silence.
+const MAX_SCAN_SILENCE: Duration = Duration::from_secs(30);
 
 pub(crate) struct PermitPool {
     lease: Arc<Lease>,
@@ -43,30 +50,53 @@ impl PermitPool {
         self.schedule.lock()
     }
 
-    pub async fn acquire_permit(self: &Arc<Self>, context: ReadContext, size: u64) -> Result<Admission, ReadError> {
-        let (sender, receiver) = oneshot::channel();
-        self.update_schedule(|schedule, now| {
-            schedule.push_waiter(context, Waiter { class: context.class, size, sender }, now)
-        });
-        receiver.await.unwrap_or(Err(ReadError::NoPermits))
+    /// Waits for the circuit breakers of `request`, and then for a permit.
+    pub async fn acquire_permit(
+        self: &Arc<Self>,
+        context: ReadContext,
+        size: u64,
+        request: Option<ObjectRequest>,
+    ) -> Result<Admission, ReadError> {
+        let mut delay = MIN_DEFERRAL_INTERVAL;
+        loop {
+            let (sender, receiver) = oneshot::channel();
+            let waiter = Waiter { class: context.class, size, request: request.clone(), sender };
+            self.update_schedule(|schedule, now| schedule.push_waiter(context, waiter, now));
+            if let Some(admission) = receiver.await.unwrap_or(Err(ReadError::NoPermits))? {
+                return Ok(admission);
+            }
+            if let Some(error) = request.as_ref().and_then(|request| self.find_read_error(context.class, request)) {
+                return Err(error);
+            }
+            sleep(delay).await;
+            delay = (delay * 5 / 4).min(MAX_DEFERRAL_INTERVAL);
+        }
     }
 
-    pub fn try_acquire_hedge_permit(self: &Arc<Self>, class: WorkClass, size: u64) -> Option<Permit> {
-        let schedule = &mut *self.schedule.lock();
-        let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, class, size, now))
+    /// Returns the error with which a circuit breaker ends a read.
+    pub fn find_read_error(&self, class: WorkClass, request: &ObjectRequest) -> Option<ReadError> {
+        match self.schedule.lock().find_read_error(&request.path, request.read_time?, Instant::now())? {
+            ReadError::CircuitOpen { silence, .. } if class == WorkClass::Scan && silence < MAX_SCAN_SILENCE => None,
+            error => Some(error),
+        }
     }
 
-    /// The permit's `path` is the one to request, or empty for an absent one.
-    pub fn try_acquire_probe_permit(self: &Arc<Self>, last_path: &str, progress: &Progress) -> Option<Permit> {
+    pub fn try_acquire_hedge_permit(
+        self: &Arc<Self>,
+        class: WorkClass,
+        size: u64,
+        request: &ObjectRequest,
+    ) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        let path = &schedule.select_probe_path(last_path, now)?;
-        schedule.can_start_probe(path, now).then(|| {
-            let mut permit = self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now);
-            permit.assign_object(schedule, path, progress);
-            permit
-        })
+        let can_start = schedule.can_start_hedge(class, size, now);
+        can_start.then(|| self.create_permit(schedule, epoch, class, size, Some(request), now))
+    }
+
+    /// Returns the path to probe now, if any.
+    pub fn take_probe(&self) -> Option<Arc<str>> {
+        self.lease.get_valid_epoch()?;
+        self.schedule.lock().take_probe(Instant::now())
     }
 
     /// Returns a permit under which to open a connection, if the site should have another one.
@@ -92,10 +122,10 @@ impl PermitPool {
         let (epoch, now) = (self.lease.get_valid_epoch(), Instant::now());
         change(&mut schedule, now);
         let mut admissions = Vec::new();
-        while let Some(Waiter { class, size, sender }) = schedule.pop_waiter(epoch.is_some(), now)
+        while let Some(Waiter { class, size, request, sender }) = schedule.pop_waiter(epoch.is_some(), now)
             && let Some(epoch) = epoch
         {
-            let permit = self.create_permit(&mut schedule, epoch, class, size, now);
+            let permit = self.create_permit(&mut schedule, epoch, class, size, request.as_ref(), now);
             let window_charge = schedule.uses_window(class).then(|| {
                 schedule.window.start_read(size, now);
                 WindowCharge { pool: self.clone(), size, duration: None }
@@ -105,7 +135,7 @@ impl PermitPool {
         schedule.update_demand(now);
         // An admission that nobody receives locks the schedule when it is dropped.
         drop(schedule);
-        admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(admission))));
+        admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(Some(admission)))));
     }
 
     fn create_permit(
@@ -114,11 +144,12 @@ impl PermitPool {
         epoch: Epoch,
         class: WorkClass,
         size: u64,
+        request: Option<&ObjectRequest>,
         now: Instant,
     ) -> Permit {
-        let (start, connection) = schedule.start_request(size, now);
+        let (start, connection) = schedule.start_request(size, request, now);
         let mut permit = self.wrap_connection(schedule, epoch, class, connection, start);
-        permit.unused_byte_count = size;
+        (permit.unused_byte_count, permit.path) = (size, request.map(|request| request.path.clone()));
         permit
     }
 
@@ -136,12 +167,13 @@ impl PermitPool {
             pool: self.clone(),
             epoch,
             start,
-            path: String::new(),
+            path: None,
             unused_byte_count: 0,
             connection,
             handshake_class,
             latency: None,
             outcome: Outcome::NotSent,
+            observation: Observation::Nothing,
             withholding_sender: None,
         }
     }
@@ -156,8 +188,8 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
                 schedule.remove_closed_entries(now);
                 metrics.granted_permits.set(schedule.permit_count as i64);
                 metrics.active_permits.set(schedule.active_count as i64);
-                metrics.withheld_permits.set(schedule.release_times.len() as i64);
-                let is_healthy = schedule.permit_count == 0 || schedule.health.describe_problem(now).is_none();
+                metrics.withheld_permits.set(schedule.withholdings.len() as i64);
+                let is_healthy = schedule.permit_count == 0 || schedule.describe_problem(now).is_none();
                 metrics.is_healthy.set(is_healthy.into());
                 metrics.queued_reads.set(schedule.count_queued_reads() as i64);
             }
@@ -172,8 +204,8 @@ pub(crate) struct Permit {
     pool: Arc<PermitPool>,
     pub epoch: Epoch,
     pub start: RequestStart,
-    /// The requested object. It is empty for a listing, and for a probe of an absent path.
-    pub path: String,
+    /// The requested object, unless the circuit breakers ignore the request.
+    path: Option<Arc<str>>,
     /// The bytes that were charged to the site's limits, and that it will not send.
     pub unused_byte_count: u64,
     pub connection: Option<Connection>,
@@ -182,16 +214,11 @@ pub(crate) struct Permit {
     /// The time to the head of a successful response.
     latency: Option<Duration>,
     pub outcome: Outcome,
+    pub observation: Observation,
     withholding_sender: Option<oneshot::Sender<bool>>,
 }
 
 impl Permit {
-    /// Counts this permit's request as unanswered by the object at `path`.
-    pub fn assign_object(&mut self, schedule: &mut Schedule, path: &str, progress: &Progress) {
-        self.path = path.into();
-        schedule.record_object_request(path, self.start, progress);
-    }
-
     /// The result tells whether this permit was dropped with its request outstanding.
     pub fn watch_withholding(&mut self) -> oneshot::Receiver<bool> {
         let (sender, receiver) = oneshot::channel();
@@ -222,7 +249,7 @@ impl Permit {
     /// Withholds this outstanding permit. The result frees it, and is called only on proof that its request never arrived.
     pub fn withhold(self) -> impl FnOnce() {
         let (pool, start, path) = (self.pool.clone(), self.start, self.path.clone());
-        move || pool.update_schedule(|schedule, _| schedule.cancel_withholding(start, &path))
+        move || pool.update_schedule(|schedule, _| schedule.cancel_withholding(start, path.as_deref()))
     }
 
     /// Records that the site has sent all of `response` on `connection`.
@@ -249,12 +276,14 @@ impl Drop for Permit {
             }
             if let Some(latency) = self.latency {
                 schedule.window.record_latency(latency, now);
-                schedule.health.median_latency = schedule.window.get_median_latency();
+                schedule.health.record_median_latency(schedule.window.get_median_latency(), now);
             }
+            let outcome = std::mem::replace(&mut self.outcome, Outcome::NotSent);
             schedule.finish_request(
                 self.start,
-                &self.path,
-                std::mem::replace(&mut self.outcome, Outcome::NotSent),
+                self.path.as_ref(),
+                outcome,
+                std::mem::take(&mut self.observation),
                 now,
             );
         });

@@ -14,10 +14,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::attempt::{Failure, FailureKind};
 use crate::check::require_validator;
-use crate::connection::Response;
+use crate::connection::{Progress, Response};
 use crate::endpoint::{Endpoint, Target};
 use crate::listing::{Bucket, validate_page};
-use crate::round::{PACING_CAUSE, Round, SiteState};
+use crate::round::{Round, SiteState};
+use crate::schedule::{MAX_READ_RETRY_AFTER, ObjectRequest};
 use crate::validation::{validate_probe, validate_range};
 use crate::{ReadError, validate_path};
 
@@ -74,8 +75,7 @@ impl SiteReader {
 
     /// Returns whether this worker's requests have been overdue, without any response, for at least `duration`.
     pub fn is_silent_for(&self, duration: Duration) -> bool {
-        let condition = self.0.permits.lock_schedule().health.get_condition(Instant::now());
-        condition.is_failing && Duration::from_millis(condition.silence_ms.into()) >= duration
+        self.0.permits.lock_schedule().get_unresponsive_duration(Instant::now()) >= duration
     }
 
     /// Reports why the bytes that were read for `dataset` are unusable, or with `None` that they were valid.
@@ -188,20 +188,22 @@ impl SiteReader {
             latency.map(|latency| latency.as_secs_f64() * 1e3)
         });
         let schedule = self.0.permits.lock_schedule();
-        let permits_in_use = (schedule.active_count + schedule.release_times.len()) as u32;
+        let permits_in_use = (schedule.active_count + schedule.withholdings.len()) as u32;
         (schedule.permit_count > 0 || permits_in_use > 0).then(|| SiteReport {
             site: schedule.site.id.clone(),
             permits_in_use,
             queued_read_count: schedule.count_queued_reads() as u64,
             latency_p50_ms,
             latency_p99_ms,
-            error: schedule.health.describe_problem(Instant::now()).or(connection_error),
+            is_slow: schedule.health.get_slow_latency().is_some(),
+            error: schedule.describe_problem(Instant::now()).or(connection_error),
         })
     }
 
     /// Returns why a site without a recent response cannot be connected to. It sends no request.
     async fn check_idle_site(&self) -> Option<String> {
-        let is_idle = self.0.arrival_time.lock().is_none_or(|time| time.elapsed() > IDLE_CHECK_TIMEOUT);
+        let is_idle =
+            self.0.permits.lock_schedule().health.response_time.is_none_or(|time| time.elapsed() > IDLE_CHECK_TIMEOUT);
         if !is_idle || self.get_permit_count() == 0 || self.get_site().paused {
             return None;
         }
@@ -234,10 +236,7 @@ impl SiteReader {
         let result = self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await;
         let health = &mut self.0.permits.lock_schedule().health;
         match &result {
-            Ok(_) => {
-                health.invalid_objects.remove(&object.path);
-                health.stalls.record_readable_path(&object.path);
-            }
+            Ok(_) => drop(health.invalid_objects.remove(&object.path)),
             Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))
                 if self.1 == Purpose::RegisteredObjects =>
             {
@@ -254,33 +253,19 @@ impl SiteReader {
         context: ReadContext,
         validate: impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, ReadError> {
-        let (mut attempt_count, mut last_cause, start_time) = (0, None, Instant::now());
-        if let Target::Range { path, .. } = &target {
-            self.0.last_path.lock().clone_from(path);
-        }
-        let has_small_share = self.0.permits.lock_schedule().has_small_share();
-        let mut first_read = match has_small_share {
-            true => Box::pin(self.0.first_reads.wait_for_first_read(target.get_path())).await,
-            false => None,
-        };
+        let (mut attempt_count, start_time, path) = (0, Instant::now(), Arc::<str>::from(target.get_path()));
         loop {
             attempt_count += 1;
             let endpoint =
                 self.get_endpoint().await.inspect_err(|error| self.record_health(Some(error.to_string())))?;
-            let round = Round {
-                state: self.0.clone(),
-                endpoint,
-                target: target.clone(),
-                context,
-                progress: self.0.create_progress(),
+            let progress = Progress::default();
+            let request = ObjectRequest {
+                path: path.clone(),
+                body_time: progress.body_time.clone(),
+                read_time: Some(start_time),
             };
-            let guard = self.0.permits.lock_schedule().start_object_attempt(target.get_path(), Instant::now());
-            let result = match guard {
-                Some(guard) => round.run(guard, &validate).await,
-                None => Err(Failure::Retryable(FailureKind::Transient, last_cause.unwrap_or(PACING_CAUSE.into()))),
-            };
-            drop(first_read.take());
-            let (kind, cause) = match result {
+            let round = Round { state: self.0.clone(), endpoint, target: target.clone(), context, progress, request };
+            let (kind, cause) = match round.run(&validate).await {
                 Ok(value) => {
                     self.record_health(None);
                     if context.class == WorkClass::Interactive {
@@ -297,7 +282,6 @@ impl SiteReader {
             if attempt_count >= get_max_attempt_count(kind, context.class) {
                 return Err(ReadError::SiteUnavailable(format!("read failed after {attempt_count} attempts: {cause}")));
             }
-            last_cause = Some(cause);
             sleep(compute_retry_delay(kind, attempt_count, failure_count)).await;
             if matches!(kind, FailureKind::Rejected | FailureKind::Unreachable) {
                 self.0.endpoints.invalidate_endpoint();
@@ -310,7 +294,13 @@ impl SiteReader {
         let Ok(endpoint) = self.get_endpoint().await else { return ReadError::PermitsWithheld };
         match self.0.dialer.open_socket(&endpoint).await {
             Ok(_) => ReadError::PermitsWithheld,
-            Err(error) => ReadError::SiteUnavailable(format!("cannot connect: {error}")),
+            Err(error) => {
+                let cause = format!("cannot connect: {error}");
+                if error.kind() != std::io::ErrorKind::TimedOut {
+                    self.0.permits.lock_schedule().record_refusal(cause.clone());
+                }
+                ReadError::SiteUnavailable(cause)
+            }
         }
     }
 
@@ -337,6 +327,7 @@ fn get_max_attempt_count(kind: FailureKind, class: WorkClass) -> u32 {
 fn compute_retry_delay(kind: FailureKind, attempt_count: u32, failure_count: u64) -> Duration {
     let backoff = FIRST_RETRY_DELAY.saturating_mul(1 << (attempt_count - 1)).min(MAX_RETRY_DELAY);
     let jitter = (failure_count as f64 * 0.618_034).fract();
-    let retry_after = if let FailureKind::Throttled { retry_after } = kind { retry_after } else { None };
-    backoff.mul_f64(0.5 + jitter / 2.0).max(retry_after.unwrap_or_default().min(MAX_RETRY_DELAY * 2))
+    // The site's circuit breaker waits for a longer one.
+    let retry_after = kind.get_retry_after().filter(|&delay| delay <= MAX_READ_RETRY_AFTER);
+    backoff.mul_f64(0.5 + jitter / 2.0).max(retry_after.unwrap_or_default())
 }

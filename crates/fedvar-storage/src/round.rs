@@ -11,22 +11,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use crate::attempt::{Dialer, Failure, FailureKind};
-use crate::connection::{ArrivalTime, INACTIVITY_TIMEOUT, Progress, Response};
+use crate::attempt::{Dialer, Failure};
+use crate::connection::{Progress, Response};
 use crate::endpoint::{Endpoint, EndpointCache, Target};
-use crate::first_reads::FirstReads;
 use crate::hedging::Hedging;
 use crate::metrics::SiteMetrics;
 use crate::permits::{Admission, Permit, PermitPool};
-use crate::schedule::{AttemptGuard, Outcome};
+use crate::schedule::ObjectRequest;
 use crate::{ReadContext, ReadError};
 
-pub(crate) const PACING_CAUSE: &str = "the latest requests for the file got no complete response";
-
-/// How often a read checks whether its stalled object may be requested again.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a read that waits for a permit or a response checks its circuit breakers.
+const BREAKER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// How often a bulk read checks whether its object hangs, and so puts no load on the link.
 const WINDOW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -49,16 +46,6 @@ pub(crate) struct SiteState {
     pub hedging: Mutex<Hedging>,
     pub metrics: SiteMetrics,
     pub endpoints: Arc<EndpointCache>,
-    pub arrival_time: Arc<ArrivalTime>,
-    /// The path of the latest read, which a probe requests.
-    pub last_path: Mutex<String>,
-    pub first_reads: FirstReads,
-}
-
-impl SiteState {
-    pub fn create_progress(&self) -> Progress {
-        Progress { read: Arc::default(), site: self.arrival_time.clone() }
-    }
 }
 
 pub(crate) struct Round {
@@ -67,6 +54,7 @@ pub(crate) struct Round {
     pub target: Target,
     pub context: ReadContext,
     pub progress: Progress,
+    pub request: ObjectRequest,
 }
 
 type Attempt = BoxFuture<'static, Result<Response, Failure>>;
@@ -101,24 +89,40 @@ impl Drop for OpenAttempts<'_> {
 }
 
 impl Round {
-    /// Returns the first valid response, or a failure once no attempt is left.
-    ///
+    /// Returns the first valid response, or a failure once no attempt is left or a circuit breaker has opened.
+    pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
+        let round = Arc::new(self);
+        let wait_until_open = async {
+            loop {
+                tokio::time::sleep(BREAKER_CHECK_INTERVAL).await;
+                let error = round.state.permits.find_read_error(round.context.class, &round.request);
+                if let Some(error @ ReadError::CircuitOpen { .. }) = error {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = round.run_attempts(validate) => result,
+            error = wait_until_open => Err(error.into()),
+        }
+    }
+
     /// With the site's hedge delay `d`, hedges start at `d`, `2d`, `4d` and `8d`. Bulk reads omit the
     /// first, because they need protection only from stalls.
-    pub async fn run<T>(
-        self,
-        guard: AttemptGuard,
+    async fn run_attempts<T>(
+        self: &Arc<Self>,
         validate: &impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let round = Arc::new(self);
-        let state = &round.state;
-        let (Admission { permit, mut window_charge }, _guard) = round.acquire_first_permit(guard).await?;
-        let (class, start_time) = (round.context.class, permit.start.time);
+        let (state, size) = (&self.state, self.target.get_max_body_size());
+        let Admission { permit, mut window_charge } =
+            state.permits.acquire_permit(self.context, size, Some(self.request.clone())).await?;
+        let (class, start_time) = (self.context.class, permit.start.time);
         let hedge_delay = state.hedging.lock().start_read(class);
         let delay = hedge_delay.unwrap_or_default();
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
         let (mut hedge_count, mut window_check_time) = (0, start_time + WINDOW_CHECK_INTERVAL);
-        let mut open = OpenAttempts { permits: &state.permits, attempts: vec![round.start_attempt(permit)] };
+        let mut open = OpenAttempts { permits: &state.permits, attempts: vec![self.start_attempt(permit)] };
         let mut pending_hedge = None::<BoxFuture<'_, Option<Permit>>>;
         loop {
             tokio::select! {
@@ -135,67 +139,33 @@ impl Round {
                 }
                 Some(permit) = OptionFuture::from(pending_hedge.as_mut()) => {
                     pending_hedge = None;
-                    let permit = permit.filter(|_| !round.is_object_failing());
                     let age = start_time.elapsed().max(hedge_age);
                     hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
-                    if let Some(mut permit) = permit {
-                        permit.assign_object(&mut state.permits.lock_schedule(), round.target.get_path(), &round.progress);
+                    if let Some(permit) = permit {
                         hedge_count += 1;
                         state.metrics.hedges.inc();
-                        open.attempts.push(round.start_attempt(permit));
+                        open.attempts.push(self.start_attempt(permit));
                     }
                 }
                 () = sleep_until(start_time + hedge_age),
                     if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedge.is_none() =>
                 {
                     let body_stall = MIN_BODY_STALL.max(delay * 4);
-                    pending_hedge = Some(round.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());
+                    pending_hedge = Some(self.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());
                 }
                 () = sleep_until(window_check_time), if window_charge.is_some() => {
                     window_check_time = Instant::now() + WINDOW_CHECK_INTERVAL;
-                    window_charge.take_if(|_| round.get_isolated_silence().is_some());
+                    window_charge.take_if(|_| self.progress.body_time.lock().is_none() && self.is_object_failing());
                 }
             }
         }
-    }
-
-    async fn acquire_first_permit(&self, guard: AttemptGuard) -> Result<(Admission, AttemptGuard), Failure> {
-        let (permits, path) = (&self.state.permits, self.target.get_path());
-        let report_pacing = || Failure::Retryable(FailureKind::Transient, PACING_CAUSE.into());
-        loop {
-            let mut admission = permits.acquire_permit(self.context, self.target.get_max_body_size()).await?;
-            {
-                let (permit, schedule) = (&mut admission.permit, &mut *permits.lock_schedule());
-                permit.outcome = Outcome::Withdrawn;
-                if !schedule.is_stalled_object(path, permit.start.time) {
-                    // The object can have lost permits while this round waited.
-                    let guard = match guard.is_paced() {
-                        true => guard,
-                        false => schedule.start_object_attempt(path, permit.start.time).ok_or_else(report_pacing)?,
-                    };
-                    permit.outcome = Outcome::NotSent;
-                    permit.assign_object(schedule, path, &self.progress);
-                    return Ok((admission, guard));
-                }
-            }
-            drop(admission);
-            while permits.lock_schedule().is_stalled_object(path, Instant::now()) {
-                if self.get_isolated_silence() > Some(INACTIVITY_TIMEOUT) {
-                    return Err(report_pacing());
-                }
-                sleep(STALL_CHECK_INTERVAL).await;
-            }
-        }
-    }
-
-    fn get_isolated_silence(&self) -> Option<Duration> {
-        self.state.permits.lock_schedule().health.stalls.get_isolated_silence(self.target.get_path(), Instant::now())
     }
 
     /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
     /// have no protection from stalls.
     async fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
-        if self.progress.read.lock().is_some_and(|time| Instant::now() < time + body_stall) || self.is_object_failing()
+        if self.progress.response_time.lock().is_some_and(|time| Instant::now() < time + body_stall)
+            || !self.state.permits.lock_schedule().allows_hedge(&self.request.path, Instant::now())
         {
             return None;
         }
@@ -204,14 +174,15 @@ impl Round {
             && class == WorkClass::Interactive
             && permits.lock_schedule().permit_count >= MIN_WAITING_PERMIT_COUNT;
         if !can_wait {
-            return self.state.hedging.lock().spend_token(is_early, || permits.try_acquire_hedge_permit(class, size));
+            let acquire_permit = || permits.try_acquire_hedge_permit(class, size, &self.request);
+            return self.state.hedging.lock().spend_token(is_early, acquire_permit);
         }
         self.state.hedging.lock().spend_token(is_early, || Some(()))?;
-        Some(permits.acquire_permit(self.context.for_follow_up(), size).await.ok()?.permit)
+        Some(permits.acquire_permit(self.context.for_follow_up(), size, Some(self.request.clone())).await.ok()?.permit)
     }
 
     fn is_object_failing(&self) -> bool {
-        self.state.permits.lock_schedule().is_failing_object(self.target.get_path(), &self.progress)
+        self.state.permits.lock_schedule().is_failing_object(&self.request.path, Instant::now())
     }
 
     fn start_attempt(self: &Arc<Self>, permit: Permit) -> Attempt {

@@ -132,7 +132,7 @@ impl Storage {
     /// Call it when a dataset of `site` is replaced or deleted, so that its changed files are no longer reported.
     pub fn clear_invalid_objects(&self, site: &str) {
         if let Some(reader) = self.readers.read().current.get(site) {
-            reader.0.permits.lock_schedule().health.clear_data_errors();
+            reader.0.permits.lock_schedule().clear_data_errors();
         }
     }
 
@@ -151,11 +151,8 @@ impl Storage {
         let metrics = self.metrics.select_site(&site.id);
         let permits = PermitPool::start(Schedule::new(site, self.tuning.clone()), self.lease.clone(), metrics.clone());
         let hedging = Hedging::new(self.tuning.clone()).into();
-        let arrival_time = permits.lock_schedule().health.arrival_time.clone();
-        let (endpoints, last_path) = (EndpointCache::new(self.secrets.clone()), Default::default());
-        let first_reads = Default::default();
-        let state =
-            Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints, arrival_time, last_path, first_reads });
+        let endpoints = EndpointCache::new(self.secrets.clone());
+        let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints });
         tokio::spawn(run_probes(Arc::downgrade(&state)));
         tokio::spawn(keep_spare_connections(Arc::downgrade(&state)));
         SiteReader::new(state)

@@ -1,13 +1,14 @@
 //! The checks of a response against its request and the registered version of its object.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use http::StatusCode;
 use http::header::{
-    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER, TRANSFER_ENCODING,
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, DATE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER,
+    TRANSFER_ENCODING,
 };
 
 use crate::ReadError;
@@ -91,14 +92,20 @@ pub(crate) fn validate_status(response: &Response, path: &str) -> Result<(), Fai
             };
         }
         404 | 410 => return Err(Failure::Final(ReadError::NotFound { path: path.into() })),
-        429 | 503 => {
-            let seconds = get_header(response, RETRY_AFTER).and_then(|value| value.parse().ok());
-            FailureKind::Throttled { retry_after: seconds.map(Duration::from_secs) }
-        }
+        429 | 503 => FailureKind::Throttled { retry_after: parse_retry_after(response) },
         408 | 500..=599 => FailureKind::Transient,
         _ => FailureKind::Rejected,
     };
     Err(Failure::Retryable(kind, format!("the site answered {status}{}", explain_error(response))))
+}
+
+/// A date is relative to the response's `Date`, so that the site's clock does not matter.
+fn parse_retry_after(response: &Response) -> Option<Duration> {
+    let parse_date = |name| httpdate::parse_http_date(get_header(response, name)?).ok();
+    match get_header(response, RETRY_AFTER)?.parse() {
+        Ok(seconds) => Some(Duration::from_secs(seconds)),
+        Err(_) => parse_date(RETRY_AFTER)?.duration_since(parse_date(DATE).unwrap_or_else(SystemTime::now)).ok(),
+    }
 }
 
 fn extract_body(response: Response, actual_range: &Range<u64>, range: &Range<u64>) -> Result<Bytes, Failure> {

@@ -19,7 +19,9 @@ use std::time::Duration;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
-use fedvar_protocol::task::{DataFailure, SizeFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
+use fedvar_protocol::task::{
+    DataFailure, SiteFailure, SizeFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
+};
 use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use itertools::Itertools;
@@ -41,11 +43,8 @@ use crate::plan::{Plan, TaskBuilder};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-/// The time in which a reader of a silent site can give the next answer from its memory.
-const SILENT_SITE_TIMEOUT: Duration = Duration::from_millis(350);
-/// Each variant of a list adds this much for each dataset, up to [`MAX_CACHED_LIST_DURATION`].
-const CACHED_LOOKUP_DURATION: Duration = Duration::from_micros(5);
-const MAX_CACHED_LIST_DURATION: Duration = Duration::from_secs(15);
+/// With a longer wait for a thread, a site's latency can be due to the workers' own load.
+const MAX_SLOW_SITE_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The share of a site's byte rate that a reader has before its grant grows.
 const MIN_READER_RATE_SHARE: f64 = 0.1;
 const MAX_TASKS_PER_CALL: usize = 1024;
@@ -117,7 +116,7 @@ pub(crate) struct CallContext {
     pub deadline: Instant,
     /// The class in which the workers schedule the tasks.
     pub task_class: WorkClass,
-    /// A site that has answered nothing for this long is given up before the deadline.
+    /// A site that is slow, or has returned no data for this long, is given up before the deadline.
     pub max_site_silence: Duration,
 }
 
@@ -130,8 +129,6 @@ pub(crate) struct Dispatcher<'a> {
     /// Set by a caller that handles [`Event::SummedRows`].
     accepts_summed_rows: bool,
     start_time: Instant,
-    /// The arrival of the last result that needed no read, or else `start_time`.
-    cached_result_time: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
@@ -157,7 +154,6 @@ impl<'a> Dispatcher<'a> {
             task_builder: TaskBuilder::default(),
             accepts_summed_rows: false,
             start_time: Instant::now(),
-            cached_result_time: Instant::now(),
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
@@ -201,7 +197,7 @@ impl<'a> Dispatcher<'a> {
                 Some(Err(error)) => self.end_call(call_id, Some(error), events),
                 None => self.end_call(call_id, None, events),
             },
-            () = &mut self.next_check => self.check_attempts(events),
+            () = &mut self.next_check => self.check_attempts(),
         }
     }
 
@@ -319,9 +315,6 @@ impl<'a> Dispatcher<'a> {
                     let task_index = attempt.task_index as usize;
                     let (task, latency) = (&mut self.tasks[task_index], call.start_time.elapsed());
                     task.is_needed = false;
-                    if !output.has_read_site {
-                        self.cached_result_time = Instant::now();
-                    }
                     let has_hedge_won = task.is_hedged && task.recent_workers[0] == Some(call.worker.id);
                     if (output.has_read_site || has_hedge_won)
                         && let Some(load) = self.find_site_load(attempt)
@@ -355,14 +348,34 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Returns how many readers' failures `error` stands for, or 0 if the query waits for the site in spite of it.
+    fn count_site_failures(&self, error: &TaskError, site: &str) -> u8 {
+        let TaskError::SiteUnavailable(failure) = error else { return 0 };
+        match failure {
+            SiteFailure::CircuitOpen { silence, .. } if *silence < self.context.max_site_silence => 0,
+            SiteFailure::CircuitOpen { .. }
+                if self.table.get_group(site).is_some_and(|group| group.health.is_open()) =>
+            {
+                u8::MAX
+            }
+            SiteFailure::Slow { .. } => u8::from(
+                self.context.max_site_silence.is_zero() && self.directory.get_queue_delay() < MAX_SLOW_SITE_QUEUE_DELAY,
+            ),
+            _ => 1,
+        }
+    }
+
     fn handle_failure(&mut self, attempt: Attempt, error: TaskError, events: &mut Vec<Event>) {
         let site_index = self.get_site_index(attempt);
-        let reader_count = self.table.list_readers(&self.plan.sites[site_index].site.id).len();
+        let site = &self.plan.sites[site_index].site.id;
+        let (reader_count, site_failure_count) =
+            (self.table.list_readers(site).len(), self.count_site_failures(&error, site));
         let task = &mut self.tasks[attempt.task_index as usize];
         task.attempt_count -= 1;
         task.failure_count = task.failure_count.saturating_add(1);
-        task.site_failure_count += u8::from(matches!(error, TaskError::SiteUnavailable(_)));
-        let is_site_unavailable = usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
+        task.site_failure_count = task.site_failure_count.saturating_add(site_failure_count);
+        let is_site_unavailable = site_failure_count > 0
+            && usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
         let reason = error.to_string();
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
@@ -400,31 +413,8 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    fn fail_silent_sites(&self, events: &mut Vec<Event>) {
-        if self.table.get_max_silence() < self.context.max_site_silence {
-            return;
-        }
-        let lookup_count: u64 = self.plan.datasets.iter().map(|dataset| dataset.cost.lookup_count).sum();
-        let list_duration = CACHED_LOOKUP_DURATION.mul_f64(lookup_count as f64).min(MAX_CACHED_LIST_DURATION);
-        if self.cached_result_time.elapsed()
-            < SILENT_SITE_TIMEOUT + list_duration + 4 * self.directory.get_queue_delay()
-        {
-            return;
-        }
-        for (site_index, site) in self.plan.sites.iter().enumerate() {
-            let silence =
-                self.table.get_group(&site.site.id).map_or(Duration::ZERO, |group| group.health.get_silence());
-            if silence >= self.context.max_site_silence
-                && self.tasks[site.tasks.clone()].iter().any(|task| task.is_needed)
-            {
-                let reason = format!("the site has answered no request for {} s", silence.as_secs());
-                events.push(Event::SiteFailed { site_index, reason });
-            }
-        }
-    }
-
     /// Releases delayed attempts, cancels obsolete calls, and repeats the tasks of silent or slow workers.
-    fn check_attempts(&mut self, events: &mut Vec<Event>) {
+    fn check_attempts(&mut self) {
         let now = Instant::now();
         // A young query gains the most from an early move.
         let interval = if now < self.start_time + 2 * CHECK_INTERVAL { CHECK_INTERVAL / 4 } else { CHECK_INTERVAL };
@@ -440,7 +430,6 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         self.requeue_deferred_attempts();
-        self.fail_silent_sites(events);
         if self.plan.class == WorkClass::Scan && self.directory.tuning.steal_tasks {
             self.steal_tasks();
         }

@@ -89,10 +89,6 @@ impl ReaderTable {
         self.groups.values().any(|group| group.health.has_failing_reader())
     }
 
-    pub fn get_max_silence(&self) -> Duration {
-        self.groups.values().map(|group| group.health.get_silence()).max().unwrap_or_default()
-    }
-
     pub fn count_workers(&self) -> usize {
         self.workers.len()
     }
@@ -191,7 +187,9 @@ impl ReaderDirectory {
     pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<CongestedSite<'a>> {
         let table = self.get_table();
         let congested_sites = plan.sites.iter().filter(|site| !site.tasks.is_empty()).filter_map(|site| {
-            let group = table.get_group(&site.site.id).filter(|group| group.load.is_congested())?;
+            let group = table
+                .get_group(&site.site.id)
+                .filter(|group| group.load.is_congested() && !group.health.is_degraded())?;
             let max_query_count = group.load.compute_max_query_count(group.available_permit_count);
             Some(CongestedSite { id: &site.site.id, max_query_count })
         });
@@ -255,7 +253,12 @@ impl ReaderDirectory {
                 monitors.entry(worker.id).or_insert_with(start_monitor);
                 worker.update_health(silence_timeout);
             }
-            table.groups.iter().for_each(|(site, group)| group.health.update_from_readers(site, &group.workers));
+            for (site, group) in &table.groups {
+                group.health.update_from_readers(site, &group.workers);
+                if group.health.is_degraded() {
+                    group.load.clear_congestion();
+                }
+            }
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
             mark_overloaded_workers(table.workers.values());

@@ -2,19 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use fedvar_protocol::grants::WorkerId;
-use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::WorkClass;
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use super::health::Worker;
 
-/// A site is silent only if this many readers, or all, find it so, because some can be cut off from it.
+/// A site has failed only if this many readers, or all, find it so, because some can be cut off from it.
 pub(super) const MIN_CONFIRMING_READER_COUNT: usize = 3;
 /// Repeating a reader's tasks costs reads, so a short stall moves only new tasks and hedges.
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -25,7 +24,8 @@ pub(super) struct SiteHealth {
     has_failing_reader: AtomicBool,
     /// With the time since which each fails.
     failing_readers: RwLock<BTreeMap<WorkerId, Instant>>,
-    silence_ms: AtomicU32,
+    is_open: AtomicBool,
+    is_slow: AtomicBool,
 }
 
 impl SiteHealth {
@@ -44,9 +44,14 @@ impl SiteHealth {
             && self.failing_readers.read().get(&worker).is_some_and(|time| time.elapsed() >= FAILURE_TIMEOUT)
     }
 
-    /// Returns the time for which the site has left the requests of all readers unanswered.
-    pub fn get_silence(&self) -> Duration {
-        Duration::from_millis(self.silence_ms.load(Relaxed).into())
+    /// Returns whether the site's circuit breaker is open at every reader.
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+
+    /// Returns whether a reader finds the site slow, or none can read it. Its queue then shows no excess demand.
+    pub fn is_degraded(&self) -> bool {
+        self.is_slow.load(Relaxed) || self.is_open()
     }
 
     pub fn update_from_readers(&self, site: &str, readers: &[Arc<Worker>]) {
@@ -61,16 +66,8 @@ impl SiteHealth {
             failing_readers.clear();
         }
         self.has_failing_reader.store(!failing_readers.is_empty(), Relaxed);
-        let conditions: Vec<_> = conditions.into_iter().map(|(_, condition)| condition).collect();
-        self.silence_ms.store(compute_silence_ms(&conditions), Relaxed);
+        let is_open = !conditions.is_empty() && conditions.iter().all(|(_, condition)| condition.is_open);
+        self.is_open.store(is_open, Relaxed);
+        self.is_slow.store(conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
     }
-}
-
-fn compute_silence_ms(conditions: &[SiteCondition]) -> u32 {
-    let silences_ms = conditions.iter().filter(|condition| condition.is_failing).map(|condition| condition.silence_ms);
-    if silences_ms.clone().count() < MIN_CONFIRMING_READER_COUNT.min(conditions.len()) {
-        return 0;
-    }
-    let response_ages_ms = conditions.iter().filter_map(|condition| condition.response_age_ms);
-    response_ages_ms.fold(silences_ms.max().unwrap_or(0), u32::min)
 }

@@ -75,6 +75,11 @@ impl SiteLoad {
         })
     }
 
+    /// Call it while the site itself is degraded, so that its latency counts as no congestion, also after its recovery.
+    pub fn clear_congestion(&self) {
+        self.remaining_congestion_s.store(0, Relaxed);
+    }
+
     /// Call it once a second.
     pub fn age_congestion(&self) {
         let _ = self.remaining_congestion_s.fetch_update(Relaxed, Relaxed, |seconds| seconds.checked_sub(1));

@@ -30,9 +30,8 @@ use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
-/// A query with the default timeout gives up a site that has been silent for longer than that timeout, or for this
-/// long. A worker abandons a read after 30 s, so a site that is merely slow is never silent for this long.
-const MAX_SITE_SILENCE: Duration = Duration::from_secs(31);
+/// A query with a longer default timeout gives up a site that has returned no data for this long, and others at once.
+const MAX_SITE_SILENCE: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -270,7 +269,8 @@ impl QueryEngine {
             task_class: query.permit.task_class,
             max_site_silence: match query.stored_request.request.timeout_s {
                 Some(_) => Duration::MAX,
-                None => (timeout + Duration::from_secs(1)).min(MAX_SITE_SILENCE),
+                None if timeout > MAX_SITE_SILENCE => MAX_SITE_SILENCE,
+                None => Duration::ZERO,
             },
         };
         query.permit.wait_for_turn().await;

@@ -17,7 +17,6 @@ use crate::plan::Plan;
 use crate::request::StoredRequest;
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_SITE_SILENCE: Duration = Duration::from_secs(3);
 /// A part is used for at most this long after its load, so that a file change that a worker has found takes effect.
 const MAX_PART_AGE: Duration = Duration::from_secs(60);
 /// A block that lacks a dataset is loaded again after this time.
@@ -116,7 +115,7 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
         user: UserKey(mix_hash((query_id >> 64) as u64, query_id as u64)),
         deadline: Instant::now() + LOAD_TIMEOUT,
         task_class: WorkClass::Interactive,
-        max_site_silence: MAX_SITE_SILENCE,
+        max_site_silence: Duration::ZERO,
     };
     let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
     let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);

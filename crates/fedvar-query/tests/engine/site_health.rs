@@ -3,14 +3,20 @@
 use std::time::Duration;
 
 use fedvar_protocol::monitoring::SiteCondition;
+use fedvar_protocol::task::SiteFailure;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes};
 use crate::failures::create_many_datasets;
 
-async fn report_silence(cluster: &Cluster, workers: &[u64], silence_s: u32) {
-    let condition = SiteCondition { is_failing: true, silence_ms: 1000 * silence_s, response_age_ms: None };
+const OPEN: SiteCondition = SiteCondition { is_failing: true, is_open: true, is_slow: false };
+
+fn fail_as_open(silence_s: u64) -> Reaction {
+    Reaction::Fail(SiteFailure::CircuitOpen { silence: Duration::from_secs(silence_s), cause: "hang".into() }.into())
+}
+
+pub async fn report_condition(cluster: &Cluster, workers: &[u64], condition: SiteCondition) {
     cluster.workers.lock().site_conditions =
         workers.iter().map(|&id| (id, [("s0".into(), condition)].into())).collect();
     sleep(Duration::from_millis(300)).await;
@@ -22,23 +28,40 @@ async fn time_query(cluster: &Cluster, request: Value) -> (Value, Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn silent_site_ends_only_the_queries_that_need_a_read_and_have_the_default_timeout() {
+async fn open_or_slow_site_ends_only_the_queries_that_need_a_read_and_have_the_default_timeout() {
+    let failures: [fn() -> Reaction; 2] =
+        [|| fail_as_open(4), || Reaction::Fail(SiteFailure::Slow { latency: Duration::from_secs(3) }.into())];
+    for (create_failure, reports_open) in [(failures[0], true), (failures[0], false), (failures[1], false)] {
+        let cluster = Cluster::start(create_many_datasets()).await;
+        let request = json!({"kind": "count", "variant": "1:100:A:G"});
+        let recovery_time = Instant::now() + Duration::from_secs(20);
+        let is_failing = move |site: &str| site == "s0" && Instant::now() < recovery_time;
+        cluster.set_reaction(move |_, site, _| if is_failing(site) { create_failure() } else { ANSWER });
+        report_condition(&cluster, if reports_open { &WORKERS } else { &[] }, OPEN).await;
+        let (document, duration) = time_query(&cluster, request.clone()).await;
+        assert_includes(
+            &document,
+            json!({"state": "partial", "incomplete_sites": ["s0"], "slowest_sites": [{}, {}, {}]}),
+        );
+        assert!(duration < Duration::from_millis(300), "{duration:?}");
+        assert!(document["duration_ms"].as_u64().unwrap().abs_diff(duration.as_millis() as u64) < 10);
+        let long_request = json!({"kind": "count", "variant": "1:100:A:G", "timeout_s": 30});
+        assert_eq!(cluster.run_query(long_request).await["state"], "complete");
+        assert_eq!(cluster.run_query(request).await["state"], "complete");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_is_kept_while_one_reader_is_not_open() {
     let cluster = Cluster::start(create_many_datasets()).await;
-    let request = json!({"kind": "count", "variant": "1:100:A:G"});
-    cluster
-        .set_reaction(|_, site, _| if site == "s0" { Reaction::AnswerAfter(Duration::from_secs(20)) } else { ANSWER });
-    report_silence(&cluster, &WORKERS, 12).await;
-    let (document, duration) = time_query(&cluster, request.clone()).await;
-    assert_includes(
-        &document,
-        json!({"state": "partial", "incomplete_sites": ["s0"], "slowest_sites": [{"id": "s0"}, {}, {}]}),
-    );
-    assert!(duration < Duration::from_secs(1), "{duration:?}");
-    assert!(document["duration_ms"].as_u64().unwrap().abs_diff(duration.as_millis() as u64) < 10);
-    let long_request = json!({"kind": "count", "variant": "1:100:A:G", "timeout_s": 30});
-    assert_eq!(cluster.run_query(long_request).await["state"], "complete");
-    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
-    assert_eq!(cluster.run_query(request).await["state"], "complete");
+    cluster.set_reaction(|worker, site, _| if site == "s0" && worker != 3 { fail_as_open(40) } else { ANSWER });
+    for open_workers in [&[][..], &[1, 2]] {
+        report_condition(&cluster, open_workers, OPEN).await;
+        for position in 1..20 {
+            let request = json!({"kind": "count", "variant": format!("1:{position}00:A:G")});
+            assert_eq!(cluster.run_query(request).await["state"], "complete");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,7 +69,7 @@ async fn silent_site_is_kept_while_its_readers_answer_from_memory() {
     let cluster = Cluster::start(crate::balancing::create_wide_datasets(1)).await;
     cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
     cluster.workers.lock().task_durations = WORKERS.map(|worker| (worker, Duration::from_millis(250))).into();
-    report_silence(&cluster, &WORKERS, 40).await;
+    report_condition(&cluster, &WORKERS, OPEN).await;
     let (document, duration) = time_query(&cluster, json!({"kind": "count", "region": "chr1"})).await;
     assert_eq!(document["state"], "complete", "{document}");
     assert!(duration > Duration::from_secs(1), "{duration:?}");
@@ -56,7 +79,7 @@ async fn silent_site_is_kept_while_its_readers_answer_from_memory() {
 async fn long_list_has_more_time_for_its_first_result_from_a_silent_site() {
     let cluster = Cluster::start(create_many_datasets()).await;
     cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(1)));
-    report_silence(&cluster, &WORKERS, 40).await;
+    report_condition(&cluster, &WORKERS, OPEN).await;
     let variants: Vec<_> = (1..=10_000).map(|position| format!("1:{position}:A:G")).collect();
     assert_eq!(cluster.run_query(json!({"kind": "exists", "variants": variants})).await["state"], "complete");
 }
@@ -67,12 +90,15 @@ async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
     cluster.set_reaction(|worker, site, _| if site == "s0" && worker != 3 { HANG } else { ANSWER });
     let (request, start_time) = (json!({"kind": "count", "region": "chr1"}), Instant::now());
     let id = cluster.start_query(request.clone()).await;
-    report_silence(&cluster, &[1, 2], 40).await;
+    report_condition(&cluster, &[1, 2], OPEN).await;
     assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], "complete");
     assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
-    cluster.set_reaction(|_, site, _| if site == "s0" { HANG } else { ANSWER });
-    report_silence(&cluster, &WORKERS, 40).await;
+    let fault_time = Instant::now();
+    cluster.set_reaction(
+        move |_, site, _| if site == "s0" { fail_as_open(fault_time.elapsed().as_secs()) } else { ANSWER },
+    );
+    report_condition(&cluster, &WORKERS, OPEN).await;
     let (document, duration) = time_query(&cluster, request).await;
     assert_includes(&document, json!({"incomplete_sites": ["s0"]}));
-    assert!(duration < Duration::from_secs(5), "{duration:?}");
+    assert!((29..32).contains(&duration.as_secs()), "{duration:?}");
 }

@@ -1,13 +1,13 @@
 //! The order in which one worker's reads of one site get their permits.
 
+mod breaker;
+mod breakers;
 mod demand;
 mod handshakes;
 mod health;
 mod idle;
 mod latency;
-mod losses;
 mod quota;
-mod stalls;
 mod window;
 
 use std::collections::BTreeMap;
@@ -22,33 +22,42 @@ use fedvar_protocol::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::breaker::Decision;
+pub(crate) use self::breaker::RequestFailure;
+pub(crate) use self::breakers::MAX_READ_RETRY_AFTER;
+use self::breakers::{Breakers, MAX_WITHHOLDING_WAIT, ReaderState};
 use self::demand::Demand;
 use self::handshakes::Handshakes;
-use self::health::{SiteHealth, compute_reserve_count, convert_duration};
+use self::health::SiteHealth;
 use self::idle::IdleConnections;
 pub(crate) use self::idle::SETTLING_TIME;
 pub(crate) use self::latency::LatencyWindow;
-pub(crate) use self::losses::{AttemptGuard, RequestStart};
-use self::losses::{PacingInput, PermitLosses, SMALL_SHARE_SIZE, compute_withholding_time};
 use self::quota::ByteQuota;
 use self::window::BulkWindow;
-use crate::connection::{Connection, INACTIVITY_TIMEOUT, Progress};
+use crate::connection::{ArrivalTime, Connection};
 use crate::permits::Admission;
-use crate::{Allowance, PermitUsage, ReadContext, ReadError};
+use crate::probe::ABSENT_PATH;
+use crate::{Allowance, PermitUsage, ReadContext, ReadError, SiteContact};
 
 const CLASSES: [WorkClass; 3] = [WorkClass::Interactive, WorkClass::Batch, WorkClass::Scan];
 
 /// By class, the reads that a user starts in one turn. The parts of a gene's read then wait for one rotation.
 const TURN_LENGTHS: [usize; 3] = [4, 1, 1];
 
-/// A read waits this long for a withheld permit, rather than fail.
-const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
+/// Added to `max_read_duration_s` for a request that is still in the network.
+const WITHHOLDING_MARGIN: Duration = Duration::from_millis(500);
 
-/// A recovery may take this long at any cap.
-const MIN_RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// An interactive read of a slow site fails at once if it would wait longer for a permit.
+const MAX_SLOW_SITE_WAIT: Duration = Duration::from_millis(1500);
 
-/// A request that is lost within this time was not left unanswered by a hung site.
-const MAX_PROMPT_LOSS_TIME: Duration = Duration::from_secs(3);
+/// A longer `Retry-After` is probably a mistake.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+
+/// Contact is lost after this time without a response, which then counts for [`LOST_CONTACT_LIFETIME`].
+const LOST_CONTACT_SILENCE: Duration = Duration::from_secs(3);
+const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(30);
+/// The interval of the probes that a candidate sends, and that clear a reported error.
+const STATUS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A class that has waited this long without a turn gets the next permit.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -62,25 +71,65 @@ const MIN_SPARE_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_CLASS_QUEUE_LENGTH: usize = 32_768;
 const MAX_USER_QUEUE_LENGTH: usize = 8_192;
 
+/// What the circuit breakers know of a request.
+#[derive(Clone)]
+pub(crate) struct ObjectRequest {
+    /// It is empty for a listing.
+    pub path: Arc<str>,
+    pub body_time: Arc<ArrivalTime>,
+    /// The start of its read, or `None` for a probe, which no breaker delays.
+    pub read_time: Option<Instant>,
+}
+
 pub(crate) struct Waiter {
     pub class: WorkClass,
     pub size: u64,
-    pub sender: oneshot::Sender<Result<Admission, ReadError>>,
+    /// `None` for a request that the breakers ignore.
+    pub request: Option<ObjectRequest>,
+    /// Gets `Ok(None)` if the read must wait outside the queue.
+    pub sender: oneshot::Sender<Result<Option<Admission>, ReadError>>,
 }
 
-/// How a request ended.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestStart {
+    /// Unique among the requests of one schedule.
+    pub number: u64,
+    pub time: Instant,
+    /// The site's value at `time`. A later, lower value does not apply to the request.
+    pub max_read_duration_ms: u64,
+    /// Until then, the site may count the previous request of the permit's connection.
+    pub settled_time: Instant,
+}
+
+/// What becomes of a request's permit.
 pub(crate) enum Outcome {
     NotSent,
-    /// Its object is paced, so the next read gets its turn.
-    Withdrawn,
     /// The permit only opened a spare connection.
     NoRequest,
-    /// It was not sent, because no connection could be opened.
-    Unreachable,
     /// The site may still be working on it.
     Outstanding,
     /// The site sent its whole response. The connection is present if it is still open.
     Finished(Option<Connection>),
+}
+
+/// What a request has shown about its object.
+#[derive(Default)]
+pub(crate) enum Observation {
+    #[default]
+    Nothing,
+    Data,
+    /// The site has answered that the object or the range does not exist.
+    Absence,
+    ErrorResponse(RequestFailure),
+    NoResponse(RequestFailure),
+}
+
+/// A permit that is unusable until `release_time`.
+pub(crate) struct Withholding {
+    request_number: u64,
+    release_time: Instant,
+    /// 0 if only the permit's connection has closed.
+    max_read_duration_ms: u64,
 }
 
 struct ClassQueue {
@@ -96,15 +145,12 @@ pub(crate) struct Schedule {
     pub active_count: usize,
     /// The active requests whose read has ended without them.
     pub abandoned_count: usize,
-    /// The times at which withheld permits become usable.
-    pub release_times: Vec<Instant>,
+    pub withholdings: Vec<Withholding>,
     /// The number of active requests under each `max_read_duration_ms`.
     active_counts_by_duration: BTreeMap<u64, usize>,
     request_count: u64,
-    losses: PermitLosses,
-    is_latest_loss_prompt: bool,
-    /// The site has been overdue since its last complete response.
-    was_site_overdue: bool,
+    breakers: Breakers,
+    probe_time: Option<Instant>,
     pub idle_connections: IdleConnections,
     pub handshakes: Handshakes,
     pub window: BulkWindow,
@@ -123,12 +169,11 @@ impl Schedule {
             permit_count: 0,
             active_count: 0,
             abandoned_count: 0,
-            release_times: Vec::new(),
+            withholdings: Vec::new(),
             active_counts_by_duration: BTreeMap::new(),
             request_count: 0,
-            losses: PermitLosses::default(),
-            is_latest_loss_prompt: false,
-            was_site_overdue: false,
+            breakers: Breakers::new(),
+            probe_time: None,
             idle_connections: IdleConnections::default(),
             handshakes: Handshakes::default(),
             window: BulkWindow::default(),
@@ -137,7 +182,7 @@ impl Schedule {
                 .map(|length| ClassQueue { waiters: FairQueue::with_turn_length(length), waiting_since: None }),
             allowance: Allowance::default(),
             demand: Demand::new(),
-            health: SiteHealth::new(),
+            health: SiteHealth::default(),
         }
     }
 
@@ -169,38 +214,96 @@ impl Schedule {
             true => self.permit_count.max(self.count_busy_permits() + self.queues[0].waiters.len()),
             false => self.count_busy_permits(),
         };
-        // Paced attempts need a permit for each interval of the withholding time.
-        let paced_count = (self.losses.count_failing_objects() > 0).then(|| {
-            let input = self.build_pacing_input(now);
-            self.count_busy_permits() + input.withholding_time.div_duration_f64(input.max_interval) as usize / 2
-        });
-        self.demand.record_need(needed_count.max(paced_count.unwrap_or(0)), now);
+        self.demand.record_need(needed_count.max(self.breakers.count_probe_permits(self.get_state(now))), now);
     }
 
     pub fn get_usage(&self) -> PermitUsage {
         let next_sizes = self.queues.iter().filter_map(|queue| Some(queue.waiters.peek()?.size));
         let active_durations = self.active_counts_by_duration.iter().filter(|(_, count)| **count > 0);
-        let other_durations = [self.site.max_read_duration_ms, self.losses.get_max_read_duration_ms()];
+        let withheld_durations = self.withholdings.iter().map(|withholding| withholding.max_read_duration_ms);
+        let (other_durations, now) = (withheld_durations.chain([self.site.max_read_duration_ms]), Instant::now());
         PermitUsage {
             max_read_duration_ms: active_durations.map(|(&duration_ms, _)| duration_ms).chain(other_durations).max(),
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
             in_flight_count: self.active_counts_by_duration.values().map(|&count| count as u32).sum(),
             demand: self.demand.get_peak(),
-            is_idle: self.demand.is_idle(Instant::now()),
-            contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
-            silence_ms: convert_duration(self.health.get_silence(Instant::now())),
+            is_idle: self.demand.is_idle(now),
+            contact: self.get_contact(now),
+            silence_ms: u32::try_from(self.get_unresponsive_duration(now).as_millis()).unwrap_or(u32::MAX),
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
         }
     }
 
+    /// Returns for how long the site has sent no response of any status, while one was overdue.
+    pub fn get_unresponsive_duration(&self, now: Instant) -> Duration {
+        let state = self.get_state(now);
+        let is_unresponsive = self.health.is_unresponsive || self.breakers.has_open_request();
+        if !is_unresponsive || !self.breakers.is_site_failing(state) {
+            return Duration::ZERO;
+        }
+        self.breakers.get_site_silence(state).min(self.health.response_time.map_or(Duration::MAX, |time| now - time))
+    }
+
+    fn get_contact(&self, now: Instant) -> SiteContact {
+        let is_recent = self.count_busy_permits() > 0
+            || self.breakers.get_latest_start_time().is_some_and(|time| now < time + LOST_CONTACT_LIFETIME);
+        if is_recent && self.get_unresponsive_duration(now) >= LOST_CONTACT_SILENCE {
+            SiteContact::Lost
+        } else if self.health.is_confirmed_candidate() {
+            SiteContact::Confirmed
+        } else {
+            SiteContact::Unknown
+        }
+    }
+
     pub fn get_condition(&self, now: Instant) -> SiteCondition {
-        let condition = self.health.get_condition(now);
-        let is_withheld = self.release_times.len() >= self.permit_count && !self.has_imminent_release(now);
-        SiteCondition { is_failing: condition.is_failing || is_withheld || self.is_pacing_losses(now), ..condition }
+        let state = self.get_state(now);
+        let is_withheld = self.withholdings.len() >= self.permit_count && !self.has_imminent_release(now);
+        SiteCondition {
+            is_failing: self.breakers.is_site_failing(state) || self.health.has_repeated_failures() || is_withheld,
+            is_open: self.breakers.is_site_open(state),
+            is_slow: self.health.get_slow_latency().is_some(),
+        }
+    }
+
+    /// Returns what is wrong with the site, as far as this worker can tell.
+    pub fn describe_problem(&self, now: Instant) -> Option<String> {
+        (self.breakers.describe_open_breaker(self.get_state(now)))
+            .or_else(|| self.health.last_error.clone())
+            .or_else(|| self.health.describe_data_error(now))
+    }
+
+    pub fn clear_data_errors(&mut self) {
+        self.health.clear_data_errors();
+        self.breakers.clear_objects();
+    }
+
+    /// Returns the error of an interactive read that would wait too long for a permit of a slow site.
+    ///
+    /// Without the bulk window, the readers' own scans can make a site slow.
+    fn find_slowness_error(&self, context: ReadContext) -> Option<ReadError> {
+        let is_new_read = context.class == WorkClass::Interactive && !context.is_follow_up();
+        let latency = self.health.get_slow_latency().filter(|_| is_new_read && self.tuning.bulk_window)?;
+        let waiting_count = (self.queues[0].waiters.len() + 1).saturating_sub(self.count_free_permits());
+        let usable_count = self.permit_count.saturating_sub(self.withholdings.len());
+        // The first read in the queue gets the next permit.
+        let is_late = waiting_count > 1 && latency * waiting_count as u32 > MAX_SLOW_SITE_WAIT * usable_count as u32;
+        is_late.then_some(ReadError::SiteSlow { latency })
     }
 
     pub fn push_waiter(&mut self, context: ReadContext, waiter: Waiter, now: Instant) {
+        if let Some(ObjectRequest { path, read_time: Some(read_time), .. }) = &waiter.request {
+            if self.breakers.requested_path.as_ref() != Some(path) {
+                self.breakers.requested_path = Some(path.clone());
+            }
+            if self.is_usable() && self.breakers.decide_read(path, *read_time, self.get_state(now)) >= Decision::Defer {
+                return drop(waiter.sender.send(Ok(None)));
+            }
+            if let Some(error) = self.find_slowness_error(context) {
+                return drop(waiter.sender.send(Err(error)));
+            }
+        }
         let queue = &mut self.queues[if self.tuning.priority { context.class as usize } else { 0 }];
         let user = context.user;
         if queue.waiters.len() >= MAX_CLASS_QUEUE_LENGTH
@@ -222,7 +325,7 @@ impl Schedule {
             waiters.for_each(|waiter| drop(waiter.sender.send(Err(error.clone()))));
             return None;
         }
-        if !self.has_free_permit(0, now) {
+        if !self.has_free_permit(0) {
             return None;
         }
         self.quota.refill_balance(now);
@@ -238,16 +341,24 @@ impl Schedule {
             while let Some(waiter) = self.queues[class as usize].waiters.peek() {
                 let is_closed = waiter.sender.is_closed();
                 let verdict = self.quota.check_request(waiter.size);
-                let has_capacity = self.has_free_permit(reserve_count, now)
+                let decision = match &waiter.request {
+                    Some(ObjectRequest { path, read_time: Some(read_time), .. }) => {
+                        self.breakers.decide_read(path, *read_time, self.get_state(now))
+                    }
+                    _ => Decision::Start,
+                };
+                let has_capacity = decision == Decision::Start
+                    && self.has_free_permit(reserve_count)
                     && self.can_get_connection(waiter.class, false)
                     && (!self.uses_window(waiter.class) || self.window.is_open(waiter.class));
-                if !is_closed && verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity) {
+                let is_waiting = verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity);
+                if is_waiting && !is_closed && decision < Decision::Defer {
                     break;
                 }
                 let queue = &mut self.queues[class as usize];
                 let waiter = queue.waiters.pop()?;
                 match verdict {
-                    Ok(_) if is_closed => {}
+                    Ok(_) if is_closed || decision >= Decision::Defer => drop(waiter.sender.send(Ok(None))),
                     Ok(_) => {
                         queue.waiting_since = Some(now);
                         return Some(waiter);
@@ -267,73 +378,59 @@ impl Schedule {
     pub fn can_start_hedge(&mut self, class: WorkClass, size: u64, now: Instant) -> bool {
         self.quota.refill_balance(now);
         !self.site.paused
-            && self.has_free_permit(self.count_reserved_permits(class) / 2, now)
-            && !self.health.is_saving_from_hedges(self.allowance, self.count_free_permits())
+            && self.has_free_permit(self.count_reserved_permits(class) / 2)
             && self.can_get_connection(class, true)
             && self.quota.check_request(size) == Ok(true)
     }
 
-    /// Returns `None` if no probe is due. The probe of a control path leaves half of the permits free.
-    pub fn select_probe_path(&self, last_path: &str, now: Instant) -> Option<String> {
-        if self.health.needs_probe(now) {
-            return Some(self.health.stalls.select_probe_path(last_path, self.permit_count).into());
-        }
-        let is_allowed = !self.health.is_failing(now) && 2 * self.count_free_permits() > self.permit_count + 1;
-        self.health.stalls.find_control_path().filter(|_| is_allowed).cloned()
+    fn is_usable(&self) -> bool {
+        !self.site.paused && self.permit_count > 0
     }
 
-    pub fn can_start_probe(&mut self, path: &str, now: Instant) -> bool {
-        self.quota.refill_balance(now);
-        !self.site.paused
-            && self.has_free_permit(0, now)
-            && self.quota.check_request(1) == Ok(true)
-            && self.start_object_attempt(path, now).is_some()
-    }
-
-    /// Returns `None` if an attempt for `path` must wait, because earlier ones have lost too many permits.
-    pub fn start_object_attempt(&mut self, path: &str, now: Instant) -> Option<AttemptGuard> {
-        self.losses.start_attempt(path, self.build_pacing_input(now))
-    }
-
-    /// Returns whether a hedge for `path` would probably lose another permit.
-    pub fn is_failing_object(&self, path: &str, progress: &Progress) -> bool {
-        self.losses.is_failing_object(path) || !self.health.stalls.allows_hedge(path, progress, self.permit_count)
-    }
-
-    /// Returns whether a read of `path` must wait, because too many requests for it are unanswered.
-    pub fn is_stalled_object(&self, path: &str, now: Instant) -> bool {
-        !self.site.paused
-            && self.permit_count > 0
-            && !self.health.stalls.allows_read(path, self.health.is_overdue(now), self.build_pacing_input(now))
-    }
-
-    /// A request for an object that is known to hang is no part of the site's silence, unless it takes a turn of
-    /// a site that is already silent. Otherwise the next read would get a second permit in that turn.
-    pub fn record_object_request(&mut self, path: &str, start: RequestStart, progress: &Progress) {
-        let is_silent = self.health.is_overdue(start.time) || self.health.stalls.is_site_hung(self.permit_count);
-        let takes_turn = is_silent && self.count_free_permits() < compute_reserve_count(self.allowance);
-        if !takes_turn && self.health.stalls.get_isolated_silence(path, start.time).is_some() {
-            self.health.undo_start(start.time);
-        }
-        self.health.stalls.record_start(path, start, progress);
-    }
-
-    /// Returns whether the site's cap gives this reader several permits, but so few that one burst can lose them all.
-    pub fn has_small_share(&self) -> bool {
-        self.permit_count > 1 && self.site.max_concurrent_reads < SMALL_SHARE_SIZE * self.allowance.reader_count
-    }
-
-    fn build_pacing_input(&self, now: Instant) -> PacingInput {
-        let withholding_time = self.get_withholding_time();
-        // 90% of the recovery time that docs/overload.md promises.
-        let max_interval = (INACTIVITY_TIMEOUT + withholding_time) * 9 / (2 * self.site.max_concurrent_reads.max(1));
-        PacingInput {
+    fn get_state(&self, now: Instant) -> ReaderState {
+        ReaderState {
             allowance: self.allowance,
-            free_count: self.count_free_permits(),
-            withholding_time,
-            max_interval: max_interval.max(MIN_RECOVERY_TIME),
+            withheld_count: self.withholdings.iter().filter(|entry| entry.max_read_duration_ms > 0).count(),
+            withholding_time: compute_withholding_time(self.site.max_read_duration_ms),
+            overdue_time: self.health.get_overdue_time(),
             now,
         }
+    }
+
+    /// Returns the path to probe now, if any.
+    pub fn take_probe(&mut self, now: Instant) -> Option<Arc<str>> {
+        if !self.is_usable() {
+            return None;
+        }
+        let state = self.get_state(now);
+        let path = self.breakers.take_probe(state).or_else(|| {
+            let latest_time = self.probe_time.max(self.breakers.get_latest_start_time());
+            let is_due =
+                self.health.needs_probe() && latest_time.is_none_or(|time| now >= time + STATUS_PROBE_INTERVAL);
+            let path = is_due.then(|| self.breakers.select_site_probe_path().unwrap_or_else(|| ABSENT_PATH.into()))?;
+            (!self.breakers.is_failing_object(&path, state)).then_some(path)
+        })?;
+        self.probe_time = Some(now);
+        Some(path)
+    }
+
+    pub fn allows_hedge(&self, path: &str, now: Instant) -> bool {
+        self.breakers.allows_hedge(path, self.get_state(now))
+    }
+
+    pub fn is_failing_object(&self, path: &str, now: Instant) -> bool {
+        self.breakers.is_failing_object(path, self.get_state(now))
+    }
+
+    /// Returns the error of a read of `path` that began at `read_time`, or `None` if it can start or wait.
+    pub fn find_read_error(&self, path: &str, read_time: Instant, now: Instant) -> Option<ReadError> {
+        let error = self.breakers.find_read_error(path, read_time, self.get_state(now))?;
+        let can_wait = error == ReadError::PermitsWithheld && self.has_imminent_release(now);
+        (self.is_usable() && !can_wait).then_some(error)
+    }
+
+    pub fn record_refusal(&mut self, cause: String) {
+        self.breakers.record_refusal(cause);
     }
 
     /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
@@ -346,12 +443,19 @@ impl Schedule {
             || (self.handshakes.can_start(class, self.active_count) && !(follows_window && self.window.is_congested()))
     }
 
-    pub fn start_request(&mut self, size: u64, now: Instant) -> (RequestStart, Option<Connection>) {
-        self.health.record_start(now);
-        self.losses.record_start(now);
+    pub fn start_request(
+        &mut self,
+        size: u64,
+        request: Option<&ObjectRequest>,
+        now: Instant,
+    ) -> (RequestStart, Option<Connection>) {
         self.quota.charge_bytes(size);
         let (connection, idle_since) = self.idle_connections.pop_connection(size).unzip();
-        (self.take_permit(idle_since.map_or(now, |time| time + SETTLING_TIME), now), connection)
+        let start = self.take_permit(idle_since.map_or(now, |time| time + SETTLING_TIME), now);
+        if let Some(ObjectRequest { path, body_time, .. }) = request {
+            self.breakers.record_start(path, start.number, body_time, self.get_state(now));
+        }
+        (start, connection)
     }
 
     fn take_permit(&mut self, settled_time: Instant, now: Instant) -> RequestStart {
@@ -367,63 +471,81 @@ impl Schedule {
         let is_needed = self.handshakes.favors_spare_connections()
             && self.is_reader()
             && !self.site.paused
-            && !self.health.is_failing(now)
-            && self.health.arrival_time.lock().is_some_and(|time| now < time + SPARE_CONNECTION_PERIOD)
+            && !self.get_condition(now).is_failing
+            && self.health.response_time.is_some_and(|time| now < time + SPARE_CONNECTION_PERIOD)
             && self.idle_connections.get_max_idle_time() >= MIN_SPARE_CONNECTION_LIFETIME
             && self.idle_connections.len() < self.count_free_permits().min(MAX_SPARE_CONNECTION_COUNT);
         is_needed.then(|| self.take_permit(now, now))
     }
 
-    pub fn finish_request(&mut self, mut start: RequestStart, path: &str, outcome: Outcome, now: Instant) {
+    /// `path` is `None` for a request that the breakers ignore.
+    pub fn finish_request(
+        &mut self,
+        start: RequestStart,
+        path: Option<&Arc<str>>,
+        outcome: Outcome,
+        observation: Observation,
+        now: Instant,
+    ) {
         self.active_count -= 1;
         self.active_counts_by_duration.entry(start.max_read_duration_ms).and_modify(|count| *count -= 1);
-        if matches!(outcome, Outcome::NotSent | Outcome::Withdrawn | Outcome::Unreachable) {
-            self.losses.record_unsent_request();
-            self.health.stalls.record_end(path, start, None);
-            self.release_times.extend(Some(start.settled_time).filter(|&time| time > now));
-        }
-        match outcome {
-            Outcome::NoRequest => {}
-            Outcome::NotSent => self.health.record_unsent_request(false),
-            Outcome::Withdrawn => self.health.undo_start(start.time),
-            Outcome::Unreachable => self.health.record_unsent_request(true),
-            Outcome::Outstanding => {
-                start.max_read_duration_ms = start.max_read_duration_ms.max(self.site.max_read_duration_ms);
-                let release_time = self.losses.record_loss(start, path, self.permit_count, now);
-                self.release_times.push(release_time);
-                self.is_latest_loss_prompt = now < start.time + MAX_PROMPT_LOSS_TIME;
-                self.health.stalls.record_end(path, start, (!self.is_latest_loss_prompt).then_some(release_time));
-                if self.is_latest_loss_prompt && *self.health.arrival_time.lock() >= Some(start.time) {
-                    self.health.end_silence();
-                }
-            }
+        let max_read_duration_ms = start.max_read_duration_ms.max(self.site.max_read_duration_ms);
+        let loss_end =
+            matches!(outcome, Outcome::Outstanding).then(|| now + compute_withholding_time(max_read_duration_ms));
+        self.record_observation(start, path, observation, loss_end, now);
+        let release_time = match outcome {
+            Outcome::NoRequest => None,
+            Outcome::NotSent => Some(start.settled_time).filter(|&time| time > now),
+            Outcome::Outstanding => loss_end,
             Outcome::Finished(connection) => {
-                self.losses.record_response(path);
-                self.health.stalls.record_response(path, start, std::mem::take(&mut self.was_site_overdue), now);
-                self.health.record_response();
                 self.handshakes.is_site_closing = connection.is_none();
-                match connection {
-                    Some(connection) => self.idle_connections.push_connection(connection, now),
-                    None => self.release_times.push(now + SETTLING_TIME),
-                }
+                connection.map_or(Some(now + SETTLING_TIME), |connection| {
+                    self.idle_connections.push_connection(connection, now);
+                    None
+                })
+            }
+        };
+        self.withholdings.extend(release_time.map(|release_time| Withholding {
+            request_number: start.number,
+            release_time,
+            max_read_duration_ms: loss_end.map_or(0, |_| max_read_duration_ms.max(1)),
+        }));
+    }
+
+    fn record_observation(
+        &mut self,
+        start: RequestStart,
+        path: Option<&Arc<str>>,
+        observation: Observation,
+        loss_end: Option<Instant>,
+        now: Instant,
+    ) {
+        match observation {
+            Observation::Nothing => {}
+            Observation::NoResponse(_) => self.health.is_unresponsive = true,
+            _ => self.health.record_response(now),
+        }
+        let (Some(path), state) = (path, self.get_state(now)) else { return };
+        match observation {
+            Observation::Nothing => self.breakers.cancel_request(path, start.number),
+            Observation::Data => self.breakers.record_data(path, start, true, state),
+            Observation::Absence => self.breakers.record_data(path, start, false, state),
+            Observation::ErrorResponse(mut failure) | Observation::NoResponse(mut failure) => {
+                failure.retry_after = failure.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER));
+                self.breakers.record_failure(path, start, failure, loss_end, state);
             }
         }
     }
 
     /// Frees the withheld permit of a request that never arrived.
-    pub fn cancel_withholding(&mut self, start: RequestStart, path: &str) {
-        let release_time = self.losses.cancel_loss(start, path);
-        if let Some(index) = self.release_times.iter().position(|&time| Some(time) == release_time) {
-            self.release_times.swap_remove(index);
-            self.health.record_unsent_request(false);
-        }
+    pub fn cancel_withholding(&mut self, start: RequestStart, path: Option<&str>) {
+        self.withholdings.retain(|withholding| withholding.request_number != start.number);
+        path.inspect(|path| self.breakers.cancel_request(path, start.number));
     }
 
     pub fn expire_entries(&mut self, now: Instant) {
-        self.release_times.retain(|&time| time > now);
-        self.losses.expire_entries(now);
-        self.health.stalls.update_objects(self.health.get_overdue_time(), now);
-        self.was_site_overdue |= self.health.is_overdue(now);
+        self.withholdings.retain(|withholding| withholding.release_time > now);
+        self.breakers.advance_time(self.get_state(now));
         self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }
@@ -434,18 +556,14 @@ impl Schedule {
     }
 
     fn count_busy_permits(&self) -> usize {
-        self.active_count + self.release_times.len()
-    }
-
-    fn get_withholding_time(&self) -> Duration {
-        compute_withholding_time(self.site.max_read_duration_ms)
+        self.active_count + self.withholdings.len()
     }
 
     /// Returns the number of free permits that `class` must leave to the higher classes.
     ///
     /// Stalled requests reduce the reserve too. Otherwise they could fill the share of scans, and stop them.
     fn count_reserved_permits(&self, class: WorkClass) -> usize {
-        let usable_count = self.permit_count.saturating_sub(self.release_times.len() + self.abandoned_count);
+        let usable_count = self.permit_count.saturating_sub(self.withholdings.len() + self.abandoned_count);
         let reserve_count = match class {
             WorkClass::Batch if self.tuning.priority => usable_count.div_ceil(6),
             WorkClass::Scan if self.tuning.priority => usable_count.div_ceil(3),
@@ -454,12 +572,8 @@ impl Schedule {
         reserve_count.min(usable_count.saturating_sub(1))
     }
 
-    fn has_free_permit(&self, reserve_count: usize, now: Instant) -> bool {
+    fn has_free_permit(&self, reserve_count: usize) -> bool {
         self.count_busy_permits() + reserve_count < self.permit_count
-            && !self.is_saving_permits(now)
-            && !self
-                .compute_loss_pause(now)
-                .is_some_and(|pause| self.losses.is_paused(pause, now) || self.losses.lacks_credit(pause, now))
     }
 
     fn count_free_permits(&self) -> usize {
@@ -467,25 +581,7 @@ impl Schedule {
     }
 
     fn has_imminent_release(&self, now: Instant) -> bool {
-        self.release_times.iter().any(|&time| time <= now + MAX_WITHHOLDING_WAIT)
-    }
-
-    fn is_saving_permits(&self, now: Instant) -> bool {
-        let loss_duration = INACTIVITY_TIMEOUT + self.get_withholding_time();
-        let is_object_fault =
-            self.is_latest_loss_prompt && self.active_count == 0 && self.losses.count_failing_objects() == 1;
-        !is_object_fault && self.health.is_saving_permits(self.allowance, self.count_free_permits(), loss_duration, now)
-    }
-
-    fn is_pacing_losses(&self, now: Instant) -> bool {
-        self.compute_loss_pause(now).is_some_and(|pause| self.losses.is_paused(pause, now))
-    }
-
-    /// The losses of a single object, or of two isolated ones, pace only those objects.
-    fn compute_loss_pause(&self, now: Instant) -> Option<Duration> {
-        (self.losses.count_failing_objects() > 1
-            && !self.health.stalls.paces_objects(self.losses.list_failing_paths(), self.permit_count))
-        .then(|| self.losses.compute_site_pause(self.build_pacing_input(now)))?
+        self.withholdings.iter().any(|withholding| withholding.release_time <= now + MAX_WITHHOLDING_WAIT)
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {
@@ -495,19 +591,14 @@ impl Schedule {
         if !has_lease || self.permit_count == 0 {
             return Err(ReadError::NoPermits);
         }
-        // With no request in flight, only the end of a withholding or the next probe can help a waiter.
-        if self.active_count == 0 && !self.has_imminent_release(now) {
-            if self.release_times.len() >= self.permit_count {
-                return Err(ReadError::PermitsWithheld);
-            }
-            if self.is_saving_permits(now) && self.is_saving_permits(now + MAX_WITHHOLDING_WAIT) {
-                let cause = self.health.last_error.as_deref().unwrap_or("no response");
-                return Err(ReadError::SiteUnavailable(format!("the site has stopped answering: {cause}")));
-            }
-            if self.is_pacing_losses(now + MAX_WITHHOLDING_WAIT) {
-                return Err(ReadError::PermitsWithheld);
-            }
+        // With no request in flight, only the end of a withholding can help a waiter.
+        if self.active_count == 0 && self.withholdings.len() >= self.permit_count && !self.has_imminent_release(now) {
+            return Err(ReadError::PermitsWithheld);
         }
         Ok(())
     }
+}
+
+fn compute_withholding_time(max_read_duration_ms: u64) -> Duration {
+    Duration::from_millis(max_read_duration_ms) + WITHHOLDING_MARGIN
 }

@@ -67,7 +67,7 @@ async fn fault_is_retried_or_reported_and_never_exceeds_the_cap() {
             (FaultKind::NotFound, Err(ReadError::NotFound { .. })) => {}
             (FaultKind::ChangedEtag | FaultKind::ChangedEtagUnconditional, Err(ReadError::Changed { .. })) => {}
             (FaultKind::RefuseConnections, Err(ReadError::SiteUnavailable(_))) => {}
-            (_, Err(ReadError::SiteUnavailable(_))) if remaining_count.is_none() => {}
+            (_, Err(ReadError::SiteUnavailable(_) | ReadError::CircuitOpen { .. })) if remaining_count.is_none() => {}
             (_, Ok(bytes)) if remaining_count.is_some() => assert!(bytes == content[10..50_000], "{kind:?}"),
             (_, result) => panic!("{kind:?} for {remaining_count:?} requests gave {:?}", result.map(drop)),
         }

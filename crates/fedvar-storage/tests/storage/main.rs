@@ -1,5 +1,6 @@
 //! The reader against a model site in virtual time, and against real servers.
 
+mod breaker;
 mod distance;
 mod faults;
 mod harness;

@@ -32,14 +32,15 @@ async fn reset_withholds_the_permit_for_max_read_duration() {
     let reader = site.open_reader(1, &StorageTuning::default());
     assert_eq!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::PermitsWithheld));
     site.set_action(Action::Respond(Duration::ZERO));
-    sleep(50 * SECOND).await;
-    assert_eq!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::PermitsWithheld));
     site.0.lock().refuses_connections = true;
     assert!(matches!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::SiteUnavailable(_))));
     site.0.lock().refuses_connections = false;
-    sleep(9 * SECOND).await;
+    sleep(55 * SECOND).await;
+    assert!(time_read(reader.clone(), 1, INTERACTIVE).await.is_err());
+    assert_eq!(site.get_request_count(), 1);
+    sleep(6 * SECOND).await;
     time_read(reader, 1, INTERACTIVE).await.unwrap();
-    assert_eq!((site.get_request_count(), site.0.lock().max_concurrency), (2, 1));
+    assert_eq!(site.0.lock().max_concurrency, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,17 +153,21 @@ async fn request_that_is_connecting_is_not_sent_after_a_pause_or_a_deletion() {
 
 #[tokio::test(start_paused = true)]
 async fn gateway_error_withholds_the_permit_and_throttling_does_not() {
-    for (status, latency_ms, duration, expected_request_count) in [
+    for (status, latency_ms, duration, expected_withheld_count) in [
         (504, 10, 30 * SECOND, 2),
         (502, 1000, 30 * SECOND, 2),
         (502, 10, 30 * SECOND, 2),
-        (503, 10, Duration::ZERO, 10),
-        (429, 10, Duration::ZERO, 10),
+        (503, 10, Duration::ZERO, 0),
+        (429, 10, Duration::ZERO, 0),
     ] {
         let latency = Duration::from_millis(latency_ms);
         let site = ModelSite::new(move || Action::FailAtGateway { status, latency, duration });
-        assert!(time_read(site.open_reader(2, &StorageTuning::default()), 1, INTERACTIVE).await.is_err());
-        assert_eq!(site.get_request_count(), expected_request_count, "status {status} after {latency:?}");
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let reader = grant_permits(&storage, &build_model_site(2), 2, 3600 * SECOND);
+        assert!(time_read(reader.clone(), 1, INTERACTIVE).await.is_err());
+        let withheld_count = storage.list_site_reports().await[0].permits_in_use;
+        assert_eq!(withheld_count, expected_withheld_count, "status {status} after {latency:?}");
+        assert!((2..=12).contains(&site.get_request_count()), "status {status}: {}", site.get_request_count());
         assert!(site.0.lock().max_concurrency <= 2);
     }
 }
@@ -178,10 +183,14 @@ async fn reader_reports_a_silence_and_notices_the_recovery_without_a_read() {
             sleep(outage).await;
             drop(load);
             let condition = storage.list_site_conditions()["site"];
-            assert!(condition.is_failing && u128::from(condition.silence_ms) >= outage.as_millis(), "{condition:?}");
+            let silence_ms = storage.get_usage().pop_first().unwrap().1.silence_ms;
+            assert!(
+                condition.is_open && u128::from(silence_ms) >= outage.as_millis(),
+                "{condition:?}, {silence_ms} ms"
+            );
             site.set_action(Action::Respond(Duration::from_millis(30)));
             sleep(max_recovery_time).await;
-            assert_eq!(storage.list_site_conditions()["site"].silence_ms, 0, "cap {cap} after {outage:?}");
+            assert!(!storage.list_site_conditions()["site"].is_failing, "cap {cap} after {outage:?}");
             assert!(site.0.lock().max_concurrency <= cap);
         }
     }

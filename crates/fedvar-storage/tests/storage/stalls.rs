@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fedvar_protocol::tuning::StorageTuning;
-use fedvar_storage::{SiteReader, Storage};
+use fedvar_storage::{ReadError, SiteReader, Storage};
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -38,43 +38,48 @@ async fn hung_file_leaves_other_files_readable_and_the_site_responsive() {
                     tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
                 }
                 sleep(SECOND).await;
-                // After a burst at an idle site, the probe waits for its turn.
-                if second >= idle_duration_s + if burst_size > 1 { 25 } else { 0 } {
+                if second >= idle_duration_s {
                     let result = time_read(reader.clone(), 1, INTERACTIVE).await;
                     assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "{case}: {result:?}");
                 }
-                let silence_ms = storage.list_site_conditions().get("site").map_or(0, |site| site.silence_ms);
-                assert!(silence_ms < 10_000, "{case}: {silence_ms}");
+                assert!(!storage.list_site_conditions()["site"].is_open, "{case}");
             }
             assert!(site.0.lock().max_concurrency <= permit_count);
         }
     }
 }
 
-/// Reads `file_count` hung files in turn for `duration_s`, and returns the silence that a coordinator would compute.
+/// Reads `file_count` hung files in turn for `duration_s`, and returns the silence of an open site, or else 0.
 async fn measure_silence_ms(storage: &Storage, reader: &SiteReader, file_count: u32, duration_s: u32) -> u32 {
     for second in 0..duration_s {
         tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", second % file_count), 1, INTERACTIVE));
         sleep(SECOND).await;
     }
-    let conditions = storage.list_site_conditions();
-    let condition = conditions.get("site").filter(|condition| condition.is_failing);
-    condition.map_or(0, |condition| condition.silence_ms.min(condition.response_age_ms.unwrap()))
+    let silence_ms = storage.get_usage().pop_first().unwrap().1.silence_ms;
+    if storage.list_site_conditions()["site"].is_open { silence_ms } else { 0 }
+}
+
+/// Returns whether a read of `path` fails at once, because a circuit breaker is open.
+async fn is_rejected(reader: &SiteReader, path: &str) -> bool {
+    let read = timeout(SECOND / 4, time_path_read(reader.clone(), path.into(), 1, INTERACTIVE));
+    matches!(read.await, Ok(Err(ReadError::CircuitOpen { .. })))
 }
 
 #[tokio::test(start_paused = true)]
-async fn site_that_answers_only_the_probe_is_silent_until_a_file_answers() {
+async fn hung_files_fail_their_reads_at_once_and_leave_another_file_readable() {
     for (permit_count, file_count) in [(12, 2), (34, 8), (90, 2), (90, 8)] {
         for duration_s in [14, 35, 100] {
             let case = format!("{permit_count} permits, {file_count} files, after {duration_s} s");
             let (_site, storage, reader) = open_warm_reader(permit_count, HANG).await;
-            let silence_ms = measure_silence_ms(&storage, &reader, file_count, duration_s).await;
-            assert!(silence_ms >= (duration_s - 3).min(31) * 1000, "{case}: {silence_ms}");
-            if (permit_count, file_count, duration_s) == (90, 2, 14) {
-                let error = storage.list_site_reports().await[0].error.clone().unwrap();
-                assert!(error.starts_with("no response for any file"), "{case}: {error}");
+            measure_silence_ms(&storage, &reader, file_count, duration_s).await;
+            // Further files share the turns, so each takes longer to show its hang.
+            for file_index in 0..file_count.min(4) {
+                assert!(is_rejected(&reader, &format!("faulty{file_index}")).await, "{case}: file {file_index}");
+            }
+            let error = storage.list_site_reports().await[0].error.clone().unwrap();
+            assert!(error.contains("has returned no data"), "{case}: {error}");
+            if file_count == 2 {
                 assert!(time_read(reader.clone(), 1, INTERACTIVE).await.unwrap() < SECOND, "{case}");
-                assert_eq!(measure_silence_ms(&storage, &reader, file_count, 0).await, 0, "{case}");
             }
         }
     }
@@ -142,7 +147,8 @@ async fn hung_file_is_reported_and_fails_its_reads_until_it_recovers() {
     sleep(5 * SECOND).await;
     tokio::spawn(read_faulty_file());
     sleep(11 * SECOND).await;
-    assert_eq!(storage.list_site_reports().await[0].error.as_deref(), Some("no response for \"faulty\""));
+    let error = storage.list_site_reports().await.remove(0).error.unwrap();
+    assert!(error.starts_with("file \"faulty\" has returned no data for 1"), "{error}");
     assert!(reads.await.unwrap().iter().all(Result::is_err));
     site.0.lock().faulty_path_action = None;
     sleep(10 * SECOND).await;
@@ -150,14 +156,24 @@ async fn hung_file_is_reported_and_fails_its_reads_until_it_recovers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_of_a_slow_file_wait_for_its_first_response() {
+async fn slow_file_is_awaited_after_its_first_responses() {
     let (_site, _storage, reader) = open_warm_reader(12, Action::Respond(8 * SECOND)).await;
-    let mut reads = tokio::task::JoinSet::new();
+    // As a coordinator does for a query with `timeout_s`.
+    let read_with_retries = async |reader: SiteReader| {
+        let start_time = Instant::now();
+        while let Err(error) = time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE).await {
+            assert!(matches!(error, ReadError::CircuitOpen { .. } | ReadError::SiteSlow { .. }), "{error}");
+            sleep(SECOND / 10).await;
+        }
+        start_time.elapsed()
+    };
+    let mut reads = Vec::new();
     for _ in 0..30 {
-        reads.spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+        reads.push(tokio::spawn(read_with_retries(reader.clone())));
         sleep(2 * SECOND).await;
     }
-    assert!(reads.join_all().await.into_iter().all(|result| result.unwrap() < 16 * SECOND));
+    let times: Vec<_> = join_all(reads).await.into_iter().map(Result::unwrap).collect();
+    assert!(times[0] < 17 * SECOND && times[1..].iter().all(|&time| time < 16 * SECOND), "{times:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -203,13 +219,12 @@ async fn site_is_reported_as_healthy_after_its_hang_without_a_read() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-32")]
 async fn hung_file_leaves_other_files_readable_at_a_cap_of_ten() {
     let (_site, _storage, reader) = open_warm_reader(3, HANG).await;
     tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
     sleep(5 * SECOND).await;
     let result = time_read(reader, 1, INTERACTIVE).await;
-    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "outage-32: {result:?}");
+    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "{result:?}");
 }
 
 /// Returns three readers at a cap of 40 whose `file_count` faulty files hang from now on, and a load of 3 reads/s on those.
@@ -254,21 +269,12 @@ async fn measure_recovery_time(file_count: u32, fault_duration_s: u32) -> Durati
 }
 
 #[tokio::test(start_paused = true)]
-async fn site_that_answers_only_the_probe_is_read_within_two_turns_of_its_recovery() {
+async fn site_whose_files_all_hung_is_read_within_the_promised_time() {
     for file_count in [3, 8] {
         for fault_duration_s in (10..100).step_by(2) {
             let time = measure_recovery_time(file_count, fault_duration_s).await;
-            assert!(time < 2 * 91 * SECOND / 10, "{file_count} files, a fault of {fault_duration_s} s: {time:?}");
+            assert!(time < 5 * 91 * SECOND / 40, "{file_count} files, a fault of {fault_duration_s} s: {time:?}");
         }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-43")]
-async fn site_that_answers_only_the_probe_is_read_within_the_promised_time() {
-    for fault_duration_s in (10..100).step_by(2) {
-        let time = measure_recovery_time(3, fault_duration_s).await;
-        assert!(time < 5 * 91 * SECOND / 40, "outage-43: a fault of {fault_duration_s} s: {time:?}");
     }
 }
 
@@ -285,23 +291,13 @@ async fn count_failed_healthy_reads(seed: u64) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn losses_of_two_hung_files_do_not_pace_a_healthy_file() {
-    for seed in 0..10 {
-        let failure_count = count_failed_healthy_reads(seed).await;
-        assert!(failure_count <= 1, "seed {seed}: {failure_count}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-32")]
 async fn two_hung_files_leave_other_files_readable_under_every_load() {
     for seed in 0..12 {
-        assert_eq!(count_failed_healthy_reads(seed).await, 0, "outage-32: seed {seed}");
+        assert_eq!(count_failed_healthy_reads(seed).await, 0, "seed {seed}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-34")]
 async fn site_whose_only_file_hangs_is_silent_after_a_burst() {
     let (site, storage, reader) = open_warm_reader(90, Action::Respond(SECOND / 100)).await;
     for path in ["faulty-index", "faulty0"] {
@@ -313,64 +309,41 @@ async fn site_whose_only_file_hangs_is_silent_after_a_burst() {
         tokio::spawn(time_path_read(reader.clone(), "faulty0".into(), 1, INTERACTIVE));
     }
     let silence_ms = measure_silence_ms(&storage, &reader, 1, 14).await;
-    assert!(silence_ms >= 11_000, "outage-34: {silence_ms}");
+    assert!(silence_ms >= 11_000, "{silence_ms}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-34")]
-async fn silence_of_two_hung_files_does_not_lapse_between_retries() {
+async fn two_hung_files_fail_their_reads_at_once_between_their_probes() {
     let (_site, storage, reader) = open_warm_reader(12, HANG).await;
-    assert!(measure_silence_ms(&storage, &reader, 2, 14).await >= 11_000);
-    for second in (16..300).step_by(2) {
-        let silence_ms = measure_silence_ms(&storage, &reader, 2, 2).await;
-        assert!(silence_ms >= 11_000, "outage-34: {silence_ms} at {second} s");
+    measure_silence_ms(&storage, &reader, 2, 14).await;
+    for second in (14..300).step_by(2) {
+        assert!(is_rejected(&reader, "faulty0").await && is_rejected(&reader, "faulty1").await, "at {second} s");
+        sleep(2 * SECOND).await;
     }
 }
 
-/// Returns a reader with 12 permits whose probe was answered after two files left `read_count` reads each unanswered.
-async fn open_reader_with_two_hung_files(read_count: u32) -> (ModelSite, Storage, SiteReader) {
+#[tokio::test(start_paused = true)]
+async fn five_hung_files_leave_a_permit_to_another_file() {
+    let (_site, storage, reader) = open_warm_reader(12, HANG).await;
+    for index in 0..200 {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", index % 5), 1, INTERACTIVE));
+        sleep(SECOND / 40).await;
+        assert!(storage.get_usage().pop_first().unwrap().1.in_flight_count < 12, "after {index} reads");
+    }
+    sleep(10 * SECOND).await;
+    assert!(time_read(reader, 1, INTERACTIVE).await.unwrap() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_of_one_file_gives_each_hung_file_a_retry() {
     let (site, storage, reader) = open_warm_reader(12, HANG).await;
-    sleep(SECOND).await;
-    for index in 0..2 * read_count {
-        tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", index % 2), 1, INTERACTIVE));
-    }
-    sleep(5 * SECOND).await;
-    assert_eq!(count_open_requests(&storage), 2 * read_count);
-    (site, storage, reader)
-}
-
-fn count_open_requests(storage: &Storage) -> u32 {
-    storage.get_usage().values().map(|usage| usage.in_flight_count).sum()
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_read_is_hedged_while_hung_files_hold_half_of_the_permits() {
-    let (_site, storage, reader) = open_reader_with_two_hung_files(3).await;
-    tokio::spawn(time_path_read(reader, "faulty2".into(), 1, INTERACTIVE));
-    sleep(SECOND / 2).await;
-    assert_eq!(count_open_requests(&storage), 7);
-}
-
-#[tokio::test(start_paused = true)]
-async fn answered_probe_does_not_free_the_last_quarter_of_the_permits_beside_three_hung_files() {
-    let (_site, storage, reader) = open_reader_with_two_hung_files(4).await;
-    for index in 2..5 {
-        tokio::spawn(time_path_read(reader.clone(), format!("faulty{index}"), 1, INTERACTIVE));
-        sleep(SECOND / 10).await;
-    }
-    assert_eq!(count_open_requests(&storage), 9);
-}
-
-#[tokio::test(start_paused = true)]
-async fn first_response_of_any_file_gives_each_hung_file_a_retry() {
-    let (site, _storage, reader) = open_reader_with_two_hung_files(3).await;
+    measure_silence_ms(&storage, &reader, 2, 10).await;
+    site.0.lock().faulty_path_action = None;
     let read_hung_files =
         || join_all(["faulty0", "faulty1"].map(|path| time_path_read(reader.clone(), path.into(), 1, INTERACTIVE)));
-    // These use the retries that follow the probe's response.
-    tokio::spawn(read_hung_files());
-    sleep(5 * SECOND).await;
-    site.0.lock().faulty_path_action = None;
-    time_read(reader.clone(), 1, INTERACTIVE).await.unwrap();
+    while read_hung_files().await.iter().all(Result::is_err) {
+        sleep(SECOND / 10).await;
+    }
     let results = read_hung_files().await;
     assert!(results.iter().all(|result| result.as_ref().is_ok_and(|&time| time < SECOND)), "{results:?}");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::tuning::StorageTuning;
 use fedvar_rpc::Socket;
-use fedvar_storage::{Allowance, Connector, SiteAddress, SiteReader};
+use fedvar_storage::{Allowance, Connector, ReadError, SiteAddress, SiteReader};
 use futures::future::{BoxFuture, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -246,22 +246,22 @@ async fn refused_write_withholds_the_permit_only_after_an_earlier_byte_of_its_re
     }
 }
 
+/// The smallest cap at which a reader has two permits.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-20")]
-async fn faulty_file_leaves_a_permit_at_a_cap_of_four() {
+async fn faulty_file_leaves_a_permit_at_a_cap_of_five() {
     let site = ModelSite::with_latency(10);
     site.0.lock().faulty_path_action = Some(BAD_GATEWAY);
-    let readers = open_reader_group(&site, 4);
+    let readers = open_reader_group(&site, 5);
     join_all(readers.clone().map(|reader| time_path_read(reader, "faulty".into(), 1, INTERACTIVE))).await;
     let results = join_all(readers.map(|reader| time_read(reader, 1, INTERACTIVE))).await;
-    assert!(results.iter().any(|result| result.as_ref().is_ok_and(|&time| time < SECOND)), "outage-20: {results:?}");
+    assert!(results.iter().any(|result| result.as_ref().is_ok_and(|&time| time < SECOND)), "{results:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-20")]
-async fn file_that_fails_under_full_load_leaves_a_permit() {
+async fn fault_that_meets_every_permit_in_flight_lasts_for_max_read_duration() {
     let site = ModelSite::with_latency(100);
     let reader = site.open_reader(4, &StorageTuning::default());
+    time_read(reader.clone(), 1, INTERACTIVE).await.unwrap();
     for _ in 0..100 {
         tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
     }
@@ -269,6 +269,8 @@ async fn file_that_fails_under_full_load_leaves_a_permit() {
     site.0.lock().faulty_path_action =
         Some(Action::FailAtGateway { status: 502, latency: SECOND / 2, duration: SECOND });
     sleep(2 * SECOND).await;
+    assert_eq!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::PermitsWithheld));
+    sleep(60 * SECOND).await;
     let result = time_read(reader, 1, INTERACTIVE).await;
-    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "outage-20: {result:?}");
+    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "{result:?}");
 }

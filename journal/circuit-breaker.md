@@ -1,0 +1,46 @@
+# One circuit breaker for objects and sites
+
+## Problem
+
+Four detectors (`health`, `losses`, `stalls`, `first_reads`) each paced one kind of fault, and each had exceptions for the others. None ended a read. So a site that answered 503
+cost every uncached query ten attempts at each of three readers, 9.8 s. A hang was given up after 11 s, and only if the detectors agreed on a "silence". A site that
+took 3 s a read looked congested, and half of the queries were refused.
+
+`site-health.md` had rejected a breaker, because a worker knows neither the query's timeout nor whether it is cut off itself. The answer is to fail the *read* at the worker, with
+the length of the outage in the error, and to leave the decision to the coordinator. A query with `timeout_s` repeats the task until then.
+
+## Design
+
+A breaker holds the requests that began after its key's latest data. Everything follows from their number, their permits and their age: a limit (three quarters of the usable
+permits), suspicion (only trials and probes), and opening (reads fail). The site's breaker ignores an object once the site has returned other data after that object's fault.
+
+| Choice | Alternative | Why |
+| --- | --- | --- |
+| Count since the latest data | A failure ratio over a window | A hung request has no outcome for 30 s, and a ratio needs samples that a small site lacks. A site that fails 90% of its requests never opens; retries handle it as before. |
+| Open after 3.5 s | At the first suspicion, 0.6 s | A restart of nginx, or a site that takes 3 s, must fail no read. The target allows 5 s. |
+| Reads in flight fail too | Only new ones | Tasks share reads and version checks, so they would join one that hangs for 30 s. The request keeps its permit, and its late data closes the breaker. |
+| The delay grows by twice the lesser of the key's last two latencies | The site's median | One file on a cold tier would never be read: each read would fail before its response. The latest latency alone is raised by every stall. |
+| Reads are the trials while failures are free | Only timed probes | The first query after a short outage is then complete. The interval is a fiftieth of the outage. |
+| A slow site sheds a read by its expected wait for a permit | Shed when no permit is free | An idle slow site with 3 permits would lose a query of 8 reads. |
+| Scans wait 30 s at an open breaker | Fail at once | A registration or a scan would lose its work to a blip. |
+
+The dispatcher's timer for silent sites (350 ms, plus terms for lists and queues) is gone: a task either answers from memory or fails.
+
+## What failed
+
+All runs are the tests of `fedvar-storage`, in virtual time.
+
+1. **A small limit for healthy keys.** The first version let an object take a quarter of the permits before its first response, and a site a third. That leaves more for probes, but a burst of 15 reads
+   at a site 150 ms away took two round trips. The quarter now applies only to hedges and after a loss, and the probes divide what a fault has really left.
+2. **A retry for every failing object whenever the site closed.** Beside five hung files, the probe of a healthy one closed the site, the retries lost five more permits, and the site opened again.
+   Now a healthy object's data allows one retry, and only a failing object's data allows all.
+3. **Exempting known healthy objects while many fail.** Each healthy read closed the site, and the next faulty object lost a permit: 90 were gone in seconds. Reverted. A third breaker for
+   "objects without recent data" would serve both, but it needs its own share of the turns. Not built.
+4. **A floor of a quarter under the number of probes.** At a cap of 20, a burst of 502s left one permit to each reader, the schedule assumed two, and nobody probed for 34 s.
+
+## What remains
+
+The two cases of outage-20 have no solution that keeps the cap: a reader with one permit cannot try a file without risking it, and a fault that meets every permit in flight takes them all.
+Leaving one permit unused would cost a reader of two permits half of its throughput. `docs/cap.md` has the formula.
+
+A site's latency is the time to the response's head. On a first-in, first-out link, the readers' own demand can raise it, and the site then counts as slow instead of congested.
