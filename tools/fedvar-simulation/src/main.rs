@@ -21,12 +21,14 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::report::Report;
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Scenario {
     /// Queries, takeovers and registrations through crashes, partitions, lost disks and membership changes.
     Queries,
     /// The same with releases, erasures, cancellations of large queries and read errors.
     Removals,
+    /// The result store alone under the same faults, with many short queries and concurrent uses of one idempotency key.
+    Commits,
     /// The cap through crashes, pauses, partitions, restarts and changes of the site.
     Permits,
 }
@@ -77,8 +79,9 @@ fn run_seed(arguments: &Arguments) -> Result<Report> {
         .with_writer(std::io::stderr)
         .init();
     match arguments.scenario {
-        Scenario::Queries => queries::run_scenario(arguments.seed, arguments.defect, false),
-        Scenario::Removals => queries::run_scenario(arguments.seed, arguments.defect, true),
+        scenario @ (Scenario::Queries | Scenario::Removals | Scenario::Commits) => {
+            queries::run_scenario(arguments.seed, arguments.defect, scenario)
+        }
         Scenario::Permits => permits::run_scenario(arguments.seed, arguments.defect),
     }
 }

@@ -34,6 +34,14 @@ fn removals_and_read_errors_keep_other_results() {
 }
 
 #[test]
+fn commits_keep_their_ids_and_keys() {
+    let report = assert_passes("commits --seed-count 8");
+    for event in ["acknowledged queries", "audit records", "released queries", "older disks"] {
+        assert!(report.contains(event), "the seeds have no {event}: {report}");
+    }
+}
+
+#[test]
 fn seed_replays_exactly() {
     assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));
 }

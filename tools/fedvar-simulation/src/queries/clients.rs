@@ -1,5 +1,6 @@
 //! Researchers, a steward and an operator, who retry at random coordinators and check what they get.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,7 +39,7 @@ const EXPIRY_TOLERANCE: Duration = Duration::from_secs(2);
 /// An answer that is right only after the query's retention period.
 #[derive(Debug, thiserror::Error)]
 #[error("the query is gone too early: {0}")]
-pub(super) struct Expiry(String);
+pub(super) struct Expiry(pub String);
 
 pub(super) struct AcknowledgedQuery {
     question: Question,
@@ -109,9 +110,7 @@ impl Clients {
         let verify_query =
             async |query: AcknowledgedQuery| self.allow_expiry(query.start_time, self.verify_everywhere(query).await);
         try_join_all(queries.into_iter().flatten().map(verify_query)).await?;
-        let (audited_ids, gap_count): (Vec<String>, usize) = self.repeat_call(None, &Call::ReadAuditLog).await?;
-        let missing_id = ids.iter().find(|id| !audited_ids.contains(id));
-        ensure!(missing_id.is_none() && gap_count == 0, "the audit log has {gap_count} gaps, and lacks {missing_id:?}");
+        self.verify_audit_log(&ids).await?;
         // A service that refuses everything would pass every other check.
         for _ in 0..10 {
             if self.submit_query(CALL_TIMEOUT / 2).await?.document.state == QueryState::Complete {
@@ -119,6 +118,13 @@ impl Clients {
             }
         }
         bail!("no query completed after the faults ended")
+    }
+
+    pub(super) async fn verify_audit_log(&self, ids: &[String]) -> Result<()> {
+        let (audited_ids, gap_count): (BTreeSet<String>, usize) = self.repeat_call(None, &Call::ReadAuditLog).await?;
+        let missing_id = ids.iter().find(|id| !audited_ids.contains(*id));
+        ensure!(missing_id.is_none() && gap_count == 0, "the audit log has {gap_count} gaps, and lacks {missing_id:?}");
+        Ok(())
     }
 
     async fn run_steward(&self) -> Result<()> {
@@ -134,7 +140,7 @@ impl Clients {
     }
 
     /// In some runs, removes or demotes one coordinator at a time, and makes it a voter again.
-    async fn run_operator(&self) -> Result<()> {
+    pub(super) async fn run_operator(&self) -> Result<()> {
         let is_active = random_bool(0.4);
         while is_active && !self.is_healed() {
             sleep_up_to(8_000).await;

@@ -211,6 +211,7 @@ impl Faults {
                 self.damage_segment(index);
                 ("damaged segments", Vec::new())
             }
+            _ if self.workers.is_empty() => ("power losses", vec![self.cut_power(simulation, index)]),
             _ => {
                 host = self.workers.choose(&mut self.random).expect("there are workers").clone();
                 simulation.crash(&*host);

@@ -7,6 +7,8 @@ mod model;
 mod removals;
 mod service;
 mod site;
+mod store_clients;
+mod store_service;
 mod worker;
 
 use std::sync::Arc;
@@ -20,13 +22,14 @@ use rand::{RngExt, SeedableRng};
 
 use self::clients::Clients;
 use self::faults::Faults;
-use crate::Defect;
 use crate::coordinators::add_coordinators;
 use crate::network::{create_simulation, create_transport, get_rpc_address, run_for};
 use crate::report::Report;
+use crate::{Defect, Scenario};
 
 const WORKER_COUNT: usize = 3;
 const FAULT_DURATION: Duration = Duration::from_secs(30);
+const STORE_FAULT_DURATION: Duration = Duration::from_secs(12);
 /// A run that has not verified every query by this time has lost one or is stuck.
 const MAX_DURATION: Duration = Duration::from_secs(150);
 const STEP: Duration = Duration::from_millis(10);
@@ -37,6 +40,8 @@ struct History {
     report: Report,
     /// The last acknowledged generation of each site's dataset.
     generations: [u32; model::SITE_COUNT],
+    /// The last acknowledged one, in [`Scenario::Commits`].
+    catalog_version: u64,
     is_set_up: bool,
     is_healed: bool,
 }
@@ -47,7 +52,8 @@ async fn sleep_up_to(max_ms: u64) {
     tokio::time::sleep(Duration::from_millis(rand::random_range(0..max_ms))).await;
 }
 
-pub fn run_scenario(seed: u64, defect: Option<Defect>, has_removals: bool) -> Result<Report> {
+pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Result<Report> {
+    let (has_removals, runs_engine) = (scenario == Scenario::Removals, scenario != Scenario::Commits);
     let (mut simulation, mut random) = (create_simulation(seed, MAX_DURATION), StdRng::seed_from_u64(!seed));
     let history = SharedHistory::default();
     // A short log makes lagging coordinators need snapshots.
@@ -55,9 +61,12 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>, has_removals: bool) -> Re
     let config = LedgerConfig { retention_s: if seed % 4 == 3 { 15 } else { config.retention_s }, ..config };
     let retention = Duration::from_secs(config.retention_s);
     let coordinator_count = if random.random_bool(0.7) { 3 } else { 5 };
-    let coordinators = add_coordinators(&mut simulation, coordinator_count, config, service::start_service);
+    let start_service = move |results, transport| service::start_service(results, transport, runs_engine);
+    let coordinators = add_coordinators(&mut simulation, coordinator_count, config, start_service);
     let coordinator_addresses: Vec<_> = coordinators.iter().map(|host| get_rpc_address(&host.name)).collect();
-    let workers: Vec<_> = (0..WORKER_COUNT).map(|index| format!("worker{index}")).collect();
+    let (worker_count, fault_duration) =
+        if runs_engine { (WORKER_COUNT, FAULT_DURATION) } else { (0, STORE_FAULT_DURATION) };
+    let workers: Vec<_> = (0..worker_count).map(|index| format!("worker{index}")).collect();
     for name in &workers {
         let (addresses, history) = (coordinator_addresses.clone(), history.clone());
         simulation.host(&**name, move || worker::run_worker(addresses.clone(), history.clone(), defect));
@@ -71,14 +80,17 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>, has_removals: bool) -> Re
         has_removals,
         history: history.clone(),
     };
-    simulation.client("clients", async move { clients.run().await.map_err(|error| format!("{error:#}").into()) });
+    simulation.client("clients", async move {
+        let result = if runs_engine { clients.run().await } else { clients.run_store_clients().await };
+        result.map_err(|error| format!("{error:#}").into())
+    });
 
     while !history.lock().is_set_up {
         run_for(&mut simulation, STEP)?;
     }
     let fault_probability = random.random_range(0.003..0.015);
     let mut faults = Faults::new(StdRng::from_rng(&mut random), coordinators, workers, defect);
-    while simulation.elapsed() < FAULT_DURATION {
+    while simulation.elapsed() < fault_duration {
         run_for(&mut simulation, STEP)?;
         let time = simulation.elapsed();
         faults.repair_faults(&mut simulation, time);

@@ -88,7 +88,7 @@ impl Clients {
     }
 
     /// Returns `None` for status 410.
-    async fn repeat_unless_removed(&self, address: Option<&String>, call: &Call) -> Result<Option<Value>> {
+    pub(super) async fn repeat_unless_removed(&self, address: Option<&String>, call: &Call) -> Result<Option<Value>> {
         match self.repeat_call(address, call).await {
             Err(error) if error.is::<Expiry>() => Ok(None),
             result => result.map(Some),

@@ -16,6 +16,7 @@ use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::model::{ASSEMBLY, SITE_COUNT, TEMPORARY_ASSEMBLY, create_dataset, get_site_id};
+use super::store_service::{StoreCall, handle_store_call};
 use crate::coordinators::{DAY_MS, TRUE_DAY};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +63,7 @@ pub enum Call {
         address: String,
         role: Option<MemberRole>,
     },
+    Store(StoreCall),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,12 +78,15 @@ impl Method for Call {
     type Response = Result<String, Refusal>;
 }
 
-pub fn start_service(results: ResultStore, transport: Transport) -> Router {
+/// Without `runs_engine`, no coordinator takes a query over.
+pub fn start_service(results: ResultStore, transport: Transport, runs_engine: bool) -> Router {
     let references = Arc::new(ReferenceStore::new(std::env::temp_dir()));
     let (config, mut registry) = (QueryConfig::default(), Default::default());
     let engine = QueryEngine::new(&config, results.clone(), transport, references, Default::default(), &mut registry);
-    let running_engine = engine.clone();
-    tokio::spawn(async move { running_engine.run(CancellationToken::new()).await });
+    if runs_engine {
+        let engine = engine.clone();
+        tokio::spawn(async move { engine.run(CancellationToken::new()).await });
+    }
     engine.build_router().add_unary(move |call: Call| {
         let (results, engine) = (results.clone(), engine.clone());
         async move {
@@ -92,6 +97,9 @@ pub fn start_service(results: ResultStore, transport: Transport) -> Router {
 }
 
 async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) -> Result<serde_json::Value, QueryError> {
+    if let Call::Store(call) = call {
+        return Ok(handle_store_call(results, call).await?);
+    }
     let ledger = results.get_ledger();
     let catalog = ledger.read_catalog().await?;
     assert_eq!(ledger.get_unix_time_ms() / DAY_MS, TRUE_DAY, "one clock has changed the cluster's time");
@@ -167,5 +175,6 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
         }
         Call::SetMember { address, role: Some(role) } => json!(results.add_member(&address, role).await?),
         Call::SetMember { address, role: None } => json!(results.remove_member(&address).await?),
+        Call::Store(_) => unreachable!("it needs no barrier, and was handled before it"),
     })
 }
