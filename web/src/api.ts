@@ -1,4 +1,6 @@
-// Requests to the coordinator that served the page. The token stays in the tab's session storage.
+// Requests to the coordinator that served the page.
+
+import { getCurrentToken } from "./credentials";
 
 const RETRIED_STATUSES = [429, 502, 503, 504];
 const RETRY_DELAY_MS = 1000;
@@ -25,9 +27,6 @@ export const apiEvents = new EventTarget();
 // The latest failure of each request that is being retried.
 export const retryCauses = new Map<symbol, string>();
 
-export const RECENT_QUERIES_PATH = "/v1/queries?limit=50";
-
-export const getToken = () => sessionStorage.getItem("token");
 export const buildQueryPath = (id: string) => `/v1/queries/${encodeURIComponent(id)}`;
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
@@ -50,7 +49,7 @@ export interface RequestOptions {
 
 // Sends a request once. The timeout applies to the response's head, and then to each chunk of its body.
 export async function sendRequest(path: string, options: RequestOptions = {}): Promise<Response> {
-  const headers = { Authorization: `Bearer ${options.token ?? getToken()}`, ...options.headers };
+  const headers = { Authorization: `Bearer ${options.token ?? (await getCurrentToken())}`, ...options.headers };
   const timeout = new AbortController();
   const timeoutMs = (options.timeoutMs ?? RESPONSE_TIMEOUT_MS) + (options.body?.size ?? 0) * TIMEOUT_MS_PER_BYTE;
   const applyTimeout = <Value>(transfer: Promise<Value>) => {

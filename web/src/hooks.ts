@@ -1,7 +1,8 @@
-// Asynchronous work that ends with its component, so that an old answer cannot replace a new one.
+// Hooks. Asynchronous work ends with its component, so that an old answer cannot replace a new one.
 
 import { useEffect, useRef, useState } from "preact/hooks";
 import { requestJson } from "./api";
+import { loadViewState, storeViewState } from "./view-state";
 
 type Task = (signal: AbortSignal) => Promise<void>;
 
@@ -41,6 +42,23 @@ export function useResource<Body>(path: string | undefined): { body?: Body; erro
   return { body: loaded?.path === path ? loaded?.body : undefined, error };
 }
 
+// Returns the items of the pages that are loaded, and a function that loads the next one, if there is one.
+export function usePages<Page extends { next_cursor?: string | null }, Item>(
+  path: string,
+  getItems: (page: Page) => Item[],
+) {
+  const { body, error } = useResource<Page>(path);
+  const [laterPages, setLaterPages] = useState<Page[]>([]);
+  const pages = body ? [body, ...laterPages] : [];
+  const cursor = pages.at(-1)?.next_cursor;
+  const loadPage = async (signal: AbortSignal) =>
+    setLaterPages([
+      ...laterPages,
+      await requestJson<Page>(`${path}&cursor=${encodeURIComponent(cursor ?? "")}`, { signal }),
+    ]);
+  return { items: pages.flatMap(getItems), isLoaded: Boolean(body), error, loadMore: cursor ? loadPage : undefined };
+}
+
 export function useEvent(target: EventTarget, type: string, listener: () => void) {
   const latestListener = useRef(listener);
   latestListener.current = listener;
@@ -49,4 +67,23 @@ export function useEvent(target: EventTarget, type: string, listener: () => void
     target.addEventListener(type, () => latestListener.current(), { signal: controller.signal });
     return () => controller.abort();
   }, [target, type]);
+}
+
+// Focuses a new element, unless the user is working elsewhere in the view. A link of the header has done its job.
+export function useFocusIfLost<Target extends HTMLElement>(isEnabled = true) {
+  const target = useRef<Target>(null);
+  useEffect(() => {
+    if (isEnabled && document.activeElement?.matches("body, nav a")) target.current?.focus({ preventScroll: true });
+  }, [isEnabled]);
+  return target;
+}
+
+// As `useState`, but a value with a `key` is kept until the tab is closed or its user signs out.
+export function useStoredState<Value>(key: string | undefined, initialValue: Value): [Value, (value: Value) => void] {
+  const [value, setValue] = useState<Value>(() => (key ? loadViewState<Value>(key) : undefined) ?? initialValue);
+  const storeValue = (newValue: Value) => {
+    setValue(newValue);
+    if (key) storeViewState(key, newValue);
+  };
+  return [value, storeValue];
 }

@@ -1,22 +1,43 @@
 // The user's recent queries.
 
-import { RECENT_QUERIES_PATH } from "./api";
-import { formatTarget, formatTime, listScope } from "./format";
-import { useResource } from "./hooks";
+import { abbreviateBases, formatTarget, formatTime, listScope } from "./format";
+import { usePages } from "./hooks";
 import { buildQueryLink } from "./route";
 import { type Column, Table } from "./table";
-import type { QuerySummary, RecentQuery } from "./types";
-import { Card, ErrorMessage, StateLabel } from "./widgets";
+import type { QueryList, QuerySummary } from "./types";
+import { ActionButton, Card, ErrorMessage, StateLabel } from "./widgets";
 
-interface Search extends RecentQuery {
+const PAGE_QUERY_COUNT = 100;
+
+interface Search extends QuerySummary {
   ids: string[];
 }
+
+function renderTarget({ ids, query, input }: Search) {
+  const [target, typedTarget] = [formatTarget(query), abbreviateBases(input ?? "")];
+  const isRespelled = !target.startsWith(typedTarget);
+  return (
+    <a href={buildQueryLink(ids)}>
+      {isRespelled ? (
+        <>
+          {typedTarget} <span class="muted">({target})</span>
+        </>
+      ) : (
+        target
+      )}
+    </a>
+  );
+}
+
+// A list has no verdict of its own, and a hit does not show that its counts are partial.
+const listLabels = ({ state, verdict }: Search) =>
+  !verdict ? [state] : state === "partial" ? [verdict, state] : [verdict];
 
 const COLUMNS: Column<Search>[] = [
   {
     title: "Target",
-    getValue: ({ query }) => formatTarget(query),
-    render: ({ ids, query }) => <a href={buildQueryLink(ids)}>{formatTarget(query)}</a>,
+    getValue: ({ query, input }) => input ?? formatTarget(query),
+    render: renderTarget,
   },
   {
     title: "Scope",
@@ -30,7 +51,16 @@ const COLUMNS: Column<Search>[] = [
     render: (search) => formatTime(search.submitted_at),
     isSecondary: true,
   },
-  { title: "State", getValue: ({ state }) => state, render: ({ state }) => <StateLabel state={state} /> },
+  {
+    title: "Answer",
+    getValue: (search) => listLabels(search).join(),
+    render: (search) =>
+      listLabels(search).map((label) => (
+        <div key={label}>
+          <StateLabel state={label} />
+        </div>
+      )),
+  },
 ];
 
 // The page submits the record list of a search as soon as its count is acknowledged.
@@ -38,7 +68,7 @@ const MAX_PAIR_INTERVAL_MS = 5000;
 const STATES_BY_SEVERITY = ["failed", "partial", "running"] as const;
 
 // A search for a region or a gene is a count and then a record list of the same target.
-function isOneSearch(count: RecentQuery, records: RecentQuery): boolean {
+function isOneSearch(count: QuerySummary, records: QuerySummary): boolean {
   const identifySearch = ({ query }: QuerySummary) =>
     JSON.stringify([formatTarget(query), query.regions, listScope(query)]);
   const hasKinds = count.query.kind === "count" && records.query.kind === "records";
@@ -50,12 +80,13 @@ function isOneSearch(count: RecentQuery, records: RecentQuery): boolean {
 }
 
 // `queries` has the newest first.
-function joinSearches(queries: RecentQuery[]): Search[] {
+function joinSearches(queries: QuerySummary[]): Search[] {
   const searches: Search[] = [];
   for (const summary of queries) {
     const later = searches.at(-1);
     if (later?.ids.length === 1 && isOneSearch(summary, later)) {
       later.ids.unshift(summary.id);
+      if (later.verdict !== "present") later.verdict = summary.verdict;
       later.state = STATES_BY_SEVERITY.find((state) => [later.state, summary.state].includes(state)) ?? later.state;
     } else searches.push({ ...summary, ids: [summary.id] });
   }
@@ -63,11 +94,16 @@ function joinSearches(queries: RecentQuery[]): Search[] {
 }
 
 export function RecentQueries() {
-  const { body, error } = useResource<{ queries: RecentQuery[] }>(RECENT_QUERIES_PATH);
+  const { items, isLoaded, error, loadMore } = usePages<QueryList, QuerySummary>(
+    `/v1/queries?limit=${PAGE_QUERY_COUNT}`,
+    (page) => page.queries,
+  );
   return (
-    <Card id="recent" title="Your recent queries">
+    <Card id="recent" title="Your recent queries" takesFocus>
       <ErrorMessage error={error} />
-      {body && (body.queries.length > 0 ? <Table columns={COLUMNS} items={joinSearches(body.queries)} /> : "None yet.")}
+      {isLoaded &&
+        (items.length > 0 ? <Table columns={COLUMNS} items={joinSearches(items)} isPaged={false} /> : "None yet.")}
+      {loadMore && <ActionButton label="Show older queries" action={loadMore} />}
     </Card>
   );
 }

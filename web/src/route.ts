@@ -6,12 +6,17 @@ export const readRoute = () => new URLSearchParams(location.hash.slice(1));
 
 export const buildQueryLink = (ids: string[]) => `#${new URLSearchParams(ids.map((id) => ["query", id]))}`;
 
+// Returns the options that select the people and the records of a search, whatever its target.
+export function pickSearchOptions(scope: Omit<QueryRequest, "kind">) {
+  const { assembly, pass_only, people, group_by, sites, datasets } = scope;
+  return { assembly, pass_only, people, group_by, sites, datasets };
+}
+
 // Links to a search for `target` among the same people and records as `scope`.
 export function buildSearchLink(target: string, scope: Omit<QueryRequest, "kind">): string {
   // A related variant of a lifted dataset names its own assembly.
   const [, text = target, assembly = scope.assembly] = target.match(/^(.*) \((.*)\)$/) ?? [];
-  const { pass_only, people, group_by, sites, datasets } = scope;
-  const options = JSON.stringify({ assembly, pass_only, people, group_by, sites, datasets });
+  const options = JSON.stringify({ ...pickSearchOptions(scope), assembly });
   return `#${new URLSearchParams({ search: text, options })}`;
 }
 

@@ -1,11 +1,19 @@
 // Sign-in and sign-out.
 
 import { useEffect, useState } from "preact/hooks";
-import { ApiError, apiEvents, getToken, requestJson } from "./api";
-import { useEvent, useTask } from "./hooks";
+import { ApiError, apiEvents, requestJson } from "./api";
+import {
+  completeAuthorization,
+  getCurrentToken,
+  invalidateAllCredentials,
+  loadCredentials,
+  redirectToProvider,
+  storeCredentials,
+} from "./credentials";
+import { useEvent, useResource, useTask } from "./hooks";
 import { navigate, readRoute } from "./route";
-import type { Identity } from "./types";
-import { ErrorMessage } from "./widgets";
+import type { Identity, SignInOptions } from "./types";
+import { ActionButton, ErrorMessage } from "./widgets";
 
 const TOKEN_SOURCES = "Tokens come from this service's administrator, or from your institution's sign-in service.";
 const REFUSAL = `The token is not valid, or has expired. Paste it without quotation marks. ${TOKEN_SOURCES}`;
@@ -19,50 +27,60 @@ async function fetchIdentity(token: string, signal: AbortSignal): Promise<Identi
 }
 
 // Removes a token from the URL, and returns it.
-function takeRouteToken(): string | null {
+function takeRouteToken(): string | undefined {
   const route = readRoute();
   const token = route.get("token");
   route.delete("token");
   if (token) history.replaceState(null, "", `#${route}`);
-  return token;
+  return token ?? undefined;
 }
 
 export function useSession() {
-  const [identity, setIdentity] = useState<Identity>();
-  const [attempt, setAttempt] = useState(() => ({ token: takeRouteToken() ?? getToken() }));
+  const [session, setSession] = useState<{ identity: Identity; token: string }>();
+  // Without `newToken`, an attempt uses the provider's response or the tab's stored credentials.
+  const [attempt, setAttempt] = useState(() => ({ newToken: takeRouteToken() }));
   const [state, startTask] = useTask();
 
   useEffect(() => {
     startTask(async (signal) => {
-      const { token } = attempt;
-      if (token !== getToken()) sessionStorage.clear();
-      if (!token) return;
-      const verifiedIdentity = await fetchIdentity(token, signal);
-      sessionStorage.setItem("token", token);
-      setIdentity(verifiedIdentity);
+      const { newToken } = attempt;
+      const newCredentials = newToken === undefined ? await completeAuthorization() : { token: newToken };
+      const storedToken = await getCurrentToken();
+      const token = newCredentials?.token ?? storedToken;
+      if (token === undefined || token !== storedToken) sessionStorage.clear();
+      if (token === undefined) return;
+      const identity = await fetchIdentity(token, signal);
+      if (newCredentials) storeCredentials(newCredentials);
+      setSession({ identity, token });
     });
   }, [attempt, startTask]);
 
-  function signIn(token: string | null) {
-    setIdentity(undefined);
-    setAttempt({ token });
+  function signIn(newToken?: string) {
+    setSession(undefined);
+    setAttempt({ newToken });
   }
 
-  function signOut() {
-    sessionStorage.clear();
-    signIn(null);
+  function leaveSession() {
+    signIn();
     navigate("#", "replaceState");
   }
 
-  useEvent(apiEvents, "unauthorized", () => signIn(getToken()));
+  function signOut() {
+    invalidateAllCredentials();
+    leaveSession();
+  }
+
+  useEvent(apiEvents, "unauthorized", () => signIn());
+  useEvent(window, "storage", () => session && !loadCredentials() && leaveSession());
   // The back/forward cache restores this page as it was, even if its user has signed out in a later one.
-  useEvent(window, "pageshow", () => identity && attempt.token !== getToken() && signIn(getToken()));
+  useEvent(window, "pageshow", () => session && session.token !== loadCredentials()?.token && signIn());
   useEvent(window, "hashchange", () => readRoute().has("token") && signIn(takeRouteToken()));
-  return { identity, ...state, signIn, signOut };
+  return { identity: session?.identity, ...state, signIn, signOut };
 }
 
 export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (token: string) => void }) {
   const [token, setToken] = useState("");
+  const hasProvider = useResource<SignInOptions>("/sign-in").body?.has_provider;
   const submitToken = (event: Event) => {
     event.preventDefault();
     onSubmit(token.trim());
@@ -70,9 +88,10 @@ export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (tok
   return (
     <form id="sign-in" class="card" onSubmit={submitToken}>
       <h2>Find out who carries a variant at the consortium's hospitals and biobanks</h2>
-      <div class="row">
+      {hasProvider && <ActionButton label="Sign in with your institution" action={redirectToProvider} isPrimary />}
+      <div class={hasProvider ? "row options" : "row"}>
         <label class="grow">
-          Access token
+          Access token{hasProvider && ", if the administrator gave you one"}
           <input
             id="token"
             type="password"
@@ -82,11 +101,11 @@ export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (tok
             onInput={(event) => setToken(event.currentTarget.value)}
           />
         </label>
-        <button type="submit" class="primary">
-          Sign in
+        <button type="submit" class={hasProvider ? "" : "primary"}>
+          {hasProvider ? "Use the token" : "Sign in"}
         </button>
       </div>
-      {error ? <ErrorMessage error={error} /> : <p class="muted">{TOKEN_SOURCES}</p>}
+      {error ? <ErrorMessage error={error} /> : !hasProvider && <p class="muted">{TOKEN_SOURCES}</p>}
     </form>
   );
 }

@@ -30,7 +30,7 @@ const LOAD_COLUMNS: Column<Load>[] = [
 ];
 
 const SITE_COLUMNS: Column<SiteStatus>[] = [
-  { title: "Site", getValue: (site) => site.id },
+  { title: "Site", getValue: (site) => site.id, isName: true },
   HEALTH_COLUMN,
   { title: "Cap", getValue: (site) => site.max_concurrent_reads, isSecondary: true },
   ...LOAD_COLUMNS,
@@ -40,7 +40,7 @@ const SITE_COLUMNS: Column<SiteStatus>[] = [
 ];
 
 const NODE_COLUMNS: Column<NodeStatus & { health: string }>[] = [
-  { title: "Address", getValue: (node) => `${node.rpc_address}${node.is_leader ? " (leader)" : ""}` },
+  { title: "Address", getValue: (node) => `${node.rpc_address}${node.is_leader ? " (leader)" : ""}`, isName: true },
   HEALTH_COLUMN,
   {
     title: "Warnings",
@@ -59,7 +59,7 @@ function HealthCard<Item extends { health: string }>(props: { title: string; col
   const healthyCount = items.filter(({ health }) => health === "healthy").length;
   if (items.length === 0) return null;
   return (
-    <Card title={`${props.title} (${healthyCount} of ${items.length} healthy)`}>
+    <Card title={`${props.title} (${healthyCount} of ${items.length} healthy)`} takesFocus>
       <Table columns={props.columns} items={items} />
     </Card>
   );

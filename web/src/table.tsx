@@ -1,8 +1,9 @@
 // A table that sorts all of its rows and shows one page of them.
 
 import type { ComponentChildren } from "preact";
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import { formatCount } from "./format";
+import { useStoredState } from "./hooks";
 
 const PAGE_ROW_COUNT = 100;
 
@@ -12,6 +13,8 @@ export interface Column<Item> {
   title: string;
   getValue: (item: Item) => Value;
   render?: (item: Item) => ComponentChildren;
+  // Its words are broken only if they are very long.
+  isName?: boolean;
   // Hidden on a narrow screen.
   isSecondary?: boolean;
   // Hidden if no row has a value.
@@ -44,14 +47,18 @@ interface TableProps<Item> {
   items: Item[];
   // Identifies the filter that selected `items`. A new one shows the first page.
   filterKey?: string;
+  // The order and the page are restored under this key.
+  stateKey?: string;
+  // False if the caller adds the rows a page at a time.
+  isPaged?: boolean;
 }
 
-export function Table<Item>({ columns: allColumns, items, filterKey }: TableProps<Item>) {
+export function Table<Item>({ columns: allColumns, items, filterKey, stateKey, isPaged = true }: TableProps<Item>) {
   const columns = allColumns.filter(
     ({ isOptional, getValue }) => !isOptional || items.some((item) => getValue(item) != null),
   );
-  const [order, setOrder] = useState<Order>();
-  const [page, setPage] = useState({ offset: 0, filterKey });
+  const [order, setOrder] = useStoredState<Order | undefined>(stateKey && `${stateKey}:order`, undefined);
+  const [page, setPage] = useStoredState(stateKey && `${stateKey}:page`, { offset: 0, filterKey });
   const setOffset = (offset: number) => setPage({ offset, filterKey });
   if (page.filterKey !== filterKey) setOffset(0);
   const getValue = columns.find(({ title }) => title === order?.title)?.getValue;
@@ -79,17 +86,19 @@ export function Table<Item>({ columns: allColumns, items, filterKey }: TableProp
 
   return (
     <>
-      {items.length > PAGE_ROW_COUNT && <Pager offset={offset} rowCount={items.length} onChange={setOffset} />}
+      {isPaged && items.length > PAGE_ROW_COUNT && (
+        <Pager offset={offset} rowCount={items.length} onChange={setOffset} />
+      )}
       <table>
         <thead>
           <tr>{columns.map(renderTitle)}</tr>
         </thead>
         <tbody>
-          {sortedItems.slice(offset, offset + PAGE_ROW_COUNT).map((item, index) => (
+          {sortedItems.slice(offset, isPaged ? offset + PAGE_ROW_COUNT : undefined).map((item, index) => (
             <tr key={offset + index}>
               {columns.map((column) => (
                 <td key={column.title} class={column.isSecondary ? "secondary" : ""}>
-                  {renderCell(column, item)}
+                  {column.isName ? <span class="name">{renderCell(column, item)}</span> : renderCell(column, item)}
                 </td>
               ))}
             </tr>

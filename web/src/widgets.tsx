@@ -1,12 +1,23 @@
 // Small elements that every view uses.
 
 import type { ComponentChildren } from "preact";
-import { useTask } from "./hooks";
+import { useFocusIfLost, useTask } from "./hooks";
 
-export function Card({ title, id, children }: { title: string; id?: string; children: ComponentChildren }) {
+interface CardProps {
+  title: string;
+  id?: string;
+  // Set for the first card of a view.
+  takesFocus?: boolean;
+  children: ComponentChildren;
+}
+
+export function Card({ title, id, takesFocus, children }: CardProps) {
+  const heading = useFocusIfLost<HTMLHeadingElement>();
   return (
     <section id={id} class="card">
-      <h2>{title}</h2>
+      <h2 ref={takesFocus ? heading : undefined} tabIndex={-1}>
+        {title}
+      </h2>
       {children}
     </section>
   );
@@ -22,12 +33,23 @@ export function ErrorMessage({ error }: { error?: string }) {
   ) : null;
 }
 
+interface ActionProps {
+  label: string;
+  action: (signal: AbortSignal) => Promise<void>;
+  isPrimary?: boolean;
+}
+
 // A button that shows the progress and the failure of its action beside itself.
-export function ActionButton({ label, action }: { label: string; action: (signal: AbortSignal) => Promise<void> }) {
+export function ActionButton({ label, action, isPrimary }: ActionProps) {
   const [{ isRunning, error }, startTask] = useTask();
   return (
     <>
-      <button type="button" aria-busy={isRunning} onClick={() => isRunning || startTask(action)}>
+      <button
+        type="button"
+        class={isPrimary ? "primary" : ""}
+        aria-busy={isRunning}
+        onClick={() => isRunning || startTask(action)}
+      >
         {label}
       </button>
       <ErrorMessage error={error} />

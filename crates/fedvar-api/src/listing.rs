@@ -3,12 +3,18 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::query::{QueryRequest, QueryState};
+use crate::query::{QueryRequest, QueryState, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QuerySummary {
     pub id: String,
     pub state: QueryState,
+    /// Omitted while the query is running, if it has failed, and for `variants` without `combine`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<Verdict>,
+    /// The single target as it was submitted. `query` has it normalized.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub input: Option<String>,
     /// RFC 3339.
     pub submitted_at: String,
     /// The stored rows, which `DELETE /v1/queries/{id}/records` releases.

@@ -226,6 +226,16 @@ pub enum Verdict {
     Inconclusive,
 }
 
+impl From<Decision> for Verdict {
+    fn from(decision: Decision) -> Self {
+        match decision {
+            Decision::Present => Self::Present,
+            Decision::Absent => Self::Absent,
+            Decision::Inconclusive(_) => Self::Inconclusive,
+        }
+    }
+}
+
 /// An existing variant that may be the same allele as the queried one. It adds to no count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RelatedVariant {
@@ -379,11 +389,7 @@ pub struct QueryResult {
 impl QueryResult {
     /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree.
     pub fn set_decision(&mut self, decision: Decision) {
-        self.verdict = match decision {
-            Decision::Present => Verdict::Present,
-            Decision::Absent => Verdict::Absent,
-            Decision::Inconclusive(_) => Verdict::Inconclusive,
-        };
+        self.verdict = decision.into();
         self.exists = decision.to_exists();
         self.verdict_reasons = decision.get_reasons().iter().collect();
     }

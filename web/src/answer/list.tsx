@@ -1,7 +1,8 @@
 // The table of a variant list.
 
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import { abbreviateBases, formatCarriers, formatPercent, formatQuantity } from "../format";
+import { useStoredState } from "../hooks";
 import { buildSearchLink } from "../route";
 import type { UploadNotes } from "../search/upload";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
@@ -83,16 +84,18 @@ function listColumns(query: QueryRequest, rowTitle: string): Column<Item>[] {
 }
 
 export function ListCard({
+  id,
   entries,
   query,
   upload,
 }: {
+  id: string;
   entries: ListEntry[];
   query: QueryRequest;
   upload: UploadNotes | null;
 }) {
-  const [pattern, setPattern] = useState("");
-  const [verdict, setVerdict] = useState("");
+  const [pattern, setPattern] = useStoredState(`${id}:pattern`, "");
+  const [verdict, setVerdict] = useStoredState(`${id}:verdict`, "");
   const columns = useMemo(() => listColumns(query, upload ? "Row" : "Entry"), [query, upload]);
   const items = useMemo(() => {
     const [uncarriedIndexes, matchesText] = [new Set(upload?.uncarriedIndexes), createTextMatcher(pattern)];
@@ -121,7 +124,7 @@ export function ListCard({
       {!upload && (
         <p class="muted">Only the tab that read the file knows its rows, and which alleles its samples do not carry.</p>
       )}
-      <Table columns={columns} items={items} filterKey={`${verdict} ${pattern}`} />
+      <Table columns={columns} items={items} filterKey={`${verdict} ${pattern}`} stateKey={id} />
     </Card>
   );
 }

@@ -2,7 +2,7 @@
 
 import { useCallback, useEffect, useMemo, useState } from "preact/hooks";
 import { abbreviateBases, formatCarriers, formatCount, formatPercent, formatQuantity, formatVariant } from "../format";
-import { useResource, useTask } from "../hooks";
+import { useResource, useStoredState, useTask } from "../hooks";
 import { buildSearchLink } from "../route";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
 import type { Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
@@ -55,8 +55,8 @@ function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
 
 function RecordBrowser({ document, scope, result }: RecordsProps & { result: QueryResult }) {
   const [rows, setRows] = useState(result.records ?? []);
-  const [pattern, setPattern] = useState("");
-  const [rowClass, setRowClass] = useState("");
+  const [pattern, setPattern] = useStoredState(`${document.id}:pattern`, "");
+  const [rowClass, setRowClass] = useStoredState(`${document.id}:class`, "");
   const [{ isRunning, error }, startTask] = useTask();
   const { id, query } = document;
   const genePath =
@@ -105,7 +105,7 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
           onChange={setRowClass}
         />
       </div>
-      <Table columns={columns} items={tableRows} filterKey={`${rowClass} ${pattern}`} />
+      <Table columns={columns} items={tableRows} filterKey={`${rowClass} ${pattern}`} stateKey={id} />
     </>
   );
 }

@@ -1,7 +1,6 @@
 // The verdict of a search, and the cards below it.
 
 import { useMemo } from "preact/hooks";
-import { RECENT_QUERIES_PATH } from "../api";
 import {
   abbreviateBases,
   formatAlleleFrequency,
@@ -14,11 +13,11 @@ import {
   formatTime,
   listScope,
 } from "../format";
-import { useResource } from "../hooks";
+import { useFocusIfLost } from "../hooks";
 import { buildSearchLink } from "../route";
 import { loadUploadNotes } from "../search/upload";
 import { type Column, Table } from "../table";
-import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult, RecentQuery } from "../types";
+import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult } from "../types";
 import { Card } from "../widgets";
 import { Actions } from "./actions";
 import { countVerdicts, ListCard } from "./list";
@@ -117,31 +116,21 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
   );
 }
 
-// Only the list of the user's recent queries has their times.
-function EarlierAnswerNotice({ id }: { id: string }) {
-  const { body } = useResource<{ queries: RecentQuery[] }>(RECENT_QUERIES_PATH);
-  const time = body?.queries.find((summary) => summary.id === id)?.submitted_at;
-  return (
-    <p id="earlier-answer" class="scope">
-      This is an earlier answer{time && `, from ${formatTime(time)}`}. Search again for the current data.
-    </p>
-  );
-}
-
 interface AnswerProps {
   documents: QueryDocument[];
   catalog: Catalog;
-  // The documents come from a link or the history, and not from a search that was just submitted.
-  isEarlier: boolean;
+  // Set if the documents come from a link or the history, and not from a search that was just submitted.
+  earlierTime?: string;
 }
 
-export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
+export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
   const records = documents.find((document) => document.query.kind === "records");
   // A dataset can be registered between the count and the record list.
   const isCountOutdated = documents[0]?.result?.verdict === "absent" && records?.result?.verdict === "present";
   const first = isCountOutdated ? records : documents[0];
   const id = documents[0]?.id;
   const upload = useMemo(() => (id ? loadUploadNotes(id) : null), [id]);
+  const heading = useFocusIfLost<HTMLHeadingElement>();
   if (!first) return null;
   const { query, state } = first;
   const result = state === "running" ? undefined : first.result;
@@ -155,12 +144,16 @@ export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
   return (
     <>
       <section id="verdict" class={`card ${style}`}>
-        <h2 aria-live="polite">
+        <h2 aria-live="polite" ref={heading} tabIndex={-1}>
           <span class="state">{title}</span>
           <code>{formatTarget(query)}</code>
         </h2>
         {scope.length > 0 && <p class="scope">{scope.join("; ")}</p>}
-        {isEarlier && result && <EarlierAnswerNotice id={first.id} />}
+        {earlierTime && result && (
+          <p id="earlier-answer" class="scope">
+            This is an earlier answer, from {formatTime(earlierTime)}. Search again for the current data.
+          </p>
+        )}
         {state === "running" && <p>{describeProgress(first)}</p>}
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
@@ -181,7 +174,7 @@ export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
         </Card>
       )}
       {first.sites.length > 0 && <SitesCard document={first} catalog={catalog} />}
-      {result?.variants && <ListCard entries={result.variants} query={query} upload={upload} />}
+      {result?.variants && <ListCard id={first.id} entries={result.variants} query={query} upload={upload} />}
       {records && <RecordsCard document={records} scope={query} shownNotes={notes} />}
       {result && <ContactsCard result={result} catalog={catalog} />}
     </>

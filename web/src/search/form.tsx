@@ -1,7 +1,8 @@
 // The search form. Its state is a request.
 
 import { useEffect, useRef, useState } from "preact/hooks";
-import { FEATURE_LABELS, listScope } from "../format";
+import { FEATURE_LABELS, formatTarget, listScope } from "../format";
+import { useFocusIfLost } from "../hooks";
 import type { Catalog, Kind, QueryRequest } from "../types";
 import { Select } from "../widgets";
 import { createPastedFile } from "./upload";
@@ -154,7 +155,7 @@ interface PasteProps {
   onPaste: (text: string) => void;
 }
 
-function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps & { onSubmit: (file: File) => void }) {
+function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps & { onSubmit: () => void }) {
   const details = useRef<HTMLDetailsElement>(null);
   useEffect(() => {
     if (text && details.current) details.current.open = true;
@@ -170,15 +171,19 @@ function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}
       />
-      <button type="button" onClick={() => onSubmit(createPastedFile(text))}>
+      <button type="button" onClick={onSubmit}>
         Answer the list
       </button>
     </details>
   );
 }
 
-export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; onSubmit: (file?: File) => void }) {
+export function SearchForm(
+  props: FieldProps & PasteProps & { listFile?: File; takesFocus: boolean; onSubmit: (file?: File) => void },
+) {
   const { form, catalog, listFile, onChange } = props;
+  const input = useFocusIfLost<HTMLInputElement>(props.takesFocus);
+  const hasRestoredList = Boolean(form.variants ?? form.regions);
   const element = useRef<HTMLFormElement>(null);
   // A file or a pasted list is submitted without the form's own validation.
   const onSubmit = (file?: File) => {
@@ -195,7 +200,7 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
   };
   const submitText = (event: Event) => {
     event.preventDefault();
-    if (form.target) return onSubmit();
+    if (form.target || hasRestoredList) return onSubmit();
     onSubmit(listFile ?? createPastedFile(props.pastedText));
   };
   const submitFile = (input: HTMLInputElement) => {
@@ -210,12 +215,15 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
       <div class="row">
         <input
           id="target"
+          ref={input}
           class="grow"
           type="search"
           aria-label="Variant, region or gene"
           spellcheck={false}
-          required={!listFile && !props.pastedText}
-          placeholder={listFile?.name ?? "A variant, HGVS, an rsID, a region or a gene"}
+          required={!listFile && !props.pastedText && !hasRestoredList}
+          placeholder={
+            listFile?.name ?? (hasRestoredList ? formatTarget(form) : "A variant, HGVS, an rsID, a region or a gene")
+          }
           value={form.target ?? ""}
           onInput={(event) => onChange({ target: event.currentTarget.value })}
           onPaste={pasteLines}
@@ -255,7 +263,10 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
           Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />
         </label>
       </div>
-      <PastedList {...props} onSubmit={onSubmit} />
+      <PastedList
+        {...props}
+        onSubmit={() => onSubmit(form.variants && !form.target ? undefined : createPastedFile(props.pastedText))}
+      />
       <FilterFields {...props} />
     </form>
   );

@@ -2,6 +2,7 @@
 
 import { requestJson } from "../api";
 import type { QueryRequest } from "../types";
+import { loadViewState, storeViewState } from "../view-state";
 import { createParser, type Parser } from "./parser";
 
 // What the page knows about a list beyond its query.
@@ -74,16 +75,6 @@ export function buildTarget(file: File, { list, refusal }: ParsedList): [Partial
 
 export const createPastedFile = (text: string) => new File([text], "Pasted list");
 
-// The notes of earlier lists make room if the storage is full.
-export function storeUploadNotes(queryId: string, notes: UploadNotes) {
-  const storeNotes = () => sessionStorage.setItem(`upload:${queryId}`, JSON.stringify(notes));
-  try {
-    storeNotes();
-  } catch {
-    for (const key of Object.keys(sessionStorage)) if (key.startsWith("upload:")) sessionStorage.removeItem(key);
-    storeNotes();
-  }
-}
+export const storeUploadNotes = (queryId: string, notes: UploadNotes) => storeViewState(`${queryId}:upload`, notes);
 
-export const loadUploadNotes = (queryId: string): UploadNotes | null =>
-  JSON.parse(sessionStorage.getItem(`upload:${queryId}`) ?? "null");
+export const loadUploadNotes = (queryId: string) => loadViewState<UploadNotes>(`${queryId}:upload`);

@@ -4,8 +4,8 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { AnswerView } from "../answer/view";
 import { buildQueryPath, requestJson, sleep } from "../api";
 import { useResource, useTask } from "../hooks";
-import { buildQueryLink, navigate } from "../route";
-import type { Catalog, QueryDocument, QueryRequest } from "../types";
+import { buildQueryLink, navigate, pickSearchOptions } from "../route";
+import type { Catalog, QueryDocument, QueryRequest, QuerySummary } from "../types";
 import { ErrorMessage } from "../widgets";
 import { ColumnPreview } from "./columns";
 import { SearchForm } from "./form";
@@ -16,6 +16,7 @@ import {
   type ColumnRoles,
   createPastedFile,
   isTableRow,
+  loadUploadNotes,
   type ParsedList,
   parseUpload,
   readUpload,
@@ -26,17 +27,27 @@ import {
 
 // Bounds the rate of requests to a coordinator that answers without waiting.
 const POLL_DELAY_MS = 100;
+// A longer list can be searched again, but is not put into the text area.
+const MAX_EDITED_ENTRY_COUNT = 10_000;
 
-// Returns the form that gives `documents`.
-function restoreForm({ query }: QueryDocument, documents: QueryDocument[]): QueryRequest {
-  const { assembly, pass_only, filter, people, group_by, combine, sites, datasets } = query;
+// The form has these fields only while it holds the unchanged list of an earlier answer.
+const NO_LIST = { variants: undefined, regions: undefined };
+
+// Returns the form that gives `documents`. `input` is the target as it was typed.
+function restoreForm(
+  { query, result }: QueryDocument,
+  documents: QueryDocument[],
+  input?: string | null,
+): QueryRequest {
   const hasEverything = documents.length > 1 || (query.kind === "count" && (query.variant || query.variants));
   const kind = hasEverything ? "records" : query.kind;
   const [target, feature] = [
-    query.variant ?? query.gene ?? query.region,
+    query.variant ? (input ?? query.variant) : (query.gene ?? query.region),
     query.feature === "gene" ? undefined : query.feature,
   ];
-  return { kind, assembly, target, feature, pass_only, filter, people, group_by, combine, sites, datasets };
+  const variants = result?.variants?.map((entry) => entry.input) ?? query.variants;
+  const list = target ? {} : { variants, regions: query.regions };
+  return { ...pickSearchOptions(query), filter: query.filter, combine: query.combine, kind, target, feature, ...list };
 }
 
 function selectDefaultAssembly({ assemblies, datasets }: Catalog): string {
@@ -58,10 +69,11 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   // The list that a search without a target answers again.
   const [listFile, setListFile] = useState<File>();
   const [table, setTable] = useState<Upload & { parsed: ParsedList; isSent: boolean }>();
-  const [isEarlier, setEarlier] = useState(false);
+  const [earlierTime, setEarlierTime] = useState<string>();
   const [documents, setDocuments] = useState<QueryDocument[]>([]);
   const [{ isRunning, error }, startTask] = useTask();
   const submittedDocuments = useRef<QueryDocument[]>([]);
+  const restoredNotes = useRef<UploadNotes | null>(null);
 
   useEffect(() => {
     const parameters = new URLSearchParams(route);
@@ -87,10 +99,21 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
       const loadDocument = (id: string) =>
         knownDocuments.find((document) => document.id === id) ??
         requestJson<QueryDocument>(buildQueryPath(id), { signal });
-      const loaded = await Promise.all(parameters.getAll("query").map(loadDocument));
+      const ids = parameters.getAll("query");
       // The form of a search that was just submitted may already hold the next one.
-      if (loaded[0] && knownDocuments.length === 0) setForm(restoreForm(loaded[0], loaded));
-      setEarlier(knownDocuments.length === 0 && loaded[0]?.state !== "running");
+      const summaryPath = knownDocuments.length === 0 && ids[0] && `${buildQueryPath(ids[0])}/summary`;
+      const [loaded, summary] = await Promise.all([
+        Promise.all(ids.map(loadDocument)),
+        summaryPath ? requestJson<QuerySummary>(summaryPath, { signal }) : undefined,
+      ]);
+      if (loaded[0] && summary) {
+        const restored = restoreForm(loaded[0], loaded, summary.input);
+        setForm(restored);
+        if (restored.variants && restored.variants.length <= MAX_EDITED_ENTRY_COUNT)
+          setPastedText(restored.variants.join("\n"));
+        restoredNotes.current = loadUploadNotes(loaded[0].id);
+      }
+      setEarlierTime(loaded[0]?.state === "running" ? undefined : summary?.submitted_at);
       setDocuments(loaded);
       const replaceDocument = (update: QueryDocument) =>
         setDocuments((current) => current.map((document) => (document.id === update.id ? update : document)));
@@ -98,7 +121,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     });
   }, [route, assembly, startTask]);
 
-  async function sendSearch(request: QueryRequest, notes: UploadNotes | undefined, signal: AbortSignal) {
+  async function sendSearch(request: QueryRequest, notes: UploadNotes | null, signal: AbortSignal) {
     submittedDocuments.current = await submitSearch(request, signal);
     const ids = submittedDocuments.current.map(({ id }) => id);
     if (notes && ids[0]) storeUploadNotes(ids[0], notes);
@@ -108,7 +131,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   // A table of several columns is sent only after the user has seen their roles.
   async function submitList(file: File, signal: AbortSignal) {
     setListFile(file);
-    changeForm({ target: undefined });
+    changeForm({ target: undefined, ...NO_LIST });
     const shownTable = table?.file === file ? table : undefined;
     const upload = shownTable ?? (await readUpload(file, signal));
     const parsed = await parseUpload(upload, form.assembly, signal);
@@ -117,17 +140,20 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     setTable(isTable ? { ...upload, parsed, isSent } : undefined);
     if (isTable && !isSent) return;
     const [target, notes] = buildTarget(file, parsed);
-    await sendSearch({ ...form, target: undefined, ...target }, notes, signal);
+    await sendSearch({ ...form, target: undefined, ...NO_LIST, ...target }, notes, signal);
   }
 
   function submitForm(file?: File) {
     setDocuments([]);
     startTask(async (signal) => {
       if (file) return submitList(file, signal);
+      if (!form.target) return sendSearch({ ...form, target: undefined }, restoredNotes.current, signal);
       // A target is sent as it is, so a row is parsed as a list, which leaves out its other cells.
-      const rowText = form.target && (await isTableRow(form.target, signal)) ? form.target : "";
+      const rowText = (await isTableRow(form.target, signal)) ? form.target : "";
       changePastedText(rowText);
-      return rowText ? submitList(createPastedFile(rowText), signal) : sendSearch(form, undefined, signal);
+      return rowText
+        ? submitList(createPastedFile(rowText), signal)
+        : sendSearch({ ...form, ...NO_LIST }, null, signal);
     });
   }
 
@@ -142,6 +168,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   function changePastedText(text: string) {
     setPastedText(text);
     setListFile(undefined);
+    changeForm(NO_LIST);
   }
 
   const changeForm = (fields: Partial<QueryRequest>) => setForm((current) => ({ ...current, ...fields }));
@@ -157,6 +184,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         pastedText={pastedText}
         onPaste={changePastedText}
         listFile={listFile}
+        takesFocus={!/(^|&)(query|search)=/.test(route)}
       />
       <ErrorMessage error={error} />
       {hasPreview && (
@@ -171,7 +199,9 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
       {documents.length === 0 && !isRunning && !hasPreview && (
         <Introduction catalog={catalog} assembly={form.assembly} />
       )}
-      {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} isEarlier={isEarlier} />}
+      {!error && (
+        <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} earlierTime={earlierTime} />
+      )}
     </>
   );
 }

@@ -17,8 +17,7 @@ use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::request_order::RequestArrival;
 
-use self::oidc::OidcVerifier;
-pub use self::oidc::{OidcConfig, USER_PREFIX as OIDC_USER_PREFIX};
+pub use self::oidc::{OidcConfig, OidcVerifier, SignInGrant, SignInTokens, USER_PREFIX as OIDC_USER_PREFIX};
 pub use self::provisional::ProvisionalCaller;
 pub use self::revocation::{check_request_token, track_request_token};
 use crate::error::{ApiError, ApiResult};
@@ -89,6 +88,10 @@ impl Authenticator {
         let monitor_digest =
             load_digest("monitor_token_file", config.monitor_token_file.clone(), MONITOR_TOKEN_VARIABLE)?;
         Ok(Self { first_admin_digest, monitor_digest, provider: OidcVerifier::new(&config.oidc)? })
+    }
+
+    pub fn get_provider(&self) -> Option<&OidcVerifier> {
+        self.provider.as_ref()
     }
 
     pub async fn refresh_provider_keys(&self) {

@@ -15,6 +15,7 @@ mod openapi;
 mod page;
 mod queries;
 mod secret_origins;
+mod sign_in;
 mod site_access;
 mod site_check;
 mod site_settings;
@@ -52,6 +53,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(tables::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(beacon::build_routes(&state.beacon))
         .merge(page::build_routes())
+        .merge(sign_in::build_routes())
         .merge(tokens::build_routes())
         .merge(assemblies::build_routes())
         .merge(annotation::build_routes())

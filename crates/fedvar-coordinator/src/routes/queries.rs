@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::export::{ARROW_MEDIA_TYPE, ExportFormat};
 use fedvar_api::json::{encode_document, encode_page};
-use fedvar_api::listing::QueryList;
+use fedvar_api::listing::{QueryList, QuerySummary};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
 use fedvar_query::QuerySubmission;
 use serde::Deserialize;
@@ -34,6 +34,7 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(submit_query, list_queries))
         .routes(routes!(get_query, cancel_query))
+        .routes(routes!(get_query_summary))
         .routes(routes!(get_records, release_records))
 }
 
@@ -142,6 +143,17 @@ async fn get_query(
         None => read_query(Duration::ZERO).await,
     };
     build_document_response(document?)
+}
+
+/// Get the entry that lists a query (its owner or an admin)
+#[utoipa::path(get, path = "/v1/queries/{id}/summary", tag = "queries", params(("id" = String, Path)),
+    responses((status = OK, description = "Its time, its verdict and its target as typed", body = QuerySummary)))]
+async fn get_query_summary(
+    State(state): State<SharedState>,
+    caller: Caller,
+    PathId(id): PathId,
+) -> ApiResult<Json<QuerySummary>> {
+    Ok(Json(state.engine.get_query_summary(&id, &caller.principal).await?))
 }
 
 /// Cancel a query (its owner or an admin)

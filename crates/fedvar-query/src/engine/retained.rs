@@ -21,11 +21,20 @@ fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
     };
     let submitted_at =
         jiff::Timestamp::from_millisecond(record.submitted_at_unix_ms as i64).map_err(QueryError::internal)?;
-    let query = document.map_or_else(|| decode_request(&record.request), |document| Ok(document.echo))?;
-    Ok(QuerySummary { id: record.id.to_string(), state, submitted_at: submitted_at.to_string(), row_count, query })
+    let request = decode_request(&record.request)?;
+    let input = [&request.target, &request.variant, &request.gene, &request.region].into_iter().flatten().next().cloned();
+    let answer = document.as_ref().and_then(|document| document.answer.as_ref().ok());
+    let verdict = answer.filter(|_| request.has_single_verdict()).map(|answer| answer.decision.into());
+    let query = document.map_or(request, |document| document.echo);
+    let (id, submitted_at) = (record.id.to_string(), submitted_at.to_string());
+    Ok(QuerySummary { id, state, verdict, input, submitted_at, row_count, query })
 }
 
 impl QueryEngine {
+    pub async fn get_query_summary(&self, id: &str, principal: &Principal) -> Result<QuerySummary, QueryError> {
+        summarize_record(&self.read_record(id, principal).await?)
+    }
+
     /// Returns up to `limit` queries of `principal` before `cursor`, newest first.
     pub async fn list_queries(
         &self,

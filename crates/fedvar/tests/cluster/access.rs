@@ -26,7 +26,8 @@ const fn allow_admin(status: u16) -> Statuses {
 /// Another user cannot tell a query from one that does not exist.
 const ALLOW_OWNER: Statuses = [200, 404, 404, 404, 200];
 
-const OPEN_OPERATIONS: [&str; 2] = ["GET /healthz", "GET /readyz"];
+/// The operations that need no token, and their status without a body or a provider.
+const OPEN_OPERATIONS: [(&str, u16); 5] = [("GET /healthz", 200), ("GET /readyz", 200), ("GET /sign-in", 200), ("GET /sign-in/authorization", 422), ("POST /sign-in/token", 400)];
 
 /// Returns each operation of the OpenAPI document as `METHOD PATH`, and whether it declares that it is open.
 async fn list_operations(session: &Session) -> Vec<(String, bool)> {
@@ -64,10 +65,11 @@ async fn every_route_refuses_a_missing_unknown_expired_or_revoked_token() {
     for (operation, is_open) in
         list_operations(&admin).await.into_iter().chain(beacon_operations.map(|name| (name.into(), false)))
     {
-        assert!(!is_open || OPEN_OPERATIONS.contains(&operation.as_str()), "{operation}");
+        let open_status = OPEN_OPERATIONS.iter().find(|(name, _)| *name == operation).map(|(_, status)| *status);
+        assert_eq!(is_open, open_status.is_some(), "{operation}");
         for session in &sessions {
             let (status, body) = session.send_request(&fill_path(&operation, "s1"), NO_BODY).await;
-            assert_eq!(status, if is_open { 200 } else { 401 }, "{operation}: {body}");
+            assert_eq!(status, open_status.unwrap_or(401), "{operation}: {body}");
         }
     }
     for node in &test.cluster.get_description().nodes {
@@ -97,6 +99,7 @@ async fn every_route_admits_only_its_roles() {
     let cases: &[(&str, &str, Value, Statuses)] = &[
         ("POST /v1/queries", "", query_body, allow_all(200)),
         ("GET /v1/queries/{id}", query, NO_BODY, ALLOW_OWNER),
+        ("GET /v1/queries/{id}/summary", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/records", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/export?format=tsv", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/names", "", NO_BODY, allow_all(200)),
@@ -158,7 +161,7 @@ async fn every_route_admits_only_its_roles() {
     sessions[2].assert_refusal("GET /v1/identity", NO_BODY, 401, "revoked").await;
 
     let tested_operations: BTreeSet<_> =
-        cases.iter().filter_map(|case| case.0.split('?').next()).chain(OPEN_OPERATIONS).collect();
+        cases.iter().filter_map(|case| case.0.split('?').next()).chain(OPEN_OPERATIONS.map(|(name, _)| name)).collect();
     for (operation, _) in list_operations(&admin).await {
         assert!(tested_operations.contains(operation.as_str()), "{operation} has no case");
     }

@@ -1,6 +1,7 @@
 //! JSON Web Tokens from one OpenID Connect provider.
 
 mod jwt;
+mod sign_in;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,10 +16,12 @@ use jsonwebtoken::{AlgorithmFamily, DecodingKey};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use serde_json::Value;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell, Semaphore};
 use url::Url;
 
 use self::jwt::{Header, UnverifiedJwt};
+use self::sign_in::{Endpoints, MAX_CONCURRENT_GRANT_COUNT};
+pub use self::sign_in::{SignInGrant, SignInTokens};
 use super::refuse_token;
 use crate::error::{ApiError, ApiResult};
 use crate::validation::parse_label;
@@ -48,6 +51,15 @@ pub struct OidcConfig {
     /// The `aud` claim that a JWT must have.
     #[arg(long, value_name = "TEXT", requires = "oidc_issuer")]
     pub oidc_audience: Option<String>,
+    /// The client with which the page signs in [default: the audience].
+    #[arg(long, value_name = "ID", requires = "oidc_issuer")]
+    pub oidc_client_id: Option<String>,
+    /// A file with the secret of that client, unless it is a public one.
+    #[arg(long, value_name = "FILE", requires = "oidc_issuer")]
+    pub oidc_client_secret_file: Option<PathBuf>,
+    /// The scopes that the page requests, separated by spaces.
+    #[arg(long, value_name = "SCOPES", default_value = "openid")]
+    pub oidc_scope: String,
     /// A JSON Web Key Set to use instead of the one that the provider publishes.
     #[arg(long, value_name = "FILE", requires = "oidc_issuer")]
     pub oidc_jwks_file: Option<PathBuf>,
@@ -101,10 +113,16 @@ fn parse_provider_url(text: &str) -> anyhow::Result<Url> {
     Ok(url)
 }
 
+fn create_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(FETCH_TIMEOUT).build()
+}
+
 async fn fetch_document(url: &str) -> anyhow::Result<Value> {
-    let client =
-        reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(FETCH_TIMEOUT).build()?;
-    let mut response = client.get(parse_provider_url(url)?).send().await?.error_for_status()?;
+    read_document(create_client()?.get(parse_provider_url(url)?).send().await?.error_for_status()?).await
+}
+
+async fn read_document(mut response: reqwest::Response) -> anyhow::Result<Value> {
+    let url = response.url().clone();
     let mut content = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         content.extend_from_slice(&chunk);
@@ -128,6 +146,8 @@ pub struct OidcVerifier {
     issuer: String,
     keys: RwLock<Option<Arc<KeySet>>>,
     last_load_at: Mutex<Option<Instant>>,
+    endpoints: OnceCell<Endpoints>,
+    grant_permits: Semaphore,
 }
 
 impl OidcVerifier {
@@ -135,7 +155,14 @@ impl OidcVerifier {
     pub fn new(config: &OidcConfig) -> anyhow::Result<Option<Self>> {
         let Some(issuer) = config.oidc_issuer.clone() else { return Ok(None) };
         parse_provider_url(&issuer).context("invalid --oidc-issuer")?;
-        Ok(Some(Self { config: config.clone(), issuer, keys: RwLock::default(), last_load_at: Mutex::default() }))
+        Ok(Some(Self { config: config.clone(), issuer, keys: RwLock::default(), last_load_at: Mutex::default(), endpoints: OnceCell::new(), grant_permits: Semaphore::new(MAX_CONCURRENT_GRANT_COUNT) }))
+    }
+
+    async fn fetch_discovery_document(&self) -> anyhow::Result<Value> {
+        let url = format!("{}/.well-known/openid-configuration", self.issuer.trim_end_matches('/'));
+        let discovery = fetch_document(&url).await?;
+        ensure!(discovery["issuer"] == self.issuer, "{url} names another issuer");
+        Ok(discovery)
     }
 
     async fn load_keys(&self) -> anyhow::Result<KeySet> {
@@ -143,9 +170,7 @@ impl OidcVerifier {
             let content = tokio::fs::read(path).await.with_context(|| format!("cannot read {}", path.display()))?;
             return KeySet::parse(&serde_json::from_slice(&content)?);
         }
-        let discovery_url = format!("{}/.well-known/openid-configuration", self.issuer.trim_end_matches('/'));
-        let discovery = fetch_document(&discovery_url).await?;
-        ensure!(discovery["issuer"] == self.issuer, "{discovery_url} names another issuer");
+        let discovery = self.fetch_discovery_document().await?;
         KeySet::parse(&fetch_document(discovery["jwks_uri"].as_str().context("the provider has no jwks_uri")?).await?)
     }
 
