@@ -14,11 +14,14 @@ from support.ports import reserve_port
 @contextmanager
 def open_page(browser, directory, *options):
     ports = (reserve_port(), reserve_port())
-    with start_provider() as provider, browser.new_page() as page:
-        with start_coordinator(directory, ports, "--oidc-issuer", provider.url, "--oidc-audience", "fedvar", *options):
-            page.clock.install()
-            page.goto(f"http://127.0.0.1:{ports[0]}/#view=recent")
-            yield page, provider
+    with (
+        start_provider() as provider,
+        browser.new_page() as page,
+        start_coordinator(directory, ports, "--oidc-issuer", provider.url, "--oidc-audience", "fedvar", *options),
+    ):
+        page.clock.install()
+        page.goto(f"http://127.0.0.1:{ports[0]}/#view=recent")
+        yield page, provider
 
 
 def test_public_client_signs_in_returns_to_its_view_and_renews_its_token(browser, tmp_path):

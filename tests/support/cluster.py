@@ -94,7 +94,7 @@ def restart_node(node):
     with start_process(*node["command"][1:]) as process:
         try:
             wait_until(lambda: is_listening(urlsplit(node["url"]).port))
-            yield
+            yield process
         finally:
             process.kill()
 

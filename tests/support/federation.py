@@ -1,5 +1,6 @@
 """A cluster with one site whose files a test writes."""
 
+import json
 import os
 import subprocess
 from contextlib import contextmanager
@@ -35,7 +36,10 @@ class Federation:
                 yield
 
     def inject_fault(self, kind, site_id="a"):
-        assert urllib3.request("PUT", f"{self.control_urls[site_id]}/fault", json={"kind": kind}).status < 300
+        """A `kind` of `None` ends the fault."""
+        body = json.dumps(kind and {"kind": kind})
+        url, headers = f"{self.control_urls[site_id]}/fault", {"Content-Type": "application/json"}
+        assert urllib3.request("PUT", url, body=body, headers=headers).status < 300
 
     def get_counters(self):
         return urllib3.request("GET", f"{self.control_urls['a']}/counters").json()

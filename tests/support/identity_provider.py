@@ -55,9 +55,11 @@ class ProviderHandler(BaseHTTPRequestHandler):
         refresh_token = secrets.token_hex()
         provider.requests[refresh_token] = request
         claims = {"iss": provider.url, "sub": "alice", "exp": time.time() + 600, "aud": request["client_id"]}
-        tokens = {"access_token": "opaque", "id_token": jwt.encode(claims, provider.key, "ES256")}
+        tokens = {"access_token": "opaque", "id_token": jwt.encode(claims, provider.signing_key, "ES256")}
         if provider.access_audience:
-            tokens["access_token"] = jwt.encode(claims | {"aud": provider.access_audience}, provider.key, "ES256")
+            tokens["access_token"] = jwt.encode(
+                claims | {"aud": provider.access_audience}, provider.signing_key, "ES256"
+            )
         self.send_json(tokens | {"refresh_token": refresh_token})
 
 
@@ -66,6 +68,7 @@ def start_provider():
     with ThreadingHTTPServer(("127.0.0.1", 0), ProviderHandler) as provider:
         provider.url = f"http://127.0.0.1:{provider.server_port}"
         provider.key = ec.generate_private_key(ec.SECP256R1())
+        provider.signing_key = jwt.Key.load(provider.key, "ES256")
         provider.requests, provider.grant_types, provider.response_overrides = {}, [], {}
         provider.access_audience = provider.expected_authorization = None
         threading.Thread(target=provider.serve_forever, daemon=True).start()

@@ -3,6 +3,7 @@
 import type { Counts, QueryRequest, Row } from "./types";
 
 const MAX_BASE_COUNT = 16;
+const MAX_NAME_COUNT = 20;
 const numberFormat = new Intl.NumberFormat("en-US");
 
 export const FEATURE_LABELS: Record<string, string> = { gene: "Whole span", exon: "Exons", cds: "Coding sequence" };
@@ -11,6 +12,12 @@ export const formatCount = (count?: number | null) => (count == null ? "unknown"
 
 export function formatQuantity(count: number | null | undefined, singular: string, plural = `${singular}s`): string {
   return `${formatCount(count)} ${count === 1 ? singular : plural}`;
+}
+
+// A download has all names.
+export function formatNames(names: string[]): string {
+  const omittedCount = names.length - MAX_NAME_COUNT;
+  return names.slice(0, MAX_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
 }
 
 // Keeps enough digits to tell a fraction from 0 and from 1.
@@ -22,8 +29,8 @@ export function formatPercent(fraction?: number | null): string {
 
 // For a variant, people without a call are no evidence, so they are not counted.
 export function countInformativePeople(counts: Counts): number {
-  const { called_sample_count: calledCount, unlisted_sample_count: unlistedCount = 0 } = counts;
-  return calledCount === undefined ? (counts.sample_count ?? 0) : calledCount + unlistedCount;
+  const { called_sample_count: calledCount, unlisted_sample_count: unlistedCount } = counts;
+  return calledCount == null ? (counts.sample_count ?? 0) : calledCount + (unlistedCount ?? 0);
 }
 
 export function formatPeople(counts: Counts): string {
@@ -33,12 +40,8 @@ export function formatPeople(counts: Counts): string {
 }
 
 export function formatAlleleFrequency(counts: Counts): string {
-  const {
-    allele_frequency: frequency,
-    allele_number: calledCount = 0,
-    unlisted_sample_count: unlistedCount = 0,
-  } = counts;
-  const denominator = counts.on_target_alleles?.denominator ?? calledCount + 2 * unlistedCount;
+  const { allele_frequency: frequency, allele_number: calledCount, unlisted_sample_count: unlistedCount } = counts;
+  const denominator = counts.on_target_alleles?.denominator ?? (calledCount ?? 0) + 2 * (unlistedCount ?? 0);
   return formatPercent(frequency) + (frequency == null ? "" : ` of ${formatCount(denominator)}`);
 }
 
@@ -67,7 +70,11 @@ export function formatTarget(query: QueryRequest): string {
 
 // Lists everything besides the target that changes what an answer means.
 export function listScope(query: QueryRequest): string[] {
-  const conditions = [query.filter, query.people, { sites: query.sites, datasets: query.datasets }]
+  const conditions = [
+    query.filter,
+    query.people,
+    { sites: query.sites, without_sites: query.exclude_sites, datasets: query.datasets },
+  ]
     .flatMap((fields) => Object.entries(fields ?? {}))
     .filter(([, value]) => value != null)
     .map(([name, value]) => `${name.replaceAll("_", " ")}: ${[value].flat().join(" or ")}`);

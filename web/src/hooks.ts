@@ -33,7 +33,7 @@ export function useTask(): [TaskState, (task: Task) => void] {
 }
 
 // Returns the body at `path` once it has arrived.
-export function useResource<Body>(path: string | undefined): { body?: Body; error?: string } {
+export function useResource<Body>(path: string | null | undefined): { body?: Body; error?: string } {
   const [loaded, setLoaded] = useState<{ path: string; body: Body }>();
   const [{ error }, startTask] = useTask();
   useEffect(() => {
@@ -43,14 +43,15 @@ export function useResource<Body>(path: string | undefined): { body?: Body; erro
 }
 
 // Returns the items of the pages that are loaded, and a function that loads the next one, if there is one.
-export function usePages<Page extends { next_cursor?: string | null }, Item>(
+export function usePages<Page, Item>(
   path: string,
   getItems: (page: Page) => Item[],
+  getCursor: (page: Page) => string | undefined,
 ) {
   const { body, error } = useResource<Page>(path);
   const [laterPages, setLaterPages] = useState<Page[]>([]);
   const pages = body ? [body, ...laterPages] : [];
-  const cursor = pages.at(-1)?.next_cursor;
+  const cursor = pages.map(getCursor).at(-1);
   const loadPage = async (signal: AbortSignal) =>
     setLaterPages([
       ...laterPages,

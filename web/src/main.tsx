@@ -12,6 +12,7 @@ import { SearchView } from "./search/view";
 import { SignInForm, useSession } from "./session";
 import { StatusView } from "./status";
 import type { Identity } from "./types";
+import { WatchesLink, WatchesView } from "./watches";
 import "uplot/dist/uPlot.min.css";
 import "./style.css";
 
@@ -26,16 +27,17 @@ function RetryNotice() {
 }
 
 function CurrentView({ identity }: { identity: Identity }) {
-  const [, setNavigationCount] = useState(0);
-  useEvent(window, "hashchange", () => setNavigationCount((count) => count + 1));
   claimHistoryEntry(identity.user);
   const view = readRoute().get("view");
   if (view === "status" || identity.role === "monitor") return <StatusView />;
+  if (view === "watches") return <WatchesView user={identity.user} />;
   return view === "recent" ? <RecentQueries /> : <SearchView route={readRoute().toString()} />;
 }
 
 function App() {
   const { identity, error, signIn, signOut } = useSession();
+  const [, setNavigationCount] = useState(0);
+  useEvent(window, "hashchange", () => setNavigationCount((count) => count + 1));
   return (
     <>
       <header>
@@ -44,6 +46,9 @@ function App() {
           <nav>
             <a href="#view=search">Search</a>
             <a href="#view=recent">Recent</a>
+            {identity.role !== "monitor" && (
+              <WatchesLink user={identity.user} isCurrent={readRoute().get("view") === "watches"} />
+            )}
             {identity.role !== "researcher" && <a href="#view=status">Status</a>}
             <a href="/openapi.json">API</a>
             <span class="muted">

@@ -97,6 +97,7 @@ export function RecentQueries() {
   const { items, isLoaded, error, loadMore } = usePages<QueryList, QuerySummary>(
     `/v1/queries?limit=${PAGE_QUERY_COUNT}`,
     (page) => page.queries,
+    (page) => (page.has_more ? page.queries.at(-1)?.id : undefined),
   );
   return (
     <Card id="recent" title="Your recent queries" takesFocus>

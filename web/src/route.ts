@@ -8,15 +8,19 @@ export const buildQueryLink = (ids: string[]) => `#${new URLSearchParams(ids.map
 
 // Returns the options that select the people and the records of a search, whatever its target.
 export function pickSearchOptions(scope: Omit<QueryRequest, "kind">) {
-  const { assembly, pass_only, people, group_by, sites, datasets } = scope;
-  return { assembly, pass_only, people, group_by, sites, datasets };
+  const { assembly, pass_only, people, group_by, sites, exclude_sites, datasets } = scope;
+  return { assembly, pass_only, people, group_by, sites, exclude_sites, datasets };
 }
 
 // Links to a search for `target` among the same people and records as `scope`.
-export function buildSearchLink(target: string, scope: Omit<QueryRequest, "kind">): string {
+export function buildSearchLink(
+  target: string,
+  scope: Omit<QueryRequest, "kind">,
+  addedOptions?: Partial<QueryRequest>,
+): string {
   // A related variant of a lifted dataset names its own assembly.
   const [, text = target, assembly = scope.assembly] = target.match(/^(.*) \((.*)\)$/) ?? [];
-  const options = JSON.stringify({ ...pickSearchOptions(scope), assembly });
+  const options = JSON.stringify({ ...pickSearchOptions(scope), ...addedOptions, assembly });
   return `#${new URLSearchParams({ search: text, options })}`;
 }
 

@@ -5,8 +5,11 @@ import { requestJson, sleep } from "./api";
 import { formatQuantity } from "./format";
 import { useTask } from "./hooks";
 import { type Column, Table } from "./table";
-import type { ClusterStatus, Load, NodeStatus, SiteStatus } from "./types";
+import type { ClusterStatus, CoordinatorStatus, SiteStatus, WorkerStatus } from "./types";
 import { Card, ErrorMessage, StateLabel } from "./widgets";
+
+type Load = Pick<SiteStatus, "permits_in_use" | "permit_count" | "queued_read_count">;
+type NodeStatus = Partial<CoordinatorStatus & WorkerStatus>;
 
 const REFRESH_INTERVAL_MS = 2000;
 const HEALTH_ORDER = ["failing", "unassigned", "paused", "draining", "healthy"];

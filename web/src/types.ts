@@ -1,13 +1,18 @@
 // The bodies of the HTTP API. `generate-types.mjs` writes `schema.d.ts` from the OpenAPI document.
 
-import type { AssemblyDocument, DatasetDocument, QueryResult, SiteDocument } from "./schema";
+import type { AssemblyDocument, DatasetDocument, QueryResult, SiteDocument, VariantResult } from "./schema";
 
 export type * from "./schema";
 
 // The fields that results, groups, sites and rows share.
-export type Counts = Partial<
-  Pick<QueryResult, Extract<keyof QueryResult, `${string}_${"count" | "frequency" | "number" | "alleles"}`>>
->;
+export type Counts = {
+  [Field in Extract<keyof QueryResult, `${string}_${"count" | "frequency" | "number" | "alleles"}`>]?:
+    | QueryResult[Field]
+    | null;
+};
+
+// An entry with an error lacks the fields of a result, which the schema cannot express.
+export type ListEntry = Partial<QueryResult> & Pick<VariantResult, "input" | "variant" | "error">;
 
 export interface Catalog {
   assemblies: AssemblyDocument[];

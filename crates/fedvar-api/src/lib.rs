@@ -11,3 +11,4 @@ pub mod json;
 pub mod listing;
 pub mod query;
 pub mod status;
+pub mod watch;

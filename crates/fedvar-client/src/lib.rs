@@ -11,6 +11,7 @@ mod error;
 mod export;
 mod query;
 mod sink;
+mod watch;
 
 pub use client::{Client, ClientConfig, DEFAULT_RETRY_TIMEOUT, Request, compute_busy_delay, parse_retry_after};
 pub use error::ClientError;

@@ -70,7 +70,11 @@ fn is_admin_action(method: &Method, route: &str) -> bool {
     match *method {
         Method::GET | Method::HEAD | Method::OPTIONS => route == "/v1/backup" || route.ends_with("/audit/export"),
         Method::DELETE => route.starts_with("/v1/"),
-        _ => route.starts_with("/v1/") && !route.starts_with(QUERIES_ROUTE) && route != "/v1/lists",
+        _ => {
+            route.starts_with("/v1/")
+                && !route.starts_with(QUERIES_ROUTE)
+                && !["/v1/lists", "/v1/watches"].contains(&route)
+        }
     }
 }
 

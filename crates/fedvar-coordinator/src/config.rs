@@ -5,12 +5,20 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use fedvar_ledger::LedgerConfig;
+use fedvar_protocol::network::is_secure_url;
 use fedvar_query::QueryConfig;
+use url::Url;
 
 use crate::auth::OidcConfig;
 
 /// The environment variable that holds the first admin token if no file is named.
 pub const ADMIN_TOKEN_VARIABLE: &str = "FEDVAR_ADMIN_TOKEN";
+
+fn parse_webhook_url(text: &str) -> anyhow::Result<Url> {
+    let url = Url::parse(text)?;
+    anyhow::ensure!(is_secure_url(&url), "off loopback, the URL must use https");
+    Ok(url)
+}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CoordinatorConfig {
@@ -47,6 +55,9 @@ pub struct CoordinatorConfig {
     /// The most client connections. At the limit, a new one replaces the one that has been idle for the longest.
     #[arg(long, default_value = "10000", value_name = "COUNT")]
     pub max_connections: NonZeroUsize,
+    /// Gets a JSON POST with the ID and the owner of each event of a watch. Give every coordinator the same URL.
+    #[arg(long, value_name = "URL", value_parser = parse_webhook_url)]
+    pub watch_webhook_url: Option<Url>,
     #[command(flatten)]
     pub oidc: OidcConfig,
     #[command(flatten)]

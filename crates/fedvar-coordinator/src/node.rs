@@ -13,9 +13,11 @@ use fedvar_reference::ReferenceStore;
 use fedvar_results::ResultStore;
 use fedvar_results::directory::RealDirectory;
 use fedvar_rpc::{Router, Runtimes, Transport};
+use fedvar_watches::Watches;
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::Authenticator;
 use crate::budget::Budget;
@@ -92,6 +94,7 @@ pub async fn run_coordinator(
     let state = Arc::new(Coordinator {
         beacon: config.beacon.clone(),
         serves_tls: config.tls_certificate.is_some(),
+        watches: Watches::new(ledger.clone(), engine.clone(), config.watch_webhook_url.clone()),
         ledger,
         results,
         engine,
@@ -126,6 +129,13 @@ fn build_rpc_router(state: &SharedState) -> Router {
         .merge(state.engine.build_router())
 }
 
+/// Evaluations plan and merge, so they get their own task, which does not delay the accepting of connections.
+async fn run_watches(state: &SharedState) {
+    let watches = state.watches.clone();
+    let task = AbortOnDropHandle::new(tokio::spawn(async move { watches.run().await }));
+    task.await.expect("the task ends only by a panic");
+}
+
 /// Stops each part before the parts that it uses.
 async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_directory: &Path) -> anyhow::Result<()> {
     let engine_shutdown = CancellationToken::new();
@@ -144,6 +154,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_dire
         state.engine.run(engine_shutdown.clone()),
         registration::take_over_registrations(state),
         state.shutdown.run_until_cancelled(shutdown_records.close_attempts(state)),
+        state.shutdown.run_until_cancelled(run_watches(state)),
         state.shutdown.run_until_cancelled(state.expire_url_reservations()),
         state.shutdown.run_until_cancelled(state.authenticator.refresh_provider_keys()),
     );

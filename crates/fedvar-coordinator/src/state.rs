@@ -9,6 +9,7 @@ use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
 use fedvar_results::ResultStore;
 use fedvar_rpc::Transport;
+use fedvar_watches::Watches;
 use prometheus_client::registry::Registry;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
@@ -26,6 +27,7 @@ pub struct Coordinator {
     pub beacon: fedvar_beacon::Beacon,
     pub serves_tls: bool,
     pub engine: QueryEngine,
+    pub watches: Watches,
     pub grants: GrantService,
     pub transport: Transport,
     pub references: Arc<ReferenceStore>,

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use bytes::Bytes;
 use fedvar_protocol::catalog::{BackupIdentity, Catalog, CatalogChange};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ const FORMAT_VERSION: u32 = 3;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Backup {
     pub changes: Vec<CatalogChange>,
+    /// The keys and the encoded values of the records that are as durable as the catalog.
+    #[serde(default)]
+    pub records: Vec<(Bytes, Bytes)>,
     pub ledger_time_ms: u64,
     /// The time until which the backup has the audit log, or 0 if it has none.
     pub audit_end_unix_ms: u64,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::disaster::Recovery;
 use crate::manifest::{BitSet, KeyHash, ManifestCommand, Verdict};
 use crate::migration::ledger_1::{Outcome, QueryState, StoredRequest};
-use crate::{LedgerResult, QueryId};
+use crate::{LedgerResult, QueryId, RecordTransaction};
 
 /// An encoded [`fedvar_protocol::catalog::CatalogChange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +89,7 @@ pub enum Command {
     ClaimQuery {
         id: QueryId,
     },
+    ChangeRecords(RecordTransaction),
 }
 
 impl Command {
@@ -104,6 +105,7 @@ impl Command {
                 Self::StageBlobPart { bytes, .. } | Self::StageCommandPart { bytes, .. } => bytes.len(),
                 Self::ChangeCatalog { changes, .. } => changes.iter().map(get_change_size).sum(),
                 Self::ChangeManifest(command) => command.estimate_size(),
+                Self::ChangeRecords(transaction) => transaction.estimate_size(),
                 _ => 0,
             }
     }

@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::catalog_writer::stage_blob_parts;
 use crate::disk::encode_value;
 use crate::state::BLOB_PART_SIZE;
-use crate::{Backup, Ledger, LedgerError, LedgerResult};
+use crate::{Backup, Ledger, LedgerError, LedgerResult, RecordTransaction};
 
 const PARTS_PER_CHUNK: usize = 16;
+const RECORD_CHUNK_SIZE: usize = 1 << 20;
 
 /// Everything in a backup's catalog but the content of its datasets.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ pub struct ChangeChunk {
 pub enum RestoreStep {
     Begin(CatalogOutline),
     AddDatasetChunk(ChangeChunk),
+    AddRecords(RecordTransaction),
     FinishCatalog(CatalogOutline),
     /// Follows the last part of the audit log.
     FinishAuditLog,
@@ -68,11 +70,26 @@ impl Backup {
         self.changes.iter().filter(|change| matches!(change, CatalogChange::PutDataset(..))).cloned().collect()
     }
 
+    pub fn list_record_transactions(&self) -> impl Iterator<Item = RecordTransaction> {
+        let mut records = self.records.iter().cloned().peekable();
+        std::iter::from_fn(move || {
+            records.peek()?;
+            let mut size = 0;
+            let take_record = || {
+                let (key, value) = records.next_if(|_| size < RECORD_CHUNK_SIZE)?;
+                size += key.len() + value.len();
+                Some((key, value))
+            };
+            Some(std::iter::from_fn(take_record).collect())
+        })
+    }
+
     /// Returns the steps before the audit log.
     pub fn list_catalog_steps(&self) -> impl Iterator<Item = RestoreStep> {
         let chunks = self.list_dataset_changes().into_iter().flat_map(|change| split_change(&change));
         std::iter::once(RestoreStep::Begin(self.create_outline()))
             .chain(chunks.map(RestoreStep::AddDatasetChunk))
+            .chain(self.list_record_transactions().map(RestoreStep::AddRecords))
             .chain([RestoreStep::FinishCatalog(self.create_outline())])
     }
 }

@@ -69,7 +69,7 @@ impl QueryError {
     }
 
     /// Returns whether the same request can succeed later.
-    pub(crate) fn is_transient(&self) -> bool {
+    pub fn is_transient(&self) -> bool {
         matches!(self.kind, ErrorKind::Busy { .. } | ErrorKind::Unavailable)
     }
 

@@ -29,7 +29,7 @@ mod result_size;
 pub use config::QueryConfig;
 pub use engine::{
     CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, ProvisionalSubmission,
-    QueryEngine, QuerySubmission, TOO_MANY_ATTEMPTS_CODE,
+    QueryEngine, QuerySubmission, ResolvedRequest, TOO_MANY_ATTEMPTS_CODE,
 };
 pub use error::{ErrorKind, QueryError};
 pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};

@@ -57,7 +57,8 @@ fn run_command() -> Result<ExitCode> {
     arguments.fault_file.into_iter().for_each(fedvar_faults::watch_file);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     // A client sends one request at a time, and starting 32 threads takes longer than a cached query.
-    let is_client = matches!(arguments.command, Command::Query(_) | Command::Dataset(_) | Command::Admin(_));
+    let is_client =
+        matches!(arguments.command, Command::Query(_) | Command::Watch(_) | Command::Dataset(_) | Command::Admin(_));
     if let Some(thread_count) = arguments.runtime_threads.or(is_client.then_some(NonZeroUsize::MIN)) {
         builder.worker_threads(thread_count.get());
     }

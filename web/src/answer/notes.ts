@@ -1,6 +1,6 @@
 // What qualifies a verdict, as sentences.
 
-import { formatQuantity } from "../format";
+import { formatNames, formatQuantity } from "../format";
 import type { QueryResult } from "../types";
 
 const REASONS: Record<string, string> = {
@@ -29,7 +29,7 @@ export function listCoverageNotes(result: Partial<QueryResult>): string[] {
     const label = `Not consulted (${[reason.replaceAll("_", " "), detail].filter(Boolean).join(": ")})`;
     lists.set(label, [...(lists.get(label) ?? []), id]);
   }
-  const notes = [...lists].filter(([, ids]) => ids.length > 0).map(([label, ids]) => `${label}: ${ids.join(", ")}.`);
+  const notes = [...lists].filter(([, ids]) => ids.length > 0).map(([label, ids]) => `${label}: ${formatNames(ids)}.`);
   const overlapCount = result.overlapping_variant_count;
   return overlapCount ? [...notes, `Its span overlaps ${formatQuantity(overlapCount, "other variant")}.`] : notes;
 }

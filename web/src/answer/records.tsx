@@ -1,7 +1,15 @@
 // The plot and the table of a record list.
 
 import { useCallback, useEffect, useMemo, useState } from "preact/hooks";
-import { abbreviateBases, formatCarriers, formatCount, formatPercent, formatQuantity, formatVariant } from "../format";
+import {
+  abbreviateBases,
+  formatCarriers,
+  formatCount,
+  formatNames,
+  formatPercent,
+  formatQuantity,
+  formatVariant,
+} from "../format";
 import { useResource, useStoredState, useTask } from "../hooks";
 import { buildSearchLink } from "../route";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
@@ -113,7 +121,7 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
 // A dataset that is counted can still allow no rows, so the record list has notes of its own.
 function listRecordNotes({ uncounted_datasets: ids, ...result }: QueryResult, shownNotes: string[]): string[] {
   const notes = listCoverageNotes(result).filter((note) => !shownNotes.includes(note));
-  return ids?.length ? [`A variant was found, but cannot be listed, in: ${ids.join(", ")}.`, ...notes] : notes;
+  return ids?.length ? [`A variant was found, but cannot be listed, in: ${formatNames(ids)}.`, ...notes] : notes;
 }
 
 // `shownNotes` are the coverage notes of the verdict above the card.

@@ -94,12 +94,12 @@ export function SitesCard({ document, catalog }: { document: QueryDocument; cata
 interface Contact {
   dataset: string;
   site: string;
-  description?: string;
+  description?: string | null;
   carrierCount?: number | null;
   contact?: string;
 }
 
-function renderContact({ contact = "None given; ask the administrator" }: Contact) {
+export function renderContact({ contact = "None given; ask the administrator" }: Pick<Contact, "contact">) {
   const address = contact.match(/[\w.+-]+@[\w-]+(\.[\w-]+)+/)?.[0];
   return address ? <a href={`mailto:${address}`}>{contact}</a> : contact;
 }

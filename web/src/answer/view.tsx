@@ -17,7 +17,8 @@ import { useFocusIfLost } from "../hooks";
 import { buildSearchLink } from "../route";
 import { loadUploadNotes } from "../search/upload";
 import { type Column, Table } from "../table";
-import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult } from "../types";
+import type { Catalog, Counts, GroupResult, QueryDocument, QueryRequest, QueryResult } from "../types";
+import { WatchForm } from "../watches";
 import { Card } from "../widgets";
 import { Actions } from "./actions";
 import { countVerdicts, ListCard } from "./list";
@@ -49,7 +50,7 @@ function getCarrierFrequency({
   return frequency === undefined && carrierCount != null && sampleCount ? carrierCount / sampleCount : frequency;
 }
 
-const GROUP_COLUMNS: Column<Group>[] = [
+const GROUP_COLUMNS: Column<GroupResult>[] = [
   { title: "Carriers", getValue: (group) => group.carrier_count, render: formatCarriers },
   { title: "Frequency", getValue: getCarrierFrequency, render: (group) => formatPercent(getCarrierFrequency(group)) },
   { title: "Alleles", getValue: (group) => group.allele_count, isSecondary: true },
@@ -73,7 +74,7 @@ function describeProgress({ query, interim }: QueryDocument): string {
 
 // Returns the card's style and its title. A running query and a plain list have no verdict of their own.
 function selectHeading({ state, query, result }: QueryDocument): [string, string] {
-  const name = state === "running" || !result ? state : result.verdict;
+  const name = state === "running" || !result ? state : (result.verdict ?? "inconclusive");
   if (state === "running" || !result?.variants || query.combine)
     return [name, name.charAt(0).toUpperCase() + name.slice(1)];
   return [
@@ -139,7 +140,7 @@ export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
   const scope = [upload?.fileName ?? [], listScope(query)].flat();
   const valueColumns = (query.group_by ?? []).map((title) => ({
     title,
-    getValue: (group: Group) => group.values[title] ?? "(none)",
+    getValue: (group: GroupResult) => group.values[title] ?? "(none)",
   }));
   return (
     <>
@@ -167,6 +168,7 @@ export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
           <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
         )}
         <Actions documents={documents} />
+        {result && <WatchForm query={query} />}
       </section>
       {result?.groups && result.verdict !== "inconclusive" && (
         <Card id="groups" title="Groups">

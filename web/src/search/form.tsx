@@ -3,7 +3,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { FEATURE_LABELS, formatTarget, listScope } from "../format";
 import { useFocusIfLost } from "../hooks";
-import type { Catalog, Kind, QueryRequest } from "../types";
+import type { Catalog, Combine, GeneFeature, QueryKind, QueryRequest } from "../types";
 import { Select } from "../widgets";
 import { createPastedFile } from "./upload";
 
@@ -108,7 +108,14 @@ function FilterFields(props: FieldProps) {
     onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
   const conditions = listScope({ ...form, feature: undefined, pass_only: false });
   const resetFilters = () =>
-    onChange({ filter: undefined, people: undefined, combine: undefined, sites: undefined, datasets: undefined });
+    onChange({
+      filter: undefined,
+      people: undefined,
+      combine: undefined,
+      sites: undefined,
+      exclude_sites: undefined,
+      datasets: undefined,
+    });
   return (
     <details class="options">
       <summary>Filters and groups{conditions.length > 0 && `: ${conditions.join("; ")}`}</summary>
@@ -135,7 +142,13 @@ function FilterFields(props: FieldProps) {
           label="Of a list"
           value={form.combine ?? ""}
           options={COMBINATIONS}
-          onChange={(value) => onChange({ combine: value || undefined })}
+          onChange={(value) => onChange({ combine: (value as Combine) || undefined })}
+        />
+        <Select
+          label="Without the site"
+          value={form.exclude_sites?.join() ?? ""}
+          options={[["", "None"], ...catalog.sites.map(({ id, name }) => [id, name ?? id])]}
+          onChange={(value) => onChange({ exclude_sites: value ? splitValues(value) : undefined })}
         />
         {conditions.length > 0 && (
           <button type="button" onClick={resetFilters}>
@@ -243,13 +256,13 @@ export function SearchForm(
           label="Answer"
           value={form.kind}
           options={KINDS}
-          onChange={(kind) => onChange({ kind: kind as Kind })}
+          onChange={(kind) => onChange({ kind: kind as QueryKind })}
         />
         <Select
           label="Of a gene"
           value={form.feature ?? "gene"}
           options={Object.entries(FEATURE_LABELS)}
-          onChange={(value) => onChange({ feature: value === "gene" ? undefined : value })}
+          onChange={(value) => onChange({ feature: value === "gene" ? undefined : (value as GeneFeature) })}
         />
         <label>
           <input

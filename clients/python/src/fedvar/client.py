@@ -10,6 +10,7 @@ import zlib
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
+from urllib.parse import quote
 
 from fedvar._native import MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, MAX_PART_SIZE, PartSchedule, split_list
 from fedvar.errors import PartialResultError, QueryFailedError
@@ -123,6 +124,36 @@ class Client:
         for part_id in query_id.split(","):
             self._transport.request_json("DELETE", build_query_path(part_id))
 
+    def create_watch(
+        self, target: Target = None, *, assembly: str, label: str | None = None, **options: Unpack[QueryOptions]
+    ) -> dict[str, Any]:
+        """Stores a `count` of `target`, which gives an event whenever a site gains carriers. Returns the watch."""
+        fields: dict[str, Any] = dict(options)
+        headers = {"Idempotency-Key": fields.pop("idempotency_key", None) or uuid.uuid4().hex}
+        body = {"query": build_request("count", target, assembly, fields), "label": label}
+        return self._transport.request_json("POST", "/v1/watches", json.dumps(body).encode(), headers)
+
+    def list_watches(self) -> list[dict[str, Any]]:
+        """Returns the user's watches, oldest first. An admin gets everybody's."""
+        return self._fetch_pages("/v1/watches", "watches", None)
+
+    def delete_watch(self, watch_id: str) -> None:
+        """Deletes a watch and its events."""
+        self._transport.send_request("DELETE", f"/v1/watches/{quote(watch_id, safe='')}", b"".join)
+
+    def list_watch_events(self, watch_id: str | None = None, *, after: str | None = None) -> list[dict[str, Any]]:
+        """Returns the events of one watch or of all, oldest first. `after` is the `id` of the last known event."""
+        path = f"/v1/watches/{quote(watch_id, safe='')}/events" if watch_id else "/v1/watch-events"
+        return self._fetch_pages(path, "events", after)
+
+    def _fetch_pages(self, path: str, field: str, cursor: str | None) -> list[dict[str, Any]]:
+        entries = []
+        while True:
+            page = self._transport.request_json("GET", f"{path}?cursor={quote(cursor, safe='')}" if cursor else path)
+            entries += page[field]
+            if not (cursor := page["next_cursor"]):
+                return entries
+
     def read_variants(
         self, path: str | os.PathLike[str], *, assembly: str | None = None, columns: ColumnRoles | None = None
     ) -> VariantList:
@@ -141,11 +172,7 @@ class Client:
         allow_partial = fields.pop("allow_partial", False)
         on_progress = fields.pop("on_progress", None)
         idempotency_key = fields.pop("idempotency_key", None) or uuid.uuid4().hex
-        if isinstance(target, str):
-            fields["target"] = target
-        elif target is not None:
-            fields["regions" if kind == "records" else "variants"] = list(target)
-        requests = split_request({"kind": kind, "assembly": assembly, **fields})
+        requests = split_request(build_request(kind, target, assembly, fields))
         path = f"/v1/queries?wait={PROGRESS_WAIT_S if on_progress else WAIT_S}"
 
         def report_progress(index: int, progress: Progress) -> None:
@@ -180,6 +207,14 @@ class Client:
             error = document["error"]
             raise QueryFailedError(f"query {document['id']} failed: {error['message']} ({error['code']})")
         return Result(document, self._transport)
+
+
+def build_request(kind: str, target: Target, assembly: str, fields: dict[str, Any]) -> dict[str, Any]:
+    if isinstance(target, str):
+        fields["target"] = target
+    elif target is not None:
+        fields["regions" if kind == "records" else "variants"] = list(target)
+    return {"kind": kind, "assembly": assembly, **fields}
 
 
 def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:

@@ -28,7 +28,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(confirm_recovery))
 }
 
-/// Download the sites, assemblies, datasets, token hashes and audit log (admin)
+/// Download the sites, assemblies, datasets, token hashes, watches and audit log (admin)
 #[utoipa::path(get, path = "/v1/backup", tag = "operation", params(BackupParameters),
     responses((status = OK, description = "The backup", content_type = "application/zstd")))]
 async fn get_backup(
@@ -38,7 +38,10 @@ async fn get_backup(
 ) -> ApiResult<impl IntoResponse> {
     check_whole_catalog(&caller.catalog)?;
     tracing::info!(actor = %caller.principal.user, "writing a backup");
+    let read_watches =
+        state.ledger.read_records(|records| records.scan_bytes(fedvar_watches::KEY_PREFIX.into(), None).collect());
     let mut backup = Backup {
+        records: read_watches.await?,
         ledger_time_ms: state.ledger.estimate_time_ms(),
         audit_end_unix_ms: if parameters.catalog_only { 0 } else { state.ledger.get_unix_time_ms() },
         ..Backup::new(&caller.catalog)

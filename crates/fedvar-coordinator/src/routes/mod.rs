@@ -25,6 +25,7 @@ mod storage;
 mod tables;
 mod tokens;
 mod warnings;
+mod watches;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
@@ -49,6 +50,7 @@ pub type ApiRouter = OpenApiRouter<SharedState>;
 pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
+        .merge(watches::build_routes())
         .merge(lists::build_routes())
         .merge(tables::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(beacon::build_routes(&state.beacon))

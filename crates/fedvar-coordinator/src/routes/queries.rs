@@ -54,7 +54,7 @@ impl WaitParameters {
     }
 }
 
-struct IdempotencyKey(Option<String>);
+pub struct IdempotencyKey(pub Option<String>);
 
 impl FromRequestParts<SharedState> for IdempotencyKey {
     type Rejection = ApiError;

@@ -17,7 +17,10 @@ use crate::state::SharedState;
 const MAX_BODY_SIZE: usize = 32 << 10;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(get_sign_in_options)).routes(routes!(get_authorization)).routes(routes!(redeem_grant))
+    ApiRouter::new()
+        .routes(routes!(get_sign_in_options))
+        .routes(routes!(get_authorization))
+        .routes(routes!(redeem_grant))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -41,6 +41,7 @@ pub enum Table {
     Batches,
     StartedQueries,
     Tombstones,
+    Records,
 }
 
 /// Values to insert, or `None` to remove the key. A key appears at most once.

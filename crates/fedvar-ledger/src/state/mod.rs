@@ -50,6 +50,7 @@ pub const STATE_TABLES: &[Table] = &[
     Table::Batches,
     Table::StartedQueries,
     Table::Tombstones,
+    Table::Records,
     Table::Metadata,
 ];
 
@@ -217,6 +218,7 @@ impl StateMachine {
             }
             Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
             Command::ChangeManifest(command) => state.change_manifest(transaction, &self.node, command),
+            Command::ChangeRecords(change) => Ok(Ok(CommandOutput::Manifest(change.apply(transaction)?))),
             Command::StageCommandPart { digest, part_index, part_count, bytes } => {
                 state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes);
                 Ok(Ok(CommandOutput::Applied))

@@ -11,6 +11,7 @@ mod retained;
 mod running;
 mod submit;
 mod takeover;
+mod unstored;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use self::redaction::redact_reasons;
 use self::running::RunningQuery;
 pub use self::submit::ProvisionalSubmission;
 use self::takeover::AdoptQueries;
+pub use self::unstored::ResolvedRequest;
 use crate::admission::{Admission, PlanningQueues};
 use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;

@@ -22,7 +22,8 @@ fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
     let submitted_at =
         jiff::Timestamp::from_millisecond(record.submitted_at_unix_ms as i64).map_err(QueryError::internal)?;
     let request = decode_request(&record.request)?;
-    let input = [&request.target, &request.variant, &request.gene, &request.region].into_iter().flatten().next().cloned();
+    let input =
+        [&request.target, &request.variant, &request.gene, &request.region].into_iter().flatten().next().cloned();
     let answer = document.as_ref().and_then(|document| document.answer.as_ref().ok());
     let verdict = answer.filter(|_| request.has_single_verdict()).map(|answer| answer.decision.into());
     let query = document.map_or(request, |document| document.echo);

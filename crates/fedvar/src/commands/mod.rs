@@ -12,6 +12,7 @@ mod query;
 mod site;
 mod summarize;
 mod synth;
+mod watch;
 mod worker;
 
 use std::process::ExitCode;
@@ -27,6 +28,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Asks whether a variant exists, how many people carry it, or which records are in a region.
     Query(query::Arguments),
+    /// Watches a variant, a list or a gene for new carriers.
+    Watch(watch::Arguments),
     /// Registers, lists and removes datasets.
     Dataset(dataset::Arguments),
     /// Manages tokens, assemblies and sites.
@@ -57,6 +60,7 @@ impl Command {
             Self::Certificates(arguments) => certificates::run(&arguments)?,
             Self::Demo(arguments) => demo::run(arguments).await?,
             Self::Query(arguments) => return query::run(arguments).await,
+            Self::Watch(arguments) => watch::run(arguments).await?,
             Self::Dataset(arguments) => dataset::run(arguments).await?,
             Self::Admin(arguments) => admin::run(arguments).await?,
             Self::Cluster(arguments) => cluster::run(arguments).await?,

@@ -27,7 +27,13 @@ const fn allow_admin(status: u16) -> Statuses {
 const ALLOW_OWNER: Statuses = [200, 404, 404, 404, 200];
 
 /// The operations that need no token, and their status without a body or a provider.
-const OPEN_OPERATIONS: [(&str, u16); 5] = [("GET /healthz", 200), ("GET /readyz", 200), ("GET /sign-in", 200), ("GET /sign-in/authorization", 422), ("POST /sign-in/token", 400)];
+const OPEN_OPERATIONS: [(&str, u16); 5] = [
+    ("GET /healthz", 200),
+    ("GET /readyz", 200),
+    ("GET /sign-in", 200),
+    ("GET /sign-in/authorization", 422),
+    ("POST /sign-in/token", 400),
+];
 
 /// Returns each operation of the OpenAPI document as `METHOD PATH`, and whether it declares that it is open.
 async fn list_operations(session: &Session) -> Vec<(String, bool)> {
@@ -93,6 +99,9 @@ async fn every_route_admits_only_its_roles() {
     let admin_query = &get_id(admin.query_variant("records").await);
     let token = &get_id(admin.fetch_document("POST /v1/tokens", json!({"user": "tom"})).await);
     let query_body = json!({"kind": "exists", "assembly": "test", "region": "chr1"});
+    let watch_body = json!({"query": {"kind": "count", "assembly": "test", "region": "chr1"}});
+    let watch = &get_id(sessions[0].fetch_document("POST /v1/watches", watch_body.clone()).await);
+    let admin_watch = &get_id(admin.fetch_document("POST /v1/watches", watch_body.clone()).await);
     let site_body = json!({"url": sites[0].server.get_url(), "max_concurrent_reads": 300, "max_read_duration_s": 2});
     // Another site's address is a listener of this test that is not a node.
     let unknown_node = &sites[1].server.get_address().to_string();
@@ -102,6 +111,14 @@ async fn every_route_admits_only_its_roles() {
         ("GET /v1/queries/{id}/summary", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/records", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/queries/{id}/export?format=tsv", query, NO_BODY, ALLOW_OWNER),
+        ("POST /v1/watches", "", watch_body, allow_all(201)),
+        ("GET /v1/watches", "", NO_BODY, allow_all(200)),
+        ("GET /v1/watches?owner=alice", "", NO_BODY, [200, 403, 403, 403, 200]),
+        ("GET /v1/watch-events", "", NO_BODY, allow_all(200)),
+        ("GET /v1/watches/{id}", watch, NO_BODY, ALLOW_OWNER),
+        ("GET /v1/watches/{id}/events", watch, NO_BODY, ALLOW_OWNER),
+        ("DELETE /v1/watches/{id}", admin_watch, NO_BODY, [404, 404, 404, 404, 204]),
+        ("DELETE /v1/watches/{id}", watch, NO_BODY, [204, 404, 404, 404, 404]),
         ("GET /v1/names", "", NO_BODY, allow_all(200)),
         ("POST /v1/lists?kind=variants", "", json!("chr1:100:A:G"), allow_all(200)),
         ("DELETE /v1/queries/{id}", query, NO_BODY, ALLOW_OWNER),

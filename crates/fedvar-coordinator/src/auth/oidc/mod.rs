@@ -155,7 +155,14 @@ impl OidcVerifier {
     pub fn new(config: &OidcConfig) -> anyhow::Result<Option<Self>> {
         let Some(issuer) = config.oidc_issuer.clone() else { return Ok(None) };
         parse_provider_url(&issuer).context("invalid --oidc-issuer")?;
-        Ok(Some(Self { config: config.clone(), issuer, keys: RwLock::default(), last_load_at: Mutex::default(), endpoints: OnceCell::new(), grant_permits: Semaphore::new(MAX_CONCURRENT_GRANT_COUNT) }))
+        Ok(Some(Self {
+            config: config.clone(),
+            issuer,
+            keys: RwLock::default(),
+            last_load_at: Mutex::default(),
+            endpoints: OnceCell::new(),
+            grant_permits: Semaphore::new(MAX_CONCURRENT_GRANT_COUNT),
+        }))
     }
 
     async fn fetch_discovery_document(&self) -> anyhow::Result<Value> {

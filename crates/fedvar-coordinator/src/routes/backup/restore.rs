@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use fedvar_ledger::{Backup, CatalogOutline, RestoreRequest, RestoreStep};
+use fedvar_ledger::{Backup, CatalogOutline, RecordTransaction, RestoreRequest, RestoreStep};
 use fedvar_protocol::catalog::{BackupIdentity, Catalog, CatalogChange, RestoreStage};
 use fedvar_protocol::codec;
 use fedvar_results::backup_file::{BackupReader, MAX_FRAME_SIZE};
@@ -106,6 +106,13 @@ impl Restore {
         self.commit_step(vec![change], RestoreStage::Catalog, |_| Ok(())).await
     }
 
+    async fn add_records(&self, transaction: RecordTransaction) -> ApiResult<()> {
+        if self.get_stage(&self.state.ledger.get_local_catalog()) == Some(RestoreStage::Catalog) {
+            self.state.ledger.commit_records(transaction).await?;
+        }
+        Ok(())
+    }
+
     async fn finish_catalog(&self, CatalogOutline { mut changes, dataset_ids }: CatalogOutline) -> ApiResult<()> {
         changes.retain(|change| matches!(change, CatalogChange::PutSite(_)));
         let stage = if self.backup.audit_end_unix_ms > 0 { RestoreStage::AuditLog } else { RestoreStage::Finished };
@@ -153,6 +160,9 @@ pub async fn restore_backup(
     for change in backup.list_dataset_changes() {
         restore.add_dataset(change).await?;
     }
+    for transaction in backup.list_record_transactions() {
+        restore.add_records(transaction).await?;
+    }
     restore.finish_catalog(backup.create_outline()).await?;
     // An audit log has at least one part. The command of version 0.2 sends the parts in later requests.
     if !audit_parts.is_empty() {
@@ -182,6 +192,7 @@ pub async fn run_restore_step(
                 restore.add_dataset(change).await?;
             }
         }
+        RestoreStep::AddRecords(transaction) => restore.add_records(transaction).await?,
         RestoreStep::FinishCatalog(outline) => restore.finish_catalog(outline).await?,
         RestoreStep::FinishAuditLog => restore.finish_audit_log().await?,
     }

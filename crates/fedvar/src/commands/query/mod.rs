@@ -16,14 +16,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use fedvar_api::admin::AssemblyList;
 use fedvar_api::export::ExportFormat;
-use fedvar_api::query::{QueryDocument, QueryState, Verdict};
+use fedvar_api::query::{QueryDocument, QueryKind, QueryState, Verdict};
 use fedvar_client::{Client, ClientConfig};
 use fedvar_tables::export::{create_exporter, needs_pages};
 
 use self::execution::{fetch_answer, name_rows, run_request};
 pub use self::report::format_document;
-use self::request::RequestArguments;
-use crate::output::{Destination, UsageError};
+pub use self::request::RequestArguments;
+use crate::output::{Destination, UsageError, parse_api_name};
 
 /// Exit code 1 is an error, and 2 is a usage error.
 const PARTIAL_EXIT_CODE: u8 = 3;
@@ -47,6 +47,9 @@ enum Format {
     4 for a complete one that is inconclusive, and 1 for an error.")]
 #[command(group = clap::ArgGroup::new("input").required(true))]
 pub struct Arguments {
+    /// exists, count or records.
+    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id", "recent"], conflicts_with_all = ["id", "recent"])]
+    kind: Option<QueryKind>,
     #[command(flatten)]
     request: RequestArguments,
     /// The assembly [default: the only registered one].
@@ -94,7 +97,8 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(id) => fetch_answer(&client, id).await?,
         None => {
             let assembly = resolve_assembly(&client, arguments.assembly).await?;
-            let (mut request, row_numbers) = arguments.request.build_request(&client, assembly).await?;
+            let (mut request, row_numbers) =
+                arguments.request.build_request(&client, arguments.kind.unwrap_or_default(), assembly).await?;
             // It gives each site the allele frequency of a variant.
             request.include_datasets |= arguments.by_site && request.target.is_some();
             let mut document = run_request(&client, request).await?;

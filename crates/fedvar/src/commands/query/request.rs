@@ -15,9 +15,6 @@ use crate::output::{UsageError, parse_api_name, parse_assignment};
 
 #[derive(clap::Args)]
 pub struct RequestArguments {
-    /// exists, count or records.
-    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id", "recent"])]
-    kind: Option<QueryKind>,
     /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1), a gene or a protein change ('BRAF V600E'). Several
     /// arguments are a list of variants.
     #[arg(group = "input")]
@@ -85,7 +82,12 @@ pub struct RequestArguments {
 
 impl RequestArguments {
     /// Returns the request, and the row of each of its `variants`.
-    pub async fn build_request(self, client: &Client, assembly: String) -> Result<(QueryRequest, Vec<u64>)> {
+    pub async fn build_request(
+        self,
+        client: &Client,
+        kind: QueryKind,
+        assembly: String,
+    ) -> Result<(QueryRequest, Vec<u64>)> {
         let parser =
             ListParser { assembly: Some(assembly.clone()), columns: self.columns.unwrap_or_default(), names: None };
         let (variants, regions) = match (self.variants_file, self.regions_file) {
@@ -106,7 +108,7 @@ impl RequestArguments {
             people.entry(column).or_default().extend(values);
         }
         let request = QueryRequest {
-            kind: self.kind.unwrap_or_default(),
+            kind,
             assembly,
             target,
             variants,

@@ -1,0 +1,166 @@
+//! The keys and the values of the ledger's records, which backups also hold.
+//!
+//! Values are encoded with their field names, so a new field needs `#[serde(default)]`.
+
+use bytes::Bytes;
+use fedvar_api::query::{QueryFailure, QueryRequest};
+use fedvar_api::watch::WatchEvent;
+use fedvar_ledger::QueryId;
+use fedvar_ledger::manifest::BitSet;
+use fedvar_protocol::{Digest, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::rights::Credential;
+
+/// Every key of this crate starts with it.
+pub const KEY_PREFIX: &[u8] = b"watch/";
+
+pub type WatchId = QueryId;
+
+/// A key, or a prefix of keys.
+pub struct Key(Vec<u8>);
+
+impl Key {
+    pub fn new(kind: Kind) -> Self {
+        Self([KEY_PREFIX, &[kind as u8]].concat())
+    }
+
+    /// A user's name has no control character.
+    pub fn with_owner(self, owner: &str) -> Self {
+        self.with_bytes(owner.as_bytes()).with_bytes(&[0])
+    }
+
+    pub fn with_watch(self, id: WatchId) -> Self {
+        self.with_bytes(&id.to_u128().to_be_bytes())
+    }
+
+    pub fn with_number(self, number: impl Into<u64>) -> Self {
+        self.with_bytes(&number.into().to_be_bytes())
+    }
+
+    pub fn with_bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    pub fn build(self) -> Bytes {
+        self.0.into()
+    }
+}
+
+/// The second part of a key. Each comment names the further parts, and the value.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Kind {
+    /// None: a value that changes with each [`Owner`].
+    Generation = 1,
+    /// Owner: [`Owner`].
+    Owner = 2,
+    /// Owner: [`EvaluationCounters`].
+    Counters = 3,
+    /// Owner: a list of [`SiteProgress`], whose index is a site's number in the owner's other records.
+    Progress = 4,
+    /// Owner and watch: [`Definition`].
+    Definition = 5,
+    /// Owner and watch: [`Status`].
+    Status = 6,
+    /// Watch: its owner.
+    WatchOwner = 7,
+    /// Watch and site number: [`EntryCounts`], unless they are empty.
+    Counts = 8,
+    /// Owner and event number: [`StoredEvent`].
+    Event = 9,
+    /// Watch and event number: that number.
+    WatchEvent = 10,
+    /// Owner and event number: [`Notification`].
+    Outbox = 11,
+    /// Owner and the hash of an idempotency key: the watch.
+    IdempotencyKey = 12,
+}
+
+impl Kind {
+    pub fn for_owner(self, owner: &str) -> Key {
+        Key::new(self).with_owner(owner)
+    }
+
+    pub fn for_watch(self, id: WatchId) -> Key {
+        Key::new(self).with_watch(id)
+    }
+}
+
+/// It is never removed, so that a repeated proposal cannot bring a deleted watch back.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Owner {
+    pub name: Name,
+    /// Increases with each change of this record.
+    pub revision: u64,
+    pub target_count: usize,
+    pub credential: Credential,
+}
+
+/// Each commit of an evaluation expects and changes it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct EvaluationCounters {
+    pub commit_count: u64,
+    pub event_count: u64,
+}
+
+/// A site's ID and incarnation.
+pub type SiteKey = (Name, u64);
+
+/// The site, and the fingerprint of its datasets and the owner's groups at which all watches were last evaluated.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SiteProgress(pub SiteKey, pub Option<u64>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Definition {
+    pub id: WatchId,
+    pub label: Option<String>,
+    pub created_at: String,
+    /// With its target normalized. A gene has no `regions`.
+    pub query: QueryRequest,
+    pub is_single_variant: bool,
+    pub request_digest: Digest,
+    pub key_digest: Option<Digest>,
+}
+
+impl Definition {
+    pub fn count_targets(&self) -> usize {
+        self.query.variants.as_ref().map_or(1, Vec::len)
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The [`EvaluationCounters::commit_count`] of the last commit that changed a record of the watch.
+    pub revision: u64,
+    /// The numbers of the sites that have given a first answer.
+    pub answered_sites: BitSet,
+    pub is_active: bool,
+    pub error: Option<QueryFailure>,
+}
+
+/// The index and the carriers of each entry that has any, in order. A single target has index 0.
+pub type EntryCounts = Vec<(u32, u64)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredEvent {
+    pub event: WatchEvent,
+    pub watch_id: WatchId,
+    pub number: u64,
+    pub site_incarnation: u64,
+    /// The owner's groups that opened a dataset of the site. A reader must still be in them.
+    pub groups: Vec<Name>,
+}
+
+/// The body of a request to the webhook.
+#[derive(Serialize, Deserialize)]
+pub struct Notification {
+    pub id: String,
+    pub watch_id: String,
+    pub owner: Name,
+}
+
+pub fn format_time(unix_ms: u64) -> String {
+    jiff::Timestamp::from_millisecond(unix_ms as i64).unwrap_or(jiff::Timestamp::MAX).to_string()
+}

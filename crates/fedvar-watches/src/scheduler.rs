@@ -1,0 +1,171 @@
+//! Decides at the leader whose watches are evaluated next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::{RecordSnapshot, RecordVersion};
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Catalog;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::Watches;
+use crate::evaluation::Progress;
+use crate::format::{Key, Kind, Owner};
+use crate::rights::CurrentRights;
+use crate::sites::{Outages, SiteVersions, list_erased_sites};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CONCURRENT_OWNER_COUNT: usize = 16;
+/// The least time before an owner asks a site again that has not answered.
+const SITE_RETRY_DELAY: Duration = Duration::from_secs(10);
+const ERROR_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// An evaluation is due whenever this differs from that at the start of the previous one.
+#[derive(PartialEq, Eq)]
+struct Inputs {
+    owner_revision: u64,
+    /// Counts the changes of [`SiteVersions`].
+    site_change_count: u64,
+    groups: Option<Vec<Name>>,
+    removal_time_ms: Option<u64>,
+    is_recovery_pending: bool,
+}
+
+struct OwnerState {
+    owner: Owner,
+    /// `None` unless the previous evaluation has succeeded or is running.
+    inputs: Option<Inputs>,
+    progress: Option<Progress>,
+    end_time: Instant,
+    is_running: bool,
+}
+
+impl OwnerState {
+    fn is_due(&self, inputs: &Inputs, outages: &Outages) -> bool {
+        let mut pending_sites = self.progress.iter().flat_map(|progress| &progress.pending_sites);
+        match &self.inputs {
+            _ if self.is_running => false,
+            None => self.end_time.elapsed() >= ERROR_RETRY_DELAY,
+            Some(previous) if previous != inputs => true,
+            Some(_) => self.end_time.elapsed() >= SITE_RETRY_DELAY && pending_sites.any(|site| outages.can_ask(site)),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Schedule {
+    generation: RecordVersion,
+    owners: BTreeMap<Name, OwnerState>,
+    catalog: Arc<Catalog>,
+    versions: SiteVersions,
+    site_change_count: u64,
+    /// The due owners, of whom the last has waited for the longest.
+    queue: Vec<(Name, Inputs)>,
+}
+
+/// Returns every owner who has a watch, unless `known_generation` is current.
+fn read_owners(
+    records: &RecordSnapshot,
+    known_generation: RecordVersion,
+) -> io::Result<Option<(RecordVersion, Vec<Owner>)>> {
+    let generation = records.get_record::<(Name, u64)>(&Key::new(Kind::Generation).build())?.1;
+    if generation == known_generation {
+        return Ok(None);
+    }
+    let owners = records.scan_records::<Owner>(Key::new(Kind::Owner).build(), None).map(|record| Ok(record?.value));
+    let mut owners = owners.collect::<io::Result<Vec<_>>>()?;
+    owners.retain(|owner| owner.target_count > 0);
+    Ok(Some((generation, owners)))
+}
+
+impl Schedule {
+    fn replace_owners(&mut self, owners: Vec<Owner>) {
+        let mut previous_states = std::mem::take(&mut self.owners);
+        for owner in owners {
+            let state = previous_states.remove(&owner.name).unwrap_or_else(|| OwnerState {
+                owner: Owner::default(),
+                inputs: None,
+                progress: None,
+                end_time: Instant::now().checked_sub(ERROR_RETRY_DELAY).unwrap_or_else(Instant::now),
+                is_running: false,
+            });
+            self.owners.insert(owner.name.clone(), OwnerState { owner, ..state });
+        }
+    }
+
+    async fn refresh_queue(&mut self, service: &Watches, outages: &Outages) {
+        let (ledger, catalog) = (&service.ledger, service.ledger.get_local_catalog());
+        // A restore writes the owners after the generation.
+        let generation = if catalog.is_recovery_pending || self.catalog.is_recovery_pending {
+            RecordVersion::default()
+        } else {
+            self.generation
+        };
+        if let Ok(Some((generation, owners))) =
+            ledger.read_records(move |records| read_owners(records, generation)).await
+        {
+            self.generation = generation;
+            self.replace_owners(owners);
+        }
+        self.queue.clear();
+        if self.owners.is_empty() && !catalog.is_recovery_pending && !self.catalog.is_recovery_pending {
+            return;
+        }
+        let erased_sites = list_erased_sites(ledger);
+        if catalog.version != self.catalog.version || erased_sites != self.versions.erased_sites {
+            let versions = SiteVersions::new(&catalog, erased_sites);
+            self.site_change_count += u64::from(versions != self.versions);
+            (self.catalog, self.versions) = (catalog, versions);
+        }
+        let rights = CurrentRights::new(&self.catalog, ledger.get_unix_time_ms() / 1000);
+        for (name, state) in &self.owners {
+            let inputs = Inputs {
+                owner_revision: state.owner.revision,
+                site_change_count: self.site_change_count,
+                groups: rights.find_groups(&state.owner),
+                removal_time_ms: self.catalog.user_removal_times_ms.get(name).copied(),
+                is_recovery_pending: self.catalog.is_recovery_pending,
+            };
+            if state.is_due(&inputs, outages) {
+                self.queue.push((name.clone(), inputs));
+            }
+        }
+        self.queue.sort_by_key(|(name, _)| std::cmp::Reverse(self.owners[name].end_time));
+    }
+}
+
+impl Watches {
+    pub(crate) async fn schedule_evaluations(&self) {
+        let (outages, mut schedule) = (&Outages::default(), Schedule::default());
+        let (mut evaluations, mut ticks) = (FuturesUnordered::new(), interval(CHECK_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            while evaluations.len() < MAX_CONCURRENT_OWNER_COUNT
+                && let Some((name, inputs)) = schedule.queue.pop()
+            {
+                let state = schedule.owners.get_mut(&name).expect("the queue is rebuilt with the owners");
+                (state.inputs, state.is_running) = (Some(inputs), true);
+                let (owner, progress) = (state.owner.clone(), state.progress.take());
+                evaluations.push(async move { (name, self.evaluate_owner(owner, progress, outages).await) });
+            }
+            tokio::select! {
+                _ = ticks.tick() => schedule.refresh_queue(self, outages).await,
+                Some((name, result)) = evaluations.next() => {
+                    let Some(state) = schedule.owners.get_mut(&name) else { continue };
+                    (state.is_running, state.end_time) = (false, Instant::now());
+                    match result {
+                        Ok(progress) => state.progress = progress,
+                        Err(error) => {
+                            tracing::debug!(owner = %name, %error, "an evaluation of watches will be repeated");
+                            state.inputs = None;
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# Watches
+
+**Problem.** A researcher must learn when a site gains a carrier. The targets are 100,000 watched variants, a registration every 5 s, events within 60 s,
+and exactly one event for each rise, under kills and elections.
+
+## Where the state lives
+
+| Option | Outcome |
+| --- | --- |
+| The catalog | Rejected. Every change makes a catalog version, which drops compiled scopes and fails the next barrier of every query. It is also cloned and held in memory. |
+| Waiting queries, one for each watch | Rejected. A waiting query ends when every site has answered once, and 100,000 running queries are scanned by each takeover check. |
+| A table of records in the ledger's state store | Chosen. It needs one command: writes that apply if some values still have given hashes. Snapshots and repairs already copy every table. |
+
+## Exactly one event
+
+A count and its event are one transaction, which expects the owner's commit counter and the watch's status. A deposed leader, a repeated proposal and a deletion
+all fail one of the two. The counter only rises, so there is no ABA. The evaluator reads the stored counts before its barrier, so its catalog is at least as new as
+theirs; in the other order, an older count could overwrite a newer one, and the next evaluation would report the same rise again.
+
+The first design had one record for each owner that creation and evaluation both expected. A script that creates 10,000 watches would then have starved their
+evaluation, so the two now expect different records.
+
+## What is evaluated
+
+| Option | Outcome |
+| --- | --- |
+| Store each watch's evaluated version of each site | Rejected: 100,000 writes for each registration. |
+| One global mark for each site | Rejected. One owner without access, or with a failing watch, would hold it back for ever. |
+| A fingerprint of each site for each owner, stored every 10 minutes | Chosen. A registration that changes no count writes nothing. A new leader repeats up to 10 minutes of evaluations, which is harmless. |
+
+An owner's single variants with equal options are one list query for all due sites. A list has only totals for its entries, so if several sites have a hit,
+each of those is asked again by itself. The unit of change is the site and not the dataset, because events are by site.
+
+Evaluations bypass the budget, the quota and the list of recent queries, but not admission or the audit log. Submitting and releasing ordinary queries was
+the simpler option, but costs two more commits each, and a user with 10,000 watched variants would use up the hourly budget without sending a request.
+
+## Rights
+
+Stored tokens give the current groups. A provider cannot be asked about an absent user, so the groups of the last request are kept for 90 days, and each event
+records the groups that opened its site's datasets. A user who has left a group cannot read it, although the webhook may have announced it.
+
+## `next_cursor`
+
+Other listings end with `null`, but a poller needs a cursor after the last event. It is therefore set on every page with events, and `null` on an empty one,
+which ends a paging loop one request later.

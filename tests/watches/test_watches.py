@@ -1,0 +1,259 @@
+"""Each rise of a site's count gives one event, through every client and under faults."""
+
+import json
+import queue
+import threading
+from contextlib import ExitStack, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import fedvar
+import pytest
+from playwright.sync_api import expect
+from support.browser import search_target, sign_in
+from support.cluster import kill_node, restart_node
+from support.federation import format_snv, start_federation
+from support.polling import wait_until
+from support.recoveries import begin_recovery
+
+FIRST, SECOND = "chr1:100:A:G", "chr1:200:A:G"
+
+
+class Members:
+    """Registers datasets with given carriers, and reads the events of the user `researcher`."""
+
+    def __init__(self, federation):
+        self.federation, self.service, self.file_count = federation, federation.service, 0
+        self.client = fedvar.Client(self.service.urls, self.service.token, retry_timeout_s=120)
+
+    def register_carriers(self, first_count, second_count=0, site="a", dataset=None, **fields):
+        self.file_count += 1
+        dataset = dataset or site
+        records = [
+            format_snv(position, " ".join(["0/1"] * count + ["0/0"] * (9 - count)))
+            for position, count in ((100, first_count), (200, second_count))
+        ]
+        samples = " ".join(f"{dataset}{index}" for index in range(9))
+        files = [{"path": self.federation.write_vcf(f"file{self.file_count}", samples, records)}]
+        body = {"site": site, "assembly": "GRCh38", "files": files, "whole_genome": True, **fields}
+        self.service.register_resource(f"datasets/{dataset}", body)
+
+    def create_watch(self, target, client=None, **options):
+        client = client or self.client
+        watch_id = client.create_watch(target, assembly="GRCh38", **options)["id"]
+        wait_until(lambda: all(watch["state"] == "active" for watch in client.list_watches()))
+        return watch_id
+
+    def wait_for_events(self, event_count, watch_id=None, client=None):
+        client = client or self.client
+        wait_until(lambda: len(client.list_watch_events(watch_id)) >= event_count, timeout_s=120)
+        return [
+            (event["site"], event.get("variant"), event["previous_carrier_count"], event["carrier_count"])
+            for event in client.list_watch_events(watch_id)
+        ]
+
+    def create_client(self, user, **fields):
+        token = self.service.administer("POST", "/v1/tokens", {"user": user, **fields})
+        return fedvar.Client(self.service.urls, token["token"]), token["id"]
+
+    def delete_resource(self, path):
+        assert self.service.send_request("DELETE", f"/v1/{path}", None, self.service.admin_token).status == 204
+
+
+@pytest.fixture
+def members(federation):
+    with federation.start_site("b"):
+        members = Members(federation)
+        members.register_carriers(1)
+        members.register_carriers(1, 1, "b")
+        yield members
+
+
+def test_each_rise_of_a_variant_a_list_and_a_region_gives_one_event(members):
+    first, second, both, region = [members.create_watch(target) for target in (FIRST, SECOND, [FIRST, SECOND], "chr1")]
+    members.register_carriers(2, 1)
+    assert members.wait_for_events(2, both) == [("a", FIRST, 1, 2), ("a", SECOND, 0, 1)]
+    members.register_carriers(0, 3, "b")
+    assert members.wait_for_events(2, second) == [("a", None, 0, 1), ("b", None, 1, 3)]
+    members.register_carriers(1, 3, "b")
+    assert members.wait_for_events(2, first) == [("a", None, 1, 2), ("b", None, 0, 1)]
+    assert members.wait_for_events(4, both)[2:] == [("b", SECOND, 1, 3), ("b", FIRST, 0, 1)]
+    assert members.wait_for_events(2, region) == [("a", None, 1, 2), ("b", None, 1, 3)]
+
+    events = members.client.list_watch_events()
+    assert len({event["id"] for event in events}) == 10
+    assert members.client.list_watch_events(after=events[6]["id"]) == events[7:]
+    members.client.delete_watch(both)
+    assert members.client.list_watch_events() == [event for event in events if event["watch_id"] != both]
+    assert members.client.list_queries() == []
+
+
+def test_evaluation_reads_and_is_audited_at_only_the_changed_site(members):
+    def count_audit_records(site):
+        entries = members.service.administer("GET", f"/v1/sites/{site}/audit", None)["entries"]
+        return sum(entry["user"] == "researcher" for entry in entries)
+
+    members.create_watch(FIRST)
+    members.register_carriers(2)
+    members.wait_for_events(1)
+    counters, record_counts = members.federation.get_counters(), [count_audit_records(site) for site in "ab"]
+    members.register_carriers(2, site="b")
+    members.wait_for_events(2)
+    assert members.federation.get_counters() == counters
+    assert [count_audit_records(site) for site in "ab"] == [record_counts[0], record_counts[1] + 1]
+
+
+def test_first_answer_outage_and_pause_give_no_event(members):
+    members.federation.inject_fault("unavailable", "b")
+    members.create_watch(FIRST)
+    members.federation.inject_fault(None, "b")
+    for is_paused in (True, False):
+        members.service.administer("PATCH", "/v1/sites/a", {"paused": is_paused})
+
+    def has_second_answer_of_b():
+        entries = members.service.administer("GET", "/v1/sites/b/audit", None)["entries"]
+        return sum(entry["user"] == "researcher" for entry in entries) >= 2
+
+    wait_until(has_second_answer_of_b)
+    members.register_carriers(2)
+    assert members.wait_for_events(1) == [("a", None, 1, 2)]
+
+
+def test_user_who_lost_access_gets_no_event(members):
+    members.register_carriers(1, dataset="restricted", groups=["g"])
+    (_, member_token), (_, revoked_token), _, (member, _) = clients = [
+        members.create_client(user, groups=["g"]) for user in ("narrowed", "revoked", "removed", "member")
+    ]
+    watch_ids = [members.create_watch(FIRST, client) for client, _ in clients]
+    narrowed, _ = members.create_client("narrowed")
+    for path in (f"tokens/{member_token}", f"tokens/{revoked_token}", "users/removed"):
+        members.delete_resource(path)
+    members.register_carriers(5, dataset="restricted", groups=["g"])
+    assert members.wait_for_events(1, client=member) == [("a", None, 2, 6)]
+    members.register_carriers(2, site="b")
+    assert members.wait_for_events(1, client=narrowed) == [("b", None, 1, 2)]
+    assert members.service.administer("GET", f"/v1/watches/{watch_ids[1]}/events", None)["events"] == []
+    assert members.create_client("removed")[0].list_watches() == []
+    assert members.create_client("member")[0].list_watch_events()[0]["site"] == "b"
+
+
+def test_erasure_of_a_site_removes_its_events(members):
+    members.create_watch(FIRST)
+    for site in "ab":
+        members.register_carriers(3, site=site)
+    members.wait_for_events(2)
+    for path in ("datasets/b", "sites/b", "sites/b/results"):
+        members.delete_resource(path)
+    assert members.wait_for_events(1) == [("a", None, 1, 3)]
+
+
+@pytest.mark.parametrize(
+    ("query", "status", "message"),
+    [
+        ({"kind": "records", "region": "chr1"}, 400, 'kind "count"'),
+        ({"variants": [FIRST, "chr1:x"]}, 400, "variants[1]"),
+        ({"gene": "ABC1"}, 422, "ABC1"),
+        ({"variants": [f"chr1:{position}:A:G" for position in range(1, 10_001)]}, 429, "10001 targets"),
+    ],
+)
+def test_refusal_names_its_cause(members, query, status, message):
+    members.create_watch(FIRST)
+    body = {"query": {"kind": "count", "assembly": "GRCh38"} | query}
+    response = members.service.send_request("POST", "/v1/watches", body)
+    assert (response.status, len(members.client.list_watches())) == (status, 1)
+    assert message in response.json()["error"]["message"]
+
+
+def test_repeated_idempotency_key_returns_the_same_watch(members):
+    assert len({members.create_watch(FIRST, idempotency_key="key") for _ in range(2)}) == 1
+    with pytest.raises(fedvar.ApiError, match="another body"):
+        members.create_watch(SECOND, idempotency_key="key")
+
+
+def test_backup_has_the_watches_their_counts_and_their_events(members):
+    members.create_watch(FIRST, label="case 1")
+    members.register_carriers(2)
+    members.wait_for_events(1)
+    with begin_recovery(members.federation) as restored_federation:
+        restored_federation.run_command("admin", "confirm-recovery", "--keep-tokens")
+        restored = Members(restored_federation)
+        restored.client = fedvar.Client(restored.service.urls, members.service.token)
+        assert restored.client.list_watches() == members.client.list_watches()
+        restored.file_count = members.file_count
+        restored.register_carriers(3)
+        assert restored.wait_for_events(2) == [("a", None, 1, 2), ("a", None, 2, 3)]
+
+
+@contextmanager
+def start_webhook(refusal_count):
+    bodies, statuses = queue.Queue(), iter([500] * refusal_count)
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            status, body = next(statuses, 204), self.rfile.read(int(self.headers["Content-Length"]))
+            if status == 204:
+                bodies.put(json.loads(body))
+            self.send_response(status)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/", bodies
+        server.shutdown()
+
+
+def test_kills_of_the_leader_lose_and_repeat_no_event_and_the_webhook_gets_each(tmp_path):
+    with ExitStack() as stack:
+        url, bodies = stack.enter_context(start_webhook(refusal_count=2))
+        options = ["--coordinators", 3, f"--coordinator-argument=--watch-webhook-url={url}"]
+        members = Members(stack.enter_context(start_federation(tmp_path, *options)))
+        members.register_carriers(0)
+        members.create_watch(FIRST)
+        for count in range(1, 4):
+            members.register_carriers(count)
+            leader = next(node for node in members.federation.get_status()["coordinators"] if node["is_leader"])
+            node = next(node for node in members.service.nodes if node["rpc_address"] == leader["rpc_address"])
+            kill_node(node)
+            members.wait_for_events(count)
+            node["pid"] = stack.enter_context(restart_node(node)).pid
+            wait_until(lambda: all(node["is_ready"] for node in members.federation.get_status()["coordinators"]))
+        assert members.wait_for_events(3) == [("a", None, count, count + 1) for count in range(3)]
+        pending_ids = {event["id"] for event in members.client.list_watch_events()}
+        while pending_ids:
+            body = bodies.get(timeout=120)
+            assert body["owner"] == "researcher"
+            pending_ids.discard(body["id"])
+
+
+def test_command_line_lists_an_event_with_its_contact(members):
+    run_command = members.federation.run_command
+    members.service.administer("PATCH", "/v1/sites/a", {"contact": "steward@example.org"})
+    watch_id = run_command("watch", "add", FIRST, SECOND, "--label", "case 1").stdout.strip()
+    wait_until(lambda: "active" in run_command("watch", "list").stdout)
+    members.register_carriers(1, 2)
+    wait_until(lambda: json.loads(run_command("watch", "events", "--json").stdout))
+    table = run_command("watch", "events", watch_id).stdout
+    assert all(text in table for text in ("case 1", SECOND, "0 -> 2", "steward@example.org")), table
+    run_command("watch", "remove", watch_id)
+    assert json.loads(run_command("watch", "list", "--json").stdout) == []
+
+
+def test_page_watches_an_answer_and_marks_its_new_events(members, browser):
+    members.service.administer("PATCH", "/v1/sites/a", {"contact": "steward@example.org"})
+    with browser.new_page() as page:
+        page.goto(members.service.url)
+        sign_in(page, members.service.token)
+        search_target(page, FIRST)
+        page.get_by_label("Label of the watch").fill("<b>case 1")
+        page.get_by_role("button", name="Watch").click()
+        expect(page.locator("#watch")).to_contain_text("New carriers will be listed")
+        wait_until(lambda: members.client.list_watches()[0]["state"] == "active")
+        members.register_carriers(2)
+        members.wait_for_events(1)
+        page.reload()
+        page.get_by_role("link", name="Watches 1 new").click()
+        expect(page.locator("#events td")).to_contain_text(["new", "<b>case 1", FIRST, "1 → 2", "steward@example.org"])
+        page.reload()
+        expect(page.locator("#events tbody tr")).not_to_contain_text("new")
+        page.get_by_role("button", name="Delete").click()
+        expect(page.locator("#events")).to_contain_text("None yet")
+        assert members.client.list_watches() == []

@@ -1,0 +1,186 @@
+// The user's watches, and their events with whom to contact.
+
+import { useEffect, useState } from "preact/hooks";
+import { renderContact } from "./answer/sites";
+import { generateKey, requestJson, sendRequest } from "./api";
+import { abbreviateBases, formatCount, formatTarget, formatTime, listScope } from "./format";
+import { useResource, useTask } from "./hooks";
+import { buildSearchLink } from "./route";
+import { type Column, Table } from "./table";
+import type {
+  QueryRequest,
+  SiteDocument,
+  SiteList,
+  WatchDocument,
+  WatchEvent,
+  WatchEventPage,
+  WatchList,
+} from "./types";
+import { ActionButton, Card, ErrorMessage, StateLabel } from "./widgets";
+
+const buildSeenKey = (user: string) => `last-seen-event:${user}`;
+
+async function fetchPages<Page extends { next_cursor?: string | null }>(
+  path: string,
+  parameters: Record<string, string>,
+  signal: AbortSignal,
+) {
+  const pages: Page[] = [];
+  for (let query = parameters; ;) {
+    const page = await requestJson<Page>(`${path}?${new URLSearchParams(query)}`, { signal });
+    pages.push(page);
+    if (!page.next_cursor) return pages;
+    query = { ...parameters, cursor: page.next_cursor };
+  }
+}
+
+// Counts the events that this browser has not shown yet.
+export function WatchesLink({ user, isCurrent }: { user: string; isCurrent: boolean }) {
+  const cursor = localStorage.getItem(buildSeenKey(user));
+  const path = `/v1/watch-events?${new URLSearchParams(cursor ? { cursor } : {})}`;
+  const newCount = useResource<WatchEventPage>(isCurrent ? undefined : path).body?.events.length;
+  return <a href="#view=watches">Watches {newCount ? <span class="badge">{formatCount(newCount)} new</span> : null}</a>;
+}
+
+export function WatchForm({ query }: { query: QueryRequest }) {
+  const [label, setLabel] = useState("");
+  const [isStored, setStored] = useState(false);
+  const storeWatch = async (signal: AbortSignal) => {
+    const regions = query.gene || query.variant ? undefined : query.regions;
+    const options = { kind: "count", regions, group_by: undefined, wait_for_sites: undefined };
+    const body = new Blob([JSON.stringify({ query: { ...query, ...options }, label: label.trim() || undefined })]);
+    await sendRequest("/v1/watches", { method: "POST", body, headers: { "Idempotency-Key": generateKey() }, signal });
+    setStored(true);
+  };
+  return (
+    <div id="watch" class="row actions" aria-live="polite">
+      {isStored ? (
+        <span>
+          New carriers will be listed under <a href="#view=watches">Watches</a>.
+        </span>
+      ) : (
+        <>
+          <input
+            aria-label="Label of the watch"
+            placeholder="Label (optional)"
+            maxLength={100}
+            value={label}
+            onInput={(event) => setLabel(event.currentTarget.value)}
+          />
+          <ActionButton label="Watch" action={storeWatch} />
+        </>
+      )}
+    </div>
+  );
+}
+
+interface EventItem {
+  event: WatchEvent;
+  watch: WatchDocument;
+  site?: SiteDocument;
+  isNew: boolean;
+}
+
+function renderTarget(query: QueryRequest, entry?: string | null) {
+  const target = entry ?? query.variant ?? query.gene ?? query.region;
+  const text = entry ? abbreviateBases(entry) : formatTarget(query);
+  const options = entry ? undefined : { filter: query.filter, feature: query.feature };
+  return target ? <a href={buildSearchLink(target, query, options)}>{text}</a> : text;
+}
+
+const EVENT_COLUMNS: Column<EventItem>[] = [
+  {
+    title: "Time",
+    getValue: ({ event }) => event.time,
+    render: ({ event, isNew }) => (
+      <>
+        {formatTime(event.time)}
+        {isNew && <span class="badge">new</span>}
+      </>
+    ),
+  },
+  { title: "Label", getValue: ({ watch }) => watch.label, isOptional: true, isSecondary: true },
+  {
+    title: "Target",
+    getValue: ({ event, watch }) => event.variant ?? formatTarget(watch.query),
+    render: ({ event, watch }) => renderTarget(watch.query, event.variant),
+  },
+  { title: "Site", getValue: ({ event, site }) => site?.name ?? event.site, isName: true },
+  {
+    title: "Carriers",
+    getValue: ({ event }) => event.carrier_count,
+    render: ({ event }) => `${formatCount(event.previous_carrier_count)} → ${formatCount(event.carrier_count)}`,
+  },
+  {
+    title: "Contact",
+    getValue: ({ site }) => site?.contact,
+    render: ({ site }) => renderContact({ contact: site?.contact ?? undefined }),
+  },
+];
+
+export function WatchesView({ user }: { user: string }) {
+  const [content, setContent] = useState<{ watches: WatchDocument[]; events: WatchEvent[]; firstNewIndex: number }>();
+  const [{ error }, startTask] = useTask();
+  const sites = useResource<SiteList>("/v1/sites").body?.sites;
+  useEffect(() => {
+    startTask(async (signal) => {
+      const events = (await fetchPages<WatchEventPage>("/v1/watch-events", {}, signal)).flatMap((page) => page.events);
+      const watches = (await fetchPages<WatchList>("/v1/watches", { owner: user }, signal)).flatMap(
+        (page) => page.watches,
+      );
+      // The event that was seen last can have been deleted with its watch, so the service tells which follow it.
+      const cursor = localStorage.getItem(buildSeenKey(user));
+      const path = `/v1/watch-events?${new URLSearchParams({ limit: "1", ...(cursor && { cursor }) })}`;
+      const [firstNew] = (await requestJson<WatchEventPage>(path, { signal })).events;
+      setContent({ watches, events, firstNewIndex: events.findIndex(({ id }) => id === firstNew?.id) });
+      const lastId = events.at(-1)?.id;
+      if (lastId) localStorage.setItem(buildSeenKey(user), lastId);
+    });
+  }, [user, startTask]);
+  if (!content) return <ErrorMessage error={error} />;
+
+  const watches = new Map(content.watches.map((watch) => [watch.id, watch]));
+  const events = content.events.flatMap((event, index) => {
+    const [watch, site] = [watches.get(event.watch_id), sites?.find(({ id }) => id === event.site)];
+    return watch ? [{ event, watch, site, isNew: content.firstNewIndex >= 0 && index >= content.firstNewIndex }] : [];
+  });
+  const deleteWatch = async (id: string, signal: AbortSignal) => {
+    await sendRequest(`/v1/watches/${encodeURIComponent(id)}`, { method: "DELETE", signal });
+    setContent((current) => current && { ...current, watches: current.watches.filter((watch) => watch.id !== id) });
+  };
+  const columns: Column<WatchDocument>[] = [
+    { title: "Label", getValue: ({ label }) => label, isOptional: true },
+    { title: "Target", getValue: ({ query }) => formatTarget(query), render: ({ query }) => renderTarget(query) },
+    { title: "Scope", getValue: ({ query }) => listScope(query).join("; "), isSecondary: true },
+    {
+      title: "Since",
+      getValue: (watch) => watch.created_at,
+      render: (watch) => formatTime(watch.created_at),
+      isSecondary: true,
+    },
+    {
+      title: "State",
+      getValue: ({ state }) => state,
+      render: ({ state, error }) => error?.message ?? <StateLabel state={state} />,
+    },
+    {
+      title: "Action",
+      getValue: () => undefined,
+      render: ({ id }) => <ActionButton key={id} label="Delete" action={(signal) => deleteWatch(id, signal)} />,
+    },
+  ];
+  return (
+    <>
+      <Card id="events" title="New carriers" takesFocus>
+        {events.length > 0 ? <Table columns={EVENT_COLUMNS} items={events.toReversed()} /> : "None yet."}
+      </Card>
+      <Card id="watches" title="Your watches">
+        {watches.size > 0 ? (
+          <Table columns={columns} items={content.watches} />
+        ) : (
+          'None yet. Press "Watch" beside an answer.'
+        )}
+      </Card>
+    </>
+  );
+}
