@@ -14,6 +14,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
 - [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
 - [cluster-time](cluster-time.md): One node's clock and settings
+- [cohort-size](cohort-size.md): No query isolates a person by their values
 - [commit-cost](commit-cost.md): The cost of a commit
 - [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants
 - [control-plane](control-plane.md): Keeping overload away from the control plane

@@ -36,7 +36,9 @@ def test_combination_counts_a_call_once(federation):
     other_variants = [f"1-{position}-A-T" for position in range(1, 32)]
     for source in write_sources(federation, [federation.write_vcf("cohort", "A B C", records)]):
         assert (
-            register_source(federation, source, "--samples", "samples.tsv", "--queryable-columns", "status").returncode
+            register_source(
+                federation, source, "--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "status"
+            ).returncode
             == 0
         )
         for mode in ("any", "all"):

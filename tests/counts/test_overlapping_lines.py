@@ -97,7 +97,7 @@ def test_uncalled_line_whose_allele_is_also_listed_without_genotype(federation):
     federation.write_table("samples.tsv", "sample role", "A case", "B control")
     cases = [(600, "case", "inconclusive"), (600, "control", "absent"), (600, None, "absent"), (700, "case", "absent")]
     for source in write_sources(federation, names):
-        options = ["--samples", "samples.tsv", "--queryable-columns", "role"]
+        options = ["--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "role"]
         assert register_source(federation, source, *options).returncode == 0
         for position, role, expected in cases:
             region_request = {"region": f"chr1:{position}-{position}", "filter": {"alt": "T"}}
@@ -173,7 +173,7 @@ def test_missing_call_on_the_trimmed_line_of_a_variant(federation):
     records = [format_line(position, f"{reference} .", call) for position, reference, call in lines]
     carried_records = [format_line(position, " ".join(alleles), "0/1") for position, *alleles in variants]
     federation.write_table("samples.tsv", "sample role", "A case", "B control")
-    options = ["--samples", "samples.tsv", "--queryable-columns", "role"]
+    options = ["--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "role"]
     federation.add_dataset(federation.write_vcf("B", "B", carried_records), *options, dataset_id="other")
 
     def check_answers():

@@ -92,7 +92,9 @@ def test_other_alternate_allele_at_an_uncalled_base(federation):
 
     for source in write_sources(federation, [federation.write_vcf("cohort", "A B", records)]):
         assert (
-            register_source(federation, source, "--samples", "samples.tsv", "--queryable-columns", "role").returncode
+            register_source(
+                federation, source, "--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "role"
+            ).returncode
             == 0
         )
         repeat_until_hot(federation, check_answers, ["chr1:90-110"])

@@ -7,7 +7,7 @@ from support.hot_blocks import repeat_until_hot
 from support.sources import register_source, write_sources
 from test_region_start import COUNT_FIELDS
 
-SAMPLE_OPTIONS = ["--samples", "samples.tsv", "--queryable-columns", "role"]
+SAMPLE_OPTIONS = ["--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "role"]
 
 
 @pytest.fixture

@@ -14,7 +14,15 @@ def test_declared_types_of_two_callers_with_separate_people(federation, has_file
     if has_file_pair:
         names.append(federation.write_vcf("B", "B", [format_snv(100)]))
     federation.write_table("samples.tsv", "sample role", "A case", "B control")
-    options = ["--variant-types", "SNV,INDEL,DEL,DUP", "--samples", "samples.tsv", "--queryable-columns", "role"]
+    options = [
+        "--variant-types",
+        "SNV,INDEL,DEL,DUP",
+        "--samples",
+        "samples.tsv",
+        "--min-cohort-size=1",
+        "--queryable-columns",
+        "role",
+    ]
     federation.add_dataset(*names, *options)
     assert federation.get_result(target="chr1:5000:N:<DEL>")["verdict"] == "present"
     federation.check_not_absent(target="chr1:5000:N:<DEL>", people={"role": ["case"]})
@@ -42,6 +50,14 @@ def test_empty_file_in_a_summary_with_a_large_update_state(federation):
     federation.write_table("panel.bed", "chr1 0 100000")
     federation.write_table("samples.tsv", "sample role withdrawn", "B case no", "W other yes")
     federation.run_command("summarize", "--manifest", federation.write_table("files.tsv", *names), "--output", "large")
-    options = ["--targets", "panel.bed", "--samples", "samples.tsv", "--queryable-columns", "role"]
+    options = [
+        "--targets",
+        "panel.bed",
+        "--samples",
+        "samples.tsv",
+        "--min-cohort-size=1",
+        "--queryable-columns",
+        "role",
+    ]
     federation.add_dataset("--summary", "large", *options, whole_genome=False)
     federation.check_not_absent(variant="chr1:600:A:G", people={"role": ["case"]})

@@ -101,7 +101,7 @@ def test_contig_without_records_needs_a_confirmed_version(site):
 def test_sheet_whose_names_lost_their_leading_zeros_is_refused(site):
     (site.directory / "sheet").write_text("sample,status\n001,affected\n4,affected\n2,affected\n")
     with pytest.raises(AssertionError, match="line 4 lacks the leading zeros"):
-        register_files(site, whole_genome=True, samples_path="sheet", queryable_columns=["status"])
+        register_files(site, whole_genome=True, samples_path="sheet", min_cohort_size=1, queryable_columns=["status"])
 
 
 def run_summarize(directory, *options):

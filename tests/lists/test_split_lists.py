@@ -86,7 +86,11 @@ def test_site_that_fails_in_a_later_part_is_in_no_part(service, client, tmp_path
     for name, site, contig in [("split-1", "a", "chr1"), ("split-2", "b", "chr1"), ("split-3", "b", "chr2")]:
         write_dataset(service.directory / f"{name}.vcf", [(100, "A", "G", ".", "0/1")], contig)
         dataset = {"site": site, "assembly": "split", "files": [{"path": f"{name}.vcf.gz"}], "whole_genome": True}
-        resources[f"datasets/{name}"] = dataset | {"samples_path": "split.tsv", "queryable_columns": ["status"]}
+        resources[f"datasets/{name}"] = dataset | {
+            "samples_path": "split.tsv",
+            "min_cohort_size": 1,
+            "queryable_columns": ["status"],
+        }
     variants = ["1-100-A-G", *["1-100-A-C"] * 9_999, "2-100-A-G"]
     (tmp_path / "list.txt").write_text("\n".join(variants))
     with service.register_temporarily(resources):
@@ -143,7 +147,11 @@ def test_value_of_people_is_looked_for_in_datasets_without_the_contig(service):
         write_dataset(service.directory / f"{name}.vcf", [(100, "A", "G", ".", "0/1")], contig)
         (service.directory / f"{name}.tsv").write_text(f"sample\tstatus\nperson0\t{status}\n")
         dataset = {"site": site, "assembly": "values", "files": [{"path": f"{name}.vcf.gz"}], "whole_genome": True}
-        resources[f"datasets/{name}"] = dataset | {"samples_path": f"{name}.tsv", "queryable_columns": ["status"]}
+        resources[f"datasets/{name}"] = dataset | {
+            "samples_path": f"{name}.tsv",
+            "min_cohort_size": 1,
+            "queryable_columns": ["status"],
+        }
     query = {"kind": "count", "assembly": "values", "variant": "1-100-A-G"}
     with service.register_temporarily(resources):
         valid = service.run_query(**query, people={"status": ["affected", "unaffected"]})

@@ -135,7 +135,9 @@ def test_site_check_and_move_need_each_kind_of_object_that_queries_read(tmp_path
         path = federation.write_vcf("P1", "P1", [format_snv(100)])
         federation.write_table("sheet.tsv", "sample sex", "P1 f")
         federation.run_command("summarize", path)
-        federation.add_dataset(path, "--summaries", "--samples", "sheet.tsv", "--queryable-columns", "sex")
+        federation.add_dataset(
+            path, "--summaries", "--samples", "sheet.tsv", "--min-cohort-size=1", "--queryable-columns", "sex"
+        )
         move = ["add", "a", url, "--max-concurrent-reads", 4]
         for name in [f"{path}.tbi", f"{path}.fvs", "sheet.tsv"]:
             (tmp_path / name).rename(tmp_path / "hidden")
@@ -173,6 +175,8 @@ def test_site_check_and_move_pass_at_a_latency_of_one_second(tmp_path):
         path = federation.write_vcf("P1", "P1", [format_snv(100)])
         federation.write_table("sheet.tsv", "sample sex", "P1 f")
         federation.run_command("summarize", path)
-        federation.add_dataset(path, "--summaries", "--samples", "sheet.tsv", "--queryable-columns", "sex")
+        federation.add_dataset(
+            path, "--summaries", "--samples", "sheet.tsv", "--min-cohort-size=1", "--queryable-columns", "sex"
+        )
         federation.run_command("admin", "site", "add", "a", url, "--max-concurrent-reads", 4)
         federation.run_command("admin", "site", "check", "a")

@@ -115,7 +115,9 @@ def test_restored_sheet_without_queryable_columns_allows_group_by(source):
     paths = [source.write_vcf(name, f"{name}1 {name}2", [format_snv(100, "0/1 0/1")]) for name in "AB"]
     source.write_table("A.tsv", "sample sex", "A1 f", "A2 m")
     source.write_table("B.tsv", "sample withdrawn", "B1 yes")
-    source.add_dataset(paths[0], "--samples", "A.tsv", "--queryable-columns", "sex", dataset_id="A")
+    source.add_dataset(
+        paths[0], "--samples", "A.tsv", "--min-cohort-size=1", "--queryable-columns", "sex", dataset_id="A"
+    )
     source.add_dataset(paths[1], "--samples", "B.tsv", dataset_id="B")
     with restore_backup(source) as restored:
         assert restored.get_result(variant="chr1:100:A:G", group_by=["sex"])["carrier_count"] == 3

@@ -16,7 +16,11 @@ def two_contigs(service):
         records = [(position, "A", "G", ".", "0/1 0/0 ./.") for position in positions]
         write_dataset(service.directory / f"pair-{contig}.vcf", records, contig)
         dataset = {"site": "a", "assembly": "pair", "files": [{"path": f"pair-{contig}.vcf.gz"}], "whole_genome": True}
-        resources[f"datasets/pair-{contig}"] = dataset | {"samples_path": "pair.tsv", "queryable_columns": ["status"]}
+        resources[f"datasets/pair-{contig}"] = dataset | {
+            "samples_path": "pair.tsv",
+            "min_cohort_size": 1,
+            "queryable_columns": ["status"],
+        }
     with service.register_temporarily(resources):
         yield
 

@@ -30,10 +30,15 @@ chain 9 17 3000 + 2000 3000 17 2900 - 0 1000 2
 """
 
 DATASETS = {
-    "clinic": {"site": "a", "queryable_columns": ["sex", "status"], "contact": "Lab <lab@example.org>"},
-    "biobank": {"site": "b", "queryable_columns": ["sex"], "max_detail": "count"},
+    "clinic": {
+        "site": "a",
+        "min_cohort_size": 1,
+        "queryable_columns": ["sex", "status"],
+        "contact": "Lab <lab@example.org>",
+    },
+    "biobank": {"site": "b", "min_cohort_size": 1, "queryable_columns": ["sex"], "max_detail": "count"},
     "closed": {"site": "b", "max_detail": "exists"},
-    "archive": {"site": "a", "queryable_columns": ["sex", "status"], "assembly": "old"},
+    "archive": {"site": "a", "min_cohort_size": 1, "queryable_columns": ["sex", "status"], "assembly": "old"},
 }
 
 

@@ -46,8 +46,16 @@ def select_counts(result):
 
 def check_counts(expected, dataset):
     for document in iter_documents(expected, dataset):
+        result = get_result(dataset, **document["query"])
+        # The default `min_cohort_size` also applies to these datasets, whose few people differ in their status.
+        if "people" in document["query"]:
+            assert (result["sample_count"], result["unknown_value_carrier_count"]) == (0, 4)
+            continue
+        if "group_by" in document["query"]:
+            assert [(group["values"], group["carrier_count"]) for group in result["groups"]] == [({"status": None}, 4)]
+            continue
         assert_superset(
-            select_counts(get_result(dataset, **document["query"])),
+            select_counts(result),
             select_counts(document["result"]),
             f"{dataset} {document['query']}",
         )

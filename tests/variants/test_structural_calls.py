@@ -200,7 +200,9 @@ def test_many_mates_count_only_for_their_carrier(federation):
     names.append(federation.write_vcf("D", "D", ["chr1 700 . A A[chr2:700[ . PASS . GT 0/1"]))
     federation.write_table("samples.tsv", "sample withdrawn arm", "A no a", "B yes b", "C no c", "D no d")
     for source in write_sources(federation, names):
-        process = register_source(federation, source, "--samples", "samples.tsv", "--queryable-columns", "arm")
+        process = register_source(
+            federation, source, "--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "arm"
+        )
         assert process.returncode == 0, process.stderr
         for arm, verdict in {"a": "absent", "c": "inconclusive", "d": "inconclusive"}.items():
             request = {"filter": {"variant_types": ["BND"]}, "people": {"arm": sorted({"a", arm})}}
@@ -278,7 +280,10 @@ def test_repeat_allele_with_off_target_carriers_has_no_frequency(federation, all
     names = [federation.write_vcf("A", "A", [f"chr1 1000 . A {allele} . PASS END=1030;REPID=HTT GT 0/1"])]
     names.append(federation.write_vcf("Z", "Z", ["chr1 9000 . A <DEL> . PASS END=9900 GT 0/1"]))
     federation.write_table("samples.tsv", "sample status", "A case", "Z case")
-    variant, options = f"chr1:1000:A:{allele}", ["--samples", "samples.tsv", "--queryable-columns", "status"]
+    variant, options = (
+        f"chr1:1000:A:{allele}",
+        ["--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "status"],
+    )
     for source in write_sources(federation, names):
         assert register_source(federation, source, *options).returncode == 0
         results = [

@@ -140,7 +140,7 @@ def test_page_names_the_dataset_of_an_unlisted_hit(service, client, page, privat
 def add_people(federation, status, contig, *options, site_id="a"):
     path = federation.write_vcf(status, "P1", [format_snv(101, contig=contig)])
     sheet = federation.write_table(f"{status}.tsv", "sample status", f"P1 {status}").name
-    arguments = [path, "--samples", sheet, "--queryable-columns", "status", *options]
+    arguments = [path, "--samples", sheet, "--min-cohort-size=1", "--queryable-columns", "status", *options]
     federation.add_dataset(*arguments, dataset_id=status, site_id=site_id)
 
 
@@ -148,7 +148,7 @@ def test_unknown_value_of_people_is_an_error_on_every_interface(service, client,
     write_dataset(service.directory / "statuses.vcf", [(100, "A", "G", ".", "0/0 0/1")])
     (service.directory / "statuses.tsv").write_text("sample\tstatus\nperson0\taffected\nperson1\tunaffected\n")
     dataset = {"site": "a", "assembly": "statuses", "files": [{"path": "statuses.vcf.gz"}], "whole_genome": True}
-    dataset |= {"samples_path": "statuses.tsv", "queryable_columns": ["status"]}
+    dataset |= {"samples_path": "statuses.tsv", "min_cohort_size": 1, "queryable_columns": ["status"]}
     resources = {"assemblies/statuses": {"allow_missing_reference": True}, "datasets/statuses": dataset}
     options, variant = {"assembly": "statuses", "people": {"status": ["affected", "unafected"]}}, "17-100-A-G"
     with service.register_temporarily(resources):
@@ -176,7 +176,7 @@ def test_value_of_people_can_have_a_comma(service, page):
         "sample\trace\nperson0\tAsian, White\nperson1\tAsian\nperson2\tWhite\n"
     )
     dataset = {"site": "a", "assembly": "races", "files": [{"path": "races.vcf.gz"}], "whole_genome": True}
-    dataset |= {"samples_path": "races.tsv", "queryable_columns": ["race"]}
+    dataset |= {"samples_path": "races.tsv", "min_cohort_size": 1, "queryable_columns": ["race"]}
     arguments = ["count", "17-100-A-G", "--assembly", "races", "--format", "json", "--people"]
     with service.register_temporarily(
         {"assemblies/races": {"allow_missing_reference": True}, "datasets/races": dataset}

@@ -150,7 +150,9 @@ def test_withdrawal_does_not_change_the_profile_of_an_empty_file(federation, reg
     ]
     federation.write_table("panel.bed", "chr1 0 100000", "chr2 0 100000")
     federation.write_table("samples.tsv", "sample role withdrawn", "B case no", f"{person} other yes")
-    assert "error" not in register_rows(names, "--targets", "panel.bed", *SHEET_OPTIONS, "--queryable-columns", "role")
+    assert "error" not in register_rows(
+        names, "--targets", "panel.bed", *SHEET_OPTIONS, "--min-cohort-size=1", "--queryable-columns", "role"
+    )
     for variant in ("chr1:600:A:G", "chr2:600:A:G"):
         assert federation.get_result(variant=variant, people={"role": ["case"]})["verdict"] == "absent"
         assert federation.get_result(variant=variant)["unlisted_sample_count"] == 3

@@ -9,6 +9,7 @@ pub mod export;
 pub mod filter;
 pub mod json;
 pub mod listing;
+pub mod people;
 pub mod query;
 pub mod status;
 pub mod watch;

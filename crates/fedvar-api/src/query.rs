@@ -134,9 +134,9 @@ pub struct QueryRequest {
     /// The answer describes only the variants that it keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<RowFilter>,
-    /// Counts only the people who have one of the listed values in every listed column of the sample sheet.
+    /// Counts only the people who meet the condition on every listed column of the sample sheet.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub people: Option<BTreeMap<String, Vec<String>>>,
+    pub people: Option<BTreeMap<String, crate::people::PeopleCondition>>,
     /// Only for `count`: columns of the sample sheet by which `result.groups` divides the people.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_by: Option<Vec<String>>,
@@ -314,6 +314,9 @@ pub struct QueryResult {
     /// Carriers whose calls all lie outside their file's coverage. They are in neither frequency.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub off_target_carrier_count: Option<u64>,
+    /// With `people`: the carriers whom only unknown values keep out. They are in no other count.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unknown_value_carrier_count: Option<u64>,
     /// Carriers over the called and the unlisted people.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]

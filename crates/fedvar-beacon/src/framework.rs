@@ -1,6 +1,10 @@
 //! The Beacon's identity and its informational routes.
 
+use fedvar_people::ColumnTypes;
 use serde_json::{Value, json};
+
+use crate::BeaconRequest;
+use crate::filters::iter_filtering_terms;
 
 pub(crate) const API_VERSION: &str = "v2.1.1";
 const SPECIFICATION_URL: &str = "https://raw.githubusercontent.com/ga4gh-beacon/beacon-v2/v2.1.1";
@@ -64,12 +68,11 @@ pub enum InformationalRoute {
     Configuration,
     EntryTypes,
     Map,
-    FilteringTerms,
 }
 
 impl InformationalRoute {
     /// Relative to `/beacon/v2`.
-    pub const PATHS: [(&str, Self); 8] = [
+    pub const PATHS: [(&str, Self); 7] = [
         ("", Self::Info),
         ("/", Self::Info),
         ("/info", Self::Info),
@@ -77,7 +80,6 @@ impl InformationalRoute {
         ("/configuration", Self::Configuration),
         ("/entry_types", Self::EntryTypes),
         ("/map", Self::Map),
-        ("/filtering_terms", Self::FilteringTerms),
     ];
 }
 
@@ -143,8 +145,21 @@ impl Beacon {
                     json!({"entryType": entry_type.id, "rootUrl": format!("{origin}/beacon/v2/{}", entry_type.route)})
                 }),
             }),
-            InformationalRoute::FilteringTerms => json!({"filteringTerms": [], "resources": []}),
         };
+        self.wrap_information(response)
+    }
+
+    /// Lists all terms, unless `request` has `skip` or `limit`.
+    pub fn build_filtering_terms_response(&self, request: &BeaconRequest, column_types: &ColumnTypes) -> Value {
+        let (offset, page_size) =
+            if request.has_pagination { request.pagination.compute_range() } else { (0, usize::MAX) };
+        let mut response = self.wrap_information(json!({"resources": []}));
+        response["response"]["filteringTerms"] =
+            iter_filtering_terms(column_types).skip(offset).take(page_size).collect();
+        response
+    }
+
+    fn wrap_information(&self, response: Value) -> Value {
         json!({
             "meta": {"beaconId": self.beacon_id, "apiVersion": API_VERSION, "returnedSchemas": []},
             "response": response,

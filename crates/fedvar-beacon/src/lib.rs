@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod filters;
 mod framework;
 mod request;
 mod response;

@@ -1,7 +1,5 @@
 //! Beacon requests, from a query string or a body. An unsupported parameter is an error.
 
-use std::collections::BTreeMap;
-
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use serde::de::{DeserializeOwned, Error as _};
@@ -9,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::BeaconError;
+use crate::filters::Filter;
 use crate::framework::{DATASET, GENOMIC_VARIANT};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +91,7 @@ struct Query {
     request_parameters: Map<String, Value>,
     filters: Vec<Value>,
     include_resultset_responses: Option<ResultSets>,
-    pagination: Pagination,
+    pagination: Option<Pagination>,
     requested_granularity: Option<Granularity>,
     test_mode: bool,
 }
@@ -116,10 +115,11 @@ struct Body {
 pub struct BeaconRequest {
     pub(crate) parameters: VariantParameters,
     pub(crate) received_parameters: Map<String, Value>,
-    pub(crate) people: BTreeMap<String, Vec<String>>,
+    pub(crate) filters: Vec<Filter>,
     pub(crate) granularity: Option<Granularity>,
     pub(crate) result_sets: Option<ResultSets>,
     pub(crate) pagination: Pagination,
+    pub(crate) has_pagination: bool,
 }
 
 fn deserialize_value<T: DeserializeOwned>(value: Value) -> Result<T, BeaconError> {
@@ -136,19 +136,6 @@ struct DatasetSelection {
     dataset_ids: Vec<String>,
 }
 
-/// Returns the column and the value of an alphanumeric filter, or of its query-string form `COLUMN=VALUE`.
-fn parse_filter(filter: &Value) -> Option<(&str, &str)> {
-    if let Some(text) = filter.as_str() {
-        return text
-            .split_once('=')
-            .map(|(column, value)| (column.trim_end_matches(':'), value))
-            .filter(|(column, value)| !column.ends_with(['<', '>', '!']) && !value.contains('%'));
-    }
-    let is_equality = filter.get("operator").is_none_or(|operator| operator == "=");
-    // `%` is Beacon's wildcard.
-    filter["id"].as_str().zip(filter["value"].as_str()).filter(|(_, value)| is_equality && !value.contains('%'))
-}
-
 /// Splits the parameter `filters` at commas. One before a space is a part of a value, because no column starts with a space.
 fn split_filters(text: &str) -> Vec<String> {
     let mut filters = Vec::<String>::new();
@@ -162,8 +149,12 @@ fn split_filters(text: &str) -> Vec<String> {
 }
 
 impl BeaconRequest {
+    pub fn has_filters(&self) -> bool {
+        !self.filters.is_empty()
+    }
+
     pub fn from_query_string(text: &str) -> Result<Self, BeaconError> {
-        let mut body = json!({"meta": {}, "query": {"requestParameters": {}, "pagination": {}}});
+        let mut body = json!({"meta": {}, "query": {"requestParameters": {}}});
         for (name, text) in url::form_urlencoded::parse(text.as_bytes()) {
             let parse_scalar = || serde_json::from_str(&text).unwrap_or_else(|_| json!(text));
             let (field, value) = match &*name {
@@ -196,16 +187,7 @@ impl BeaconRequest {
 
     fn from_value(body: Value) -> Result<Self, BeaconError> {
         let Body { meta, query, .. } = deserialize_value(body)?;
-        let mut people = BTreeMap::<_, Vec<_>>::new();
-        for filter in &query.filters {
-            let (column, value) = parse_filter(filter).ok_or_else(|| {
-                BeaconError::invalid(format!(
-                    "filter {} is not supported; expected a column of the sample sheet as id, the operator = and a value",
-                    abbreviate_text(&filter.to_string())
-                ))
-            })?;
-            people.entry(column.to_owned()).or_default().push(value.to_owned());
-        }
+        let filters = query.filters.iter().map(Filter::parse).collect::<Result<_, _>>()?;
         if query.test_mode {
             return Err(BeaconError::invalid("testMode true is not supported; this Beacon has no test data"));
         }
@@ -231,12 +213,13 @@ impl BeaconRequest {
             *datasets = deserialize_value::<DatasetSelection>(datasets.take())?.dataset_ids.into();
         }
         Ok(Self {
-            people,
+            filters,
             parameters: deserialize_value(parameters.clone().into())?,
             received_parameters: parameters,
             granularity: query.requested_granularity,
             result_sets: query.include_resultset_responses,
-            pagination: query.pagination,
+            pagination: query.pagination.unwrap_or_default(),
+            has_pagination: query.pagination.is_some(),
         })
     }
 }

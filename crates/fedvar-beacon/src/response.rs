@@ -30,10 +30,7 @@ impl Beacon {
     fn build_meta(&self, request: &BeaconRequest, granularity: Granularity, entry_type: Option<&EntryType>) -> Value {
         let schemas =
             Vec::from_iter(entry_type.map(|entry| json!({"entityType": entry.id, "schema": entry.schema_id})));
-        let filters = request
-            .people
-            .iter()
-            .flat_map(|(column, values)| values.iter().map(move |value| format!("{column}={value}")));
+        let filters = request.filters.iter().map(ToString::to_string);
         json!({
             "beaconId": self.beacon_id,
             "apiVersion": API_VERSION,
@@ -60,7 +57,7 @@ impl Beacon {
 
     /// `datasets` are results of [`build_dataset_entry`].
     pub fn build_datasets_response(&self, request: &BeaconRequest, datasets: &[Value]) -> Result<Value, BeaconError> {
-        if request.parameters != VariantParameters::default() || !request.people.is_empty() {
+        if request.parameters != VariantParameters::default() || request.has_filters() {
             return Err(BeaconError::invalid("/datasets has no request parameters and no filters"));
         }
         let (offset, page_size) = request.pagination.compute_range();
@@ -157,6 +154,7 @@ fn add_counts(info: &mut Value, result: &QueryResult) {
         ("homozygousCount", result.homozygous_count.map(Value::from)),
         ("hemizygousCount", result.hemizygous_count.map(Value::from)),
         ("offTargetCarrierCount", result.off_target_carrier_count.map(Value::from)),
+        ("unknownValueCarrierCount", result.unknown_value_carrier_count.map(Value::from)),
         ("calledSampleCount", result.called_sample_count.map(Value::from)),
         ("missingSampleCount", result.missing_sample_count.map(Value::from)),
         ("unlistedSampleCount", result.unlisted_sample_count.map(Value::from)),

@@ -9,7 +9,9 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::target::parse_variant;
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantType};
+use fedvar_people::ColumnTypes;
 
+use crate::filters::translate_filters;
 use crate::request::{ResultSets, VariantParameters};
 use crate::{BeaconError, BeaconRequest, Granularity};
 
@@ -21,13 +23,13 @@ pub struct VariantQueries {
 
 impl BeaconRequest {
     /// `assemblies` are the registered names, which decide when `assemblyId` can be omitted.
-    pub fn translate(&self, assemblies: &[&str]) -> Result<VariantQueries, BeaconError> {
+    pub fn translate(&self, assemblies: &[&str], column_types: &ColumnTypes) -> Result<VariantQueries, BeaconError> {
         let parameters = &self.parameters;
         let mut main = QueryRequest {
             assembly: select_assembly(parameters, assemblies)?,
             datasets: (!parameters.datasets.is_empty()).then(|| parameters.datasets.clone()),
             include_datasets: self.get_result_sets() != ResultSets::None,
-            people: Some(self.people.clone()).filter(|people| !people.is_empty()),
+            people: Some(translate_filters(&self.filters, column_types)?).filter(|people| !people.is_empty()),
             ..translate_target(parameters)?
         };
         let is_boolean = self.granularity.unwrap_or_default() == Granularity::Boolean;

@@ -6,6 +6,7 @@ use fedvar_api::admin::{
     AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState,
     INTERRUPTED_REGISTRATION_CODE, SiteDocument, SiteRequest, SiteUpdate, TokenRequest,
 };
+use fedvar_api::people::TermList;
 use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,6 +62,11 @@ impl Client {
 
     pub async fn put_assembly(&self, id: &str, request: &AssemblyRequest) -> Result<AssemblyDocument, ClientError> {
         self.put_resource("assemblies", id, request).await
+    }
+
+    pub async fn search_terms(&self, column: &str, text: &str) -> Result<TermList, ClientError> {
+        self.fetch_json(&Request::new(Method::GET, &["v1", "columns", column, "terms"]).with_parameter("search", text))
+            .await
     }
 
     pub async fn put_site(&self, id: &str, request: &SiteRequest) -> Result<SiteDocument, ClientError> {

@@ -57,6 +57,8 @@ pub struct FederationDataset {
     pub samples_path: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub queryable_columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_cohort_size: Option<u32>,
     pub sample_count: u32,
     pub files: Vec<FederationFile>,
     /// The dataset's summary, relative to the site's directory. It is registered in place of `files`.

@@ -50,6 +50,7 @@ pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &Federation
         contact: Some(dataset.contact.clone()),
         samples_path: Some(dataset.samples_path.clone()),
         queryable_columns: Some(dataset.samples_path.as_ref().map(|_| dataset.queryable_columns.clone())),
+        min_cohort_size: Some(dataset.min_cohort_size),
         site: site_id.into(),
         assembly: assembly.into(),
         files: if dataset.summary_path.is_some() { Vec::new() } else { files.collect() },

@@ -98,6 +98,10 @@ pub struct LookupDetails {
     pub baseline: VariantCounts,
     /// There is no hit, and the filter leaves out the variant or an existing match, whose people count as unlisted.
     pub is_excluded: bool,
+    /// The carriers whom only unknown values keep out of the query's people.
+    pub unknown_value_carrier_count: u32,
+    /// Those people, for [`crate::EvaluationOptions::returns_carriers`].
+    pub unknown_value_carriers: SampleSet,
     /// For [`crate::EvaluationOptions::returns_carriers`]. It stays on the worker, which combines those of a task.
     #[serde(skip)]
     pub(crate) people: Option<Box<LookupPeople>>,
@@ -109,7 +113,8 @@ impl LookupDetails {
             self.rows.iter().map(|row| &row.0).chain(self.related_variants.iter().map(|entry| &entry.variant));
         let variant_sizes =
             variants.map(|variant| size_of::<Variant>() + variant.reference.len() + variant.alternate.len());
-        let set_sizes = self.carriers.iter().map(|carriers| size_of_val(carriers.as_words()));
+        let set_sizes =
+            self.carriers.iter().chain([&self.unknown_value_carriers]).map(|carriers| size_of_val(carriers.as_words()));
         size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
     }
 }
@@ -159,6 +164,8 @@ pub struct RegionAnswer {
     pub saturated_intervals: Vec<Interval>,
     /// At some base, everybody who covers it is missing. Complete only without a hit.
     pub has_missing_base: bool,
+    /// The carriers whom only unknown values keep out of the query's people. `None` if they keep nobody out.
+    pub unknown_value_carriers: Option<SampleSet>,
     /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
     pub possible_intervals: Vec<(PossibleInterval, u32)>,
 }
@@ -171,6 +178,9 @@ impl RegionAnswer {
     /// Adds the answer of the same dataset for a later selection.
     pub fn append(&mut self, other: Self) {
         self.has_missing_base |= other.has_missing_base;
+        if let Some(carriers) = &other.unknown_value_carriers {
+            self.unknown_value_carriers.get_or_insert_default().insert_all(carriers);
+        }
         self.evidence.merge(&other.evidence);
         let mut other_groups = other.groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {

@@ -46,10 +46,12 @@ impl Backup {
             tokens,
             user_removal_times_ms,
             secret_origins,
+            columns,
         } = catalog.clone();
         let datasets = datasets.into_values().zip(dataset_files.into_values());
         let changes = (sites.into_values().map(CatalogChange::PutSite))
             .chain(assemblies.into_values().map(CatalogChange::PutAssembly))
+            .chain(columns.into_iter().map(|(name, declaration)| CatalogChange::PutColumn(name, declaration)))
             .chain(datasets.map(|(dataset, files)| CatalogChange::PutDataset(dataset, files)))
             .chain(tokens.into_iter().map(|(digest, token)| CatalogChange::PutToken(digest, token)))
             .chain(user_removal_times_ms.into_iter().map(|(user, time_ms)| CatalogChange::RemoveUser(user, time_ms)))

@@ -59,7 +59,7 @@ pub struct PinnedReference {
     pub contigs: BTreeMap<ContigKey, ReferenceContig>,
 }
 
-/// A file of genes, rsIDs or chains, pinned by the hash of its bytes.
+/// A file of genes, rsIDs, chains or ontology terms, pinned by the hash of its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedAnnotation {
     pub url: String,
@@ -96,6 +96,20 @@ impl Assembly {
         resolve_contig(&self.id, name).map(|key| self.resolve_alias(key))
     }
 }
+
+/// The type of the queryable columns with one name, in all datasets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ColumnDeclaration {
+    Category {
+        values: Vec<String>,
+    },
+    Number,
+    /// The terms of an OBO file.
+    OntologyTerms(PinnedAnnotation),
+    PrefixTerms,
+}
+
+pub type ColumnDeclarations = BTreeMap<Name, Arc<ColumnDeclaration>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -172,6 +186,8 @@ pub enum CatalogChange {
     DeleteUrlReservation(Name),
     /// Needs command version 3.
     SetRestoreStage(BackupIdentity, RestoreStage),
+    PutColumn(Name, Arc<ColumnDeclaration>),
+    DeleteColumn(Name),
 }
 
 impl CatalogChange {
@@ -182,6 +198,8 @@ impl CatalogChange {
             Self::DeleteSite(id) => ("site/", id.as_bytes(), true),
             Self::PutAssembly(assembly) => ("assembly/", assembly.id.as_bytes(), false),
             Self::DeleteAssembly(id) => ("assembly/", id.as_bytes(), true),
+            Self::PutColumn(name, _) => ("column/", name.as_bytes(), false),
+            Self::DeleteColumn(name) => ("column/", name.as_bytes(), true),
             Self::PutDataset(dataset, _) => ("dataset/", dataset.id.as_bytes(), false),
             Self::DeleteDataset(id) => ("dataset/", id.as_bytes(), true),
             Self::PutToken(digest, _) => ("token/", &digest[..], false),
@@ -226,6 +244,8 @@ pub struct Catalog {
     /// By a random ID.
     #[serde(default)]
     pub url_reservations: BTreeMap<Name, UrlReservation>,
+    #[serde(default)]
+    pub columns: ColumnDeclarations,
     #[serde(skip)]
     pub recent_deletions: RecentDeletions,
     /// The last version that wrote a site or began a recovery.
@@ -246,6 +266,12 @@ impl Catalog {
                     && self.datasets.values().any(|dataset| dataset.version > self.site_or_recovery_version)
             }
         }
+    }
+
+    /// Returns the declarations of those columns that `is_selected`.
+    pub fn select_columns(&self, is_selected: impl Fn(&Name) -> bool) -> ColumnDeclarations {
+        let columns = self.columns.iter().filter(|(name, _)| is_selected(name));
+        columns.map(|(name, declaration)| (name.clone(), declaration.clone())).collect()
     }
 
     /// Returns the permits that `site` can grant: none while the original of a recovered cluster may still read it.
@@ -269,6 +295,8 @@ impl Catalog {
             CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),
             CatalogChange::PutAssembly(assembly) => drop(self.assemblies.insert(assembly.id.clone(), assembly)),
             CatalogChange::DeleteAssembly(id) => drop(self.assemblies.remove(&id)),
+            CatalogChange::PutColumn(name, declaration) => drop(self.columns.insert(name, declaration)),
+            CatalogChange::DeleteColumn(name) => drop(self.columns.remove(&name)),
             CatalogChange::PutDataset(mut dataset, mut files) => {
                 let assembly = self.assemblies.get(&dataset.assembly).map(Arc::as_ref);
                 upgrade_dataset(Arc::make_mut(&mut dataset), &mut files, assembly);

@@ -20,6 +20,9 @@ use fedvar_genome::variant_type::{TypeSet, VariantType};
 /// The first byte of [`DatasetFiles::registration_record`]. MessagePack with field names follows it.
 pub const REGISTRATION_RECORD_VERSION: u8 = 4;
 
+/// The fewest people whom the values of a sample sheet can single out.
+pub const DEFAULT_MIN_COHORT_SIZE: u32 = 5;
+
 /// The catalog version that registered a dataset. It identifies immutable content.
 pub type DatasetVersion = u64;
 
@@ -106,6 +109,15 @@ pub struct Dataset {
     /// The columns of the sample sheet that queries can use.
     #[serde(default)]
     pub queryable_columns: Vec<Name>,
+    /// `None` for [`DEFAULT_MIN_COHORT_SIZE`].
+    #[serde(default)]
+    pub min_cohort_size: Option<u32>,
+    /// The users in these groups see the sheet's true values.
+    #[serde(default)]
+    pub trusted_groups: Vec<Name>,
+    /// By a queryable column, the people whose value [`Self::min_cohort_size`] generalized at registration, if any.
+    #[serde(default)]
+    pub generalized_person_counts: BTreeMap<String, u32>,
     /// The people whom the sample sheet withdraws.
     #[serde(default)]
     pub withdrawn_count: u32,
@@ -128,6 +140,12 @@ pub struct Dataset {
 impl Dataset {
     pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
         self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
+    }
+
+    /// Returns the fewest people who share their values in the sheet that a user in `user_groups` sees.
+    pub fn get_min_cohort_size(&self, user_groups: &[Name]) -> u32 {
+        let is_trusted = self.trusted_groups.iter().any(|group| user_groups.contains(group));
+        if is_trusted { 1 } else { self.min_cohort_size.unwrap_or(DEFAULT_MIN_COHORT_SIZE) }
     }
 
     /// Returns the types of the variants that the dataset can hold on its contigs without a hit.

@@ -45,8 +45,8 @@ pub struct RecentDeletions {
 
 impl RecentDeletions {
     pub fn record_change(&mut self, version: u64, change: &CatalogChange) {
-        use CatalogChange::{DeleteAssembly, DeleteDataset, DeleteSite};
-        if matches!(change, DeleteSite(_) | DeleteAssembly(_) | DeleteDataset(_)) {
+        use CatalogChange::{DeleteAssembly, DeleteColumn, DeleteDataset, DeleteSite};
+        if matches!(change, DeleteSite(_) | DeleteAssembly(_) | DeleteColumn(_) | DeleteDataset(_)) {
             self.entries.push_back((version, change.get_key().0));
         }
         if self.entries.len() > MAX_DELETION_COUNT {

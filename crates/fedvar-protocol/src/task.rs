@@ -13,6 +13,10 @@ pub use fedvar_evaluate::{
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_people::Condition;
+pub use fedvar_people::GroupValues;
+
+use crate::catalog::ColumnDeclarations;
 
 /// The least distance that a task reads past its interval for indels that left-align into it.
 pub const MIN_RIGHT_MARGIN: u64 = 1000;
@@ -42,13 +46,25 @@ pub struct UserKey(pub u64);
 /// Selects and divides a dataset's people by the columns of its sample sheet. The default is one group of everybody.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeopleQuery {
-    /// A person counts who has one of the values in each of these columns.
-    pub conditions: Vec<(String, Vec<String>)>,
+    /// A person counts who meets the condition on each of these columns.
+    pub conditions: Vec<(String, Condition)>,
     pub group_by: Vec<String>,
+    /// For [`crate::dataset::Dataset::get_min_cohort_size`].
+    pub user_groups: Vec<crate::Name>,
+    /// Those of all queryable columns of the query's datasets, because each affects how the others are generalized.
+    pub declarations: ColumnDeclarations,
 }
 
-/// The value of each column of [`PeopleQuery::group_by`], or `None` for the people without one.
-pub type GroupValues = Vec<Option<String>>;
+impl PeopleQuery {
+    /// Returns for each condition its values that only a sheet can confirm, because its column is undeclared.
+    pub fn list_unchecked_values(&self) -> Vec<Vec<&String>> {
+        let is_declared = |column: &str| self.declarations.contains_key(column);
+        let conditions = self.conditions.iter();
+        conditions
+            .map(|(column, condition)| condition.iter_values().filter(|_| !is_declared(column)).collect())
+            .collect()
+    }
+}
 
 /// One operation on all files of one dataset.
 #[derive(Clone, Debug, PartialEq)]
@@ -102,6 +118,6 @@ pub struct TaskOutput {
     pub data_age_ms: u64,
     /// For [`TaskSpec::set_operation`], by group. Empty if the dataset lacks the contig.
     pub combined_people: Vec<CombinedPeople>,
-    /// For each of [`PeopleQuery::conditions`], the ascending indexes of the values that nobody in the dataset has.
+    /// For each of [`PeopleQuery::list_unchecked_values`], the ascending indexes of the values that nobody in the dataset has.
     pub unknown_value_indexes: Vec<Vec<usize>>,
 }

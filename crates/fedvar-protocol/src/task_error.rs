@@ -38,6 +38,8 @@ pub enum WorkerFailure {
     QueueFull,
     #[error("the worker cannot open the reference of assembly {assembly}")]
     ReferenceUnavailable { assembly: String },
+    #[error("a worker cannot read the ontology of a queryable column")]
+    OntologyUnavailable,
     #[error("cannot fetch the readers: {cause}")]
     PlacementUnavailable { cause: String },
     #[error("cannot fetch dataset version {version}: {cause}")]

@@ -241,7 +241,7 @@ async fn check_people_values(
     sink: &mut impl ChunkSink,
     mut unknown_values: Vec<(usize, usize)>,
 ) -> Result<(), ExecutionError> {
-    let mut message = "nobody in the consulted datasets has the value".to_owned();
+    let mut message = "nobody in the consulted datasets has the value, or too few for min_cohort_size".to_owned();
     if plan.datasets.iter().any(|planned| planned.tasks.is_empty()) {
         let Some(value_plan) = &plan.value_plan else { return Ok(()) };
         let deadline = context.deadline.min(Instant::now() + VALUE_PLAN_TIMEOUT);
@@ -261,9 +261,10 @@ async fn check_people_values(
         }
     }
     let Some(&(column_index, value_index)) = unknown_values.first() else { return Ok(()) };
-    let (column, values) = plan.echo.people.iter().flatten().nth(column_index).expect("column_index is from people");
+    let (column, values) =
+        (&plan.people.conditions[column_index].0, &plan.people.list_unchecked_values()[column_index]);
     let error = QueryError::unanswerable("unknown_value", message);
-    Err(error.in_field(&format!("people.{column}"), &values[value_index]).into())
+    Err(error.in_field(&format!("people.{column}"), values[value_index]).into())
 }
 
 #[derive(Default)]

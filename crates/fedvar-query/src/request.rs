@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
+use fedvar_api::people::PeopleCondition;
 use fedvar_api::query::{MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, QueryKind, QueryRequest};
 use fedvar_protocol::catalog::Principal;
 use fedvar_protocol::codec;
@@ -99,14 +100,17 @@ fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
             )));
         }
     }
-    let is_valid_length = |values: &Vec<String>| {
-        (1..=MAX_VALUE_COUNT).contains(&values.len()) && values.iter().all(|value| value.len() <= MAX_VALUE_SIZE)
+    let is_valid_length = |condition: &PeopleCondition| {
+        let operators = condition.to_operators();
+        let value_count = operators.iter_values().count() + usize::from(operators.has_bound());
+        (1..=MAX_VALUE_COUNT).contains(&value_count)
+            && operators.iter_values().all(|value| value.len() <= MAX_VALUE_SIZE)
     };
     if let Some(people) = &request.people
         && !((1..=MAX_COLUMN_COUNT).contains(&people.len()) && people.values().all(is_valid_length))
     {
         return refuse(&format!(
-            "people must have 1 to {MAX_COLUMN_COUNT} columns, each with 1 to {MAX_VALUE_COUNT} values of up to {MAX_VALUE_SIZE} bytes"
+            "people must have 1 to {MAX_COLUMN_COUNT} columns, each with a bound, or 1 to {MAX_VALUE_COUNT} values of up to {MAX_VALUE_SIZE} bytes"
         ));
     }
     Ok(())
@@ -124,7 +128,9 @@ fn validate_condition_sizes(request: &QueryRequest) -> Result<(), QueryError> {
             )));
         }
     }
-    let texts = request.people.iter().flatten().flat_map(|(column, values)| values.iter().chain([column]));
+    let people =
+        request.people.iter().flatten().map(|(column, condition)| (column, condition.to_operators())).collect_vec();
+    let texts = people.iter().flat_map(|(column, operators)| operators.iter_values().chain([*column]));
     match texts.chain(request.group_by.iter().flatten()).map(String::len).sum() {
         ..=MAX_PEOPLE_SIZE => Ok(()),
         size => Err(QueryError::too_large(format!(

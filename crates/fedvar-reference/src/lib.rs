@@ -1,4 +1,4 @@
-//! Reference sequences, gene annotations, rsIDs and chains.
+//! Reference sequences, gene annotations, rsIDs, chains and ontologies.
 //!
 //! All are public data. Registration pins each by a hash, and every node verifies its own copy.
 
@@ -9,6 +9,7 @@ mod chain;
 mod fasta;
 mod fasta_file;
 mod identifiers;
+mod ontology;
 mod packed;
 mod store;
 

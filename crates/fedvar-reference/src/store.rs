@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use fedvar_people::{ColumnType, ColumnTypes, Hierarchy};
 use fedvar_protocol::Digest;
-use fedvar_protocol::catalog::{PinnedAnnotation, PinnedReference};
+use fedvar_protocol::catalog::{ColumnDeclaration, ColumnDeclarations, PinnedAnnotation, PinnedReference};
 use fedvar_protocol::network::is_secure_url;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use url::Url;
 
+use crate::ontology::OntologyFile;
 use crate::{Annotation, Chain, Identifiers, Reference, ReferenceError};
 
 /// The largest file that a node copies, after decompression.
@@ -74,7 +76,7 @@ macro_rules! implement_single_file_content {
     )*};
 }
 
-implement_single_file_content!(Annotation, Chain, Identifiers);
+implement_single_file_content!(Annotation, Chain, Identifiers, OntologyFile);
 
 /// Turns a URL into the path of an uncompressed local file.
 struct Fetcher {
@@ -130,7 +132,7 @@ impl Fetcher {
         let modified_at = fs::metadata(&path)?.modified()?;
         let content = T::parse(&path, url, self)?;
         let is_expected = expected_digest.is_none_or(|digest| digest == content.get_digest());
-        ensure!(is_expected, "its content changed after the assembly was registered");
+        ensure!(is_expected, "its content changed after it was registered");
         if let Some(directory) = self.download_directory.get() {
             let copy_directory = get_copy_directory(&self.cache_directory, url, content.get_digest());
             fs::create_dir_all(&copy_directory)?;
@@ -223,6 +225,7 @@ pub struct ReferenceStore {
     annotations: Cache<Annotation>,
     identifiers: Cache<Identifiers>,
     chains: Cache<Chain>,
+    ontologies: Cache<OntologyFile>,
 }
 
 impl ReferenceStore {
@@ -233,6 +236,7 @@ impl ReferenceStore {
             annotations: Cache(Mutex::default()),
             identifiers: Cache(Mutex::default()),
             chains: Cache(Mutex::default()),
+            ontologies: Cache(Mutex::default()),
         }
     }
 
@@ -265,6 +269,28 @@ impl ReferenceStore {
 
     pub async fn open_chain(&self, pin: &PinnedAnnotation) -> Result<Arc<Chain>, ReferenceError> {
         self.chains.open_content(&self.cache_directory, &pin.url, pin.digest).await
+    }
+
+    pub async fn pin_ontology(&self, url: &str) -> Result<PinnedAnnotation, ReferenceError> {
+        self.ontologies.pin_file(&self.cache_directory, url, |_| Ok(())).await
+    }
+
+    /// Loads the ontologies of `declarations`.
+    pub async fn open_columns(&self, declarations: &ColumnDeclarations) -> Result<ColumnTypes, ReferenceError> {
+        let mut types = ColumnTypes::new();
+        for (name, declaration) in declarations {
+            let column_type = match &**declaration {
+                ColumnDeclaration::Category { values } => ColumnType::Category { values: Some(values.clone()) },
+                ColumnDeclaration::Number => ColumnType::Number,
+                ColumnDeclaration::PrefixTerms => ColumnType::Terms(Hierarchy::Prefix),
+                ColumnDeclaration::OntologyTerms(pin) => {
+                    let file = self.ontologies.open_content(&self.cache_directory, &pin.url, pin.digest).await?;
+                    ColumnType::Terms(Hierarchy::Ontology(file.ontology.clone()))
+                }
+            };
+            types.insert(name.to_string(), column_type.into());
+        }
+        Ok(types)
     }
 
     pub async fn pin_annotation(

@@ -48,7 +48,7 @@ class QueryOptions(TypedDict, total=False):
     datasets: Sequence[str]
     pass_only: bool
     filter: dict[str, Any]
-    people: dict[str, list[str]]
+    people: dict[str, list[str] | dict[str, Any]]
     group_by: Sequence[str]
     combine: Literal["any", "all"]
     include_datasets: bool
@@ -105,6 +105,15 @@ class Client:
         paths = [build_query_path(part_id) + "?wait=0" for part_id in query_id.split(",")]
         parts = [self._wait_for_result(self._transport.request_json("GET", path), None) for path in paths]
         return join_parts(parts, allow_partial, [])
+
+    def list_columns(self) -> list[dict[str, Any]]:
+        """Returns the `name`, `type` and any declared `values` of each column that `people` and `group_by` can use."""
+        return list(self._transport.request_json("GET", "/v1/columns")["columns"])
+
+    def search_terms(self, column: str, text: str) -> list[dict[str, str]]:
+        """Returns the `id` and `label` of up to 20 terms of the ontology of `column`, by an ID or a part of a label."""
+        path = f"/v1/columns/{quote(column, safe='')}/terms?search={quote(text, safe='')}"
+        return list(self._transport.request_json("GET", path)["terms"])
 
     def list_queries(self, limit: int = 20) -> list[dict[str, Any]]:
         """Returns the `id`, `state` and `query` of the user's recent queries, newest first."""

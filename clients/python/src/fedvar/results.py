@@ -144,6 +144,7 @@ class Answer:
     unlisted_sample_count = Field[int | None]()
     missing_sample_count = Field[int | None]()
     off_target_carrier_count = Field[int | None]()
+    unknown_value_carrier_count = Field[int | None]()
     carrier_frequency = Field[float | None]()
     allele_frequency = Field[float | None]()
     gene = Field[str | None]()

@@ -102,6 +102,14 @@ pub struct DatasetRequest {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
     pub queryable_columns: Nullable<Vec<String>>,
+    /// Queries see a sheet in which at least this many people share each combination of values. The default is 5.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
+    pub min_cohort_size: Nullable<u32>,
+    /// The users in these groups see the sheet's true values.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub trusted_groups: Nullable<Vec<String>>,
     /// A title for researchers.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -215,6 +223,10 @@ pub struct ActiveDataset {
     /// The columns that `people` and `group_by` can use.
     #[serde(default)]
     pub queryable_columns: Vec<String>,
+    #[serde(default)]
+    pub min_cohort_size: u32,
+    #[serde(default)]
+    pub trusted_groups: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -232,6 +244,9 @@ pub struct ActiveDataset {
     /// The sample sheet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub samples_path: Option<String>,
+    /// By a queryable column, the people whose value `min_cohort_size` generalized at registration, if any.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub generalized_person_counts: BTreeMap<String, u32>,
     /// The dataset's summary, as it was requested.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary_path: Option<String>,

@@ -172,6 +172,8 @@ pub fn extract_settings(previous: Option<&Dataset>) -> Dataset {
         max_detail: previous.max_detail,
         samples_path: previous.samples_path.clone(),
         queryable_columns: previous.queryable_columns.clone(),
+        min_cohort_size: previous.min_cohort_size,
+        trusted_groups: previous.trusted_groups.clone(),
         name: previous.name.clone(),
         description: previous.description.clone(),
         contact: previous.contact.clone(),
@@ -199,6 +201,11 @@ fn update_settings(dataset: &mut Dataset, request: DatasetRequest) -> ApiResult<
     })?;
     update_setting(&mut dataset.variant_types, request.variant_types, parse_variant_types)?;
     update_setting(&mut dataset.groups, request.groups, |groups| parse_groups(&groups))?;
+    update_setting(&mut dataset.trusted_groups, request.trusted_groups, |groups| parse_groups(&groups))?;
+    update_setting(&mut dataset.min_cohort_size, request.min_cohort_size, |size| match size {
+        0 => Err(ApiError::malformed("min_cohort_size is 0; set it to 1 to show every value")),
+        _ => Ok(Some(size)),
+    })?;
     update_setting(&mut dataset.name, request.name, |name| Ok(Some(parse_label("name", &name)?.into())))?;
     update_setting(&mut dataset.contact, request.contact, |contact| {
         Ok(Some(parse_label("contact", &contact)?.into()))
@@ -229,6 +236,7 @@ fn update_settings(dataset: &mut Dataset, request: DatasetRequest) -> ApiResult<
 struct ListLengths {
     files: Vec<IgnoredAny>,
     groups: Option<Vec<IgnoredAny>>,
+    trusted_groups: Option<Vec<IgnoredAny>>,
     variant_types: Option<Vec<IgnoredAny>>,
     queryable_columns: Option<Vec<IgnoredAny>>,
     call_set_classes: Option<Box<RawValue>>,
@@ -240,6 +248,7 @@ impl Definition {
         let lists: ListLengths = parse_json(&body)?;
         check_list_length("files", lists.files.len(), MAX_FILE_COUNT)?;
         check_list_length("groups", lists.groups.unwrap_or_default().len(), MAX_GROUP_COUNT)?;
+        check_list_length("trusted_groups", lists.trusted_groups.unwrap_or_default().len(), MAX_GROUP_COUNT)?;
         check_list_length("variant_types", lists.variant_types.unwrap_or_default().len(), MAX_TYPE_COUNT)?;
         if lists.call_set_classes.is_some_and(|value| value.get().len() > MAX_DECLARATIONS_SIZE) {
             return Err(ApiError::malformed(format!("call_set_classes exceeds {MAX_DECLARATIONS_SIZE} bytes")));

@@ -151,6 +151,10 @@ impl DatasetDraft {
         directory.uncounted_numbers.sort_unstable();
         self.dataset.sample_count = people.len() as u32;
         self.dataset.excluded_count = directory.uncounted_numbers.len() as u32;
+        if let Some((sheet, pin)) = self.sheet.as_ref().zip(self.files.sheet.as_ref()) {
+            self.dataset.generalized_person_counts =
+                sheet.count_generalized_people(&self.dataset, pin, &directory.uncounted_numbers);
+        }
         self.files.person_directory = Some(directory);
         Ok(())
     }

@@ -169,7 +169,13 @@ async fn validate_dataset(
     let Dataset { id, samples_path, queryable_columns, .. } = &definition.dataset;
     let (mut sheet, mut withdrawal_version) = (None, None);
     if let Some(path) = samples_path {
-        let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, queryable_columns.clone()).await?));
+        let types =
+            state.references.open_columns(&catalog.select_columns(|name| queryable_columns.contains(name))).await;
+        let types = types.map_err(|error| {
+            tracing::error!(%error, "cannot open an ontology");
+            "the coordinator cannot read the ontology of one of queryable_columns; tell the operator".to_owned()
+        });
+        let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, queryable_columns.clone(), types).await?));
         (catalog, withdrawal_version) = commit_withdrawals(&state, catalog, id, sheet).await?;
     }
     if let Some(version) = withdrawal_version {

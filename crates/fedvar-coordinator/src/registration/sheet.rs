@@ -1,24 +1,23 @@
 //! A dataset's sample sheet, which passes through memory only.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use fedvar_formats::tables::{Sheet, SheetRow, check_misplaced_withdrawals, parse_sheet};
+use fedvar_formats::tables::{QueryableColumns, Sheet, SheetRow, check_misplaced_withdrawals, parse_sheet};
+use fedvar_people::column::MAX_VALUE_COUNT;
 use fedvar_people::withdrawal::{ConsentRow, ConsentSheet};
-use fedvar_protocol::dataset::PinnedSheet;
+use fedvar_people::{ColumnType, ColumnTypes};
+use fedvar_protocol::dataset::{Dataset, PinnedSheet};
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
 use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::{Digest, Name};
-use itertools::Itertools;
 
 use super::readers::SiteReaders;
 use super::record::RegistrationRecord;
 use super::sources::{read_file, reject_file};
 use crate::error::ApiResult;
 
-/// A column with more values could identify a person.
-const MAX_VALUE_COUNT: usize = 64;
 const MAX_DIGIT_COUNT: usize = 20;
 
 pub struct SampleSheet {
@@ -27,6 +26,8 @@ pub struct SampleSheet {
     rows: Vec<(NameHash, ConsentRow)>,
     /// Refuses the registration, but not the withdrawals.
     fault: Option<String>,
+    /// `None` with a `fault`.
+    columns: Option<QueryableColumns>,
     /// Those that are ambiguous for some datasets.
     suspect_rows: Vec<SheetRow>,
     /// The samples of digits only, with their line numbers, if queries can use the sheet.
@@ -34,20 +35,26 @@ pub struct SampleSheet {
 }
 
 impl SampleSheet {
-    pub async fn read(readers: &SiteReaders<'_>, path: &str, queryable_columns: Vec<Name>) -> ApiResult<Self> {
+    /// `types` are those of `queryable_columns`, or the reason why they are unavailable.
+    pub async fn read(
+        readers: &SiteReaders<'_>,
+        path: &str,
+        queryable_columns: Vec<Name>,
+        types: Result<ColumnTypes, String>,
+    ) -> ApiResult<Self> {
         let pinned_path = path.to_owned();
         let parse = move |bytes: Bytes| {
             let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
-            let fault = check_misplaced_withdrawals(&sheet)
+            let columns = check_misplaced_withdrawals(&sheet)
                 .map_err(|error| error.to_string())
-                .and_then(|()| queryable_columns.iter().try_for_each(|column| check_queryable_column(&sheet, column)))
-                .err();
+                .and_then(|()| parse_queryable_columns(&sheet, &queryable_columns, &types?));
             let version = ObjectVersion { size: bytes.len() as u64, etag: None, last_modified: None };
             Ok::<_, String>(Self {
                 object: PinnedObject { path: pinned_path, version },
                 digest: blake3::hash(&bytes).into(),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
-                fault,
+                fault: columns.as_ref().err().cloned(),
+                columns: columns.ok(),
                 numeric_rows: (sheet.rows.iter().filter(|_| !queryable_columns.is_empty()))
                     .filter(|row| row.sample.bytes().all(|byte| byte.is_ascii_digit()))
                     .map(|row| (Name::new(&row.sample), row.line_number))
@@ -72,6 +79,19 @@ impl SampleSheet {
 
     pub fn index_consents(&self, record: &RegistrationRecord) -> ConsentSheet<Pseudonym> {
         self.rows.iter().map(|(person, row)| (record.create_pseudonym(person), *row)).collect()
+    }
+
+    /// Returns [`Dataset::generalized_person_counts`]. `pin` is a result of [`Self::pin_people`].
+    pub fn count_generalized_people(
+        &self,
+        dataset: &Dataset,
+        pin: &PinnedSheet,
+        uncounted_numbers: &[u32],
+    ) -> BTreeMap<String, u32> {
+        let Some(columns) = self.columns.clone() else { return BTreeMap::new() };
+        let people = (0..dataset.sample_count).filter(|number| uncounted_numbers.binary_search(number).is_err());
+        let (_, counts) = columns.generalize(&pin.person_numbers, people.collect(), dataset.get_min_cohort_size(&[]));
+        dataset.queryable_columns.iter().map(Name::to_string).zip(counts).filter(|&(_, count)| count > 0).collect()
     }
 
     /// `people` are by number, and `other_people` have none.
@@ -100,16 +120,30 @@ impl SampleSheet {
     }
 }
 
-fn check_queryable_column(sheet: &Sheet, column: &Name) -> Result<(), String> {
-    if ["sample", "withdrawn"].iter().any(|title| column.eq_ignore_ascii_case(title)) {
-        return Err(format!("the column {column:?} cannot be in queryable_columns"));
+/// An error names no cell, because the catalog stores it.
+fn parse_queryable_columns(sheet: &Sheet, names: &[Name], types: &ColumnTypes) -> Result<QueryableColumns, String> {
+    let columns = QueryableColumns::new(sheet, names, types);
+    for (index, name) in names.iter().enumerate() {
+        if ["sample", "withdrawn"].iter().any(|title| name.eq_ignore_ascii_case(title)) {
+            return Err(format!("the column {name:?} cannot be in queryable_columns"));
+        }
+        if !sheet.columns.contains(name) {
+            return Err(format!("it lacks the column {name:?} of queryable_columns"));
+        }
+        let column_type = types.get(name.as_str()).cloned().unwrap_or_default();
+        if let Some((line_number, _)) = columns.invalid_cell.filter(|&(_, column_index)| column_index == index) {
+            let expected = column_type.describe_values();
+            return Err(format!(
+                "in line {line_number}, a value of the column {name:?} is not {expected}; correct or clear it"
+            ));
+        }
+        let count = columns.table.iter_values(index).len();
+        if count > MAX_VALUE_COUNT && matches!(*column_type, ColumnType::Category { .. }) {
+            return Err(format!(
+                "the column {name:?} has {count} values, and one of queryable_columns can have at most {MAX_VALUE_COUNT}, \
+                 unless an admin declares it as number or terms"
+            ));
+        }
     }
-    let index = sheet.columns.iter().position(|title| title == column);
-    let index = index.ok_or_else(|| format!("it lacks the column {column:?} of queryable_columns"))?;
-    match sheet.rows.iter().filter_map(|row| row.get_value(index)).unique().count() {
-        ..=MAX_VALUE_COUNT => Ok(()),
-        count => Err(format!(
-            "the column {column:?} has {count} values, and one of queryable_columns can have at most {MAX_VALUE_COUNT}"
-        )),
-    }
+    Ok(columns)
 }

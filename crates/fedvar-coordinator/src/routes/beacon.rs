@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, on};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
@@ -12,6 +12,8 @@ use fedvar_beacon::{Beacon, BeaconError, BeaconRequest, InformationalRoute, Vari
 use fedvar_query::QuerySubmission;
 use futures::future::OptionFuture;
 use serde_json::Value;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::ApiRouter;
@@ -25,11 +27,14 @@ const MAX_BODY_SIZE: usize = 256 << 10;
 const METHODS: MethodFilter = MethodFilter::GET.or(MethodFilter::POST).or(MethodFilter::OPTIONS);
 const WAIT: Duration = Duration::from_secs(60);
 
+static FILTERING_TERMS_LOCK: Mutex<()> = Mutex::const_new(());
+
 type Body = ApiResult<RawBody<MAX_BODY_SIZE>>;
 
 pub fn build_routes(beacon: &Beacon) -> ApiRouter {
     let router = ApiRouter::new()
         .route("/beacon/v2/datasets", on(METHODS, list_datasets))
+        .route("/beacon/v2/filtering_terms", on(METHODS, list_filtering_terms))
         .route("/beacon/v2/g_variants", on(METHODS, query_variants));
     let router = InformationalRoute::PATHS.into_iter().fold(router, |router, (path, route)| {
         let describe_beacon = move |State(state): State<SharedState>, headers: HeaderMap| async move {
@@ -95,6 +100,22 @@ async fn list_datasets(State(state): State<SharedState>, request: Request) -> Re
     build_response(&state, request, result)
 }
 
+/// It needs no token, because declarations and ontologies say nothing about any dataset. It reads no body.
+async fn list_filtering_terms(State(state): State<SharedState>, uri: Uri) -> Response {
+    let request = BeaconRequest::from_query_string(uri.query().unwrap_or_default()).map_err(ApiError::from);
+    let list_terms = async {
+        // An ontology has megabytes of terms, so anonymous clients take turns.
+        let _guard = FILTERING_TERMS_LOCK.lock().await;
+        let (state, request) = (state.clone(), request.clone()?);
+        let types = state.references.open_columns(&state.ledger.get_local_catalog().columns).await;
+        let types = types.map_err(|_| ApiError::unavailable("reference_unavailable", "an ontology cannot be read"))?;
+        Ok(spawn_blocking(move || Json(state.beacon.build_filtering_terms_response(&request, &types)).into_response())
+            .await?)
+    };
+    let outcome: ApiResult<_> = list_terms.await;
+    outcome.unwrap_or_else(|error| build_response(&state, request, Err(error)))
+}
+
 async fn query_variants(State(state): State<SharedState>, request: Request) -> Response {
     let (caller, request) = read_request(&state, request).await;
     let result = async { answer_request(&state, &caller?, &request.clone()?).await }.await;
@@ -103,7 +124,9 @@ async fn query_variants(State(state): State<SharedState>, request: Request) -> R
 
 async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRequest) -> ApiResult<Value> {
     let assemblies: Vec<_> = caller.catalog.assemblies.keys().map(|name| name.as_str()).collect();
-    let queries = request.translate(&assemblies)?;
+    let declarations = caller.catalog.select_columns(|_| request.has_filters());
+    let column_types = state.references.open_columns(&declarations).await.map_err(fedvar_query::QueryError::from)?;
+    let queries = request.translate(&assemblies, &column_types)?;
     let count_carriers = OptionFuture::from(queries.carriers.map(|query| run_query(state, caller, query)));
     let (main, carriers) = tokio::join!(run_query(state, caller, queries.main), count_carriers);
     let main = main?;

@@ -33,10 +33,12 @@ use crate::validation::parse_id;
 /// Enough for 150,000 files with three paths of 120 bytes each.
 const MAX_BODY_SIZE: usize = 64 << 20;
 /// The fields of [`ActiveDataset`] that are known before the validation.
-const SETTING_FIELDS: [&str; 13] = [
+const SETTING_FIELDS: &[&str] = &[
     "groups",
     "max_detail",
     "queryable_columns",
+    "min_cohort_size",
+    "trusted_groups",
     "variant_types",
     "assay",
     "call_set_classes",
@@ -137,6 +139,11 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
         is_outdated: dataset.evidence_version.is_outdated(),
         ignored_contigs: dataset.ignored_contigs.clone(),
         queryable_columns: dataset.queryable_columns.iter().map(ToString::to_string).collect(),
+        min_cohort_size: dataset.get_min_cohort_size(&[]),
+        trusted_groups: dataset.trusted_groups.iter().map(ToString::to_string).collect(),
+        generalized_person_counts: private_fields
+            .map(|dataset| dataset.generalized_person_counts.clone())
+            .unwrap_or_default(),
         name: dataset.name.clone(),
         description: dataset.description.clone(),
         contact: dataset.contact.clone(),
@@ -244,7 +251,7 @@ async fn put_dataset(
             let document = describe_registration(&state, &id, &registration, &caller).await;
             let (mut resource, requested) = (json!(document), json!(requested));
             resource.as_object_mut().expect("a document is an object").remove("warnings");
-            resource["requested"] = SETTING_FIELDS.into_iter().map(|field| (field, requested[field].clone())).collect();
+            resource["requested"] = SETTING_FIELDS.iter().map(|&field| (field, requested[field].clone())).collect();
             (StatusCode::ACCEPTED, AuditedResource::attach(&resource), Json(document)).into_response()
         }
     })

@@ -6,6 +6,7 @@ mod audit;
 mod audit_backup;
 mod backup;
 mod beacon;
+mod columns;
 mod datasets;
 mod health;
 mod lists;
@@ -59,6 +60,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(tokens::build_routes())
         .merge(assemblies::build_routes())
         .merge(annotation::build_routes())
+        .merge(columns::build_routes())
         .merge(sites::build_routes())
         .merge(site_check::build_routes())
         .merge(datasets::build_routes())

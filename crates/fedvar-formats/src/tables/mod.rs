@@ -2,12 +2,14 @@
 
 mod manifest;
 mod misplaced_withdrawals;
+mod queryable_columns;
 mod sheet;
 mod targets;
 
 use std::io::Read;
 
 pub use self::manifest::parse_manifest;
+pub use self::queryable_columns::QueryableColumns;
 pub use self::sheet::{Sheet, SheetRow, check_misplaced_withdrawals, parse_new_sheet, parse_sheet};
 pub use self::targets::parse_targets;
 

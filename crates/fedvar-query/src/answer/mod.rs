@@ -61,6 +61,9 @@ pub(crate) struct Answer {
     pub may_name_restricted_variants: bool,
     /// For regions, and for `combine`.
     pub groups: Vec<GroupAnswer>,
+    /// With `people`: for regions, and for `combine`.
+    #[serde(default)]
+    pub unknown_value_carrier_count: Option<u64>,
     /// With `dataset_limit`: the first rows of each dataset of `sites`.
     pub dataset_rows: Vec<Vec<DatasetRow>>,
     /// With `include_consequences`: that of the variant, or of each entry of the list.
@@ -219,6 +222,8 @@ impl Answer {
             may_name_restricted_variants: false,
             groups: merger.merge_groups(),
             consequences: plan.target.consequences.entries.clone(),
+            unknown_value_carrier_count: (plan.echo.people.is_some() && plan.echo.has_single_verdict())
+                .then(|| merger.count_unknown_value_carriers()),
             dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }
     }

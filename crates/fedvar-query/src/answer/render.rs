@@ -258,6 +258,7 @@ impl<'a> Renderer<'a> {
         self.set_decision(&mut result, answer.decision);
         (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
+        result.unknown_value_carrier_count = answer.unknown_value_carrier_count;
         result.groups = self.render_groups(&answer.groups, true).filter(|_| self.has_counts);
         match &answer.target {
             TargetAnswer::Regions => {}
@@ -301,6 +302,7 @@ impl<'a> Renderer<'a> {
     fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer, variant_text: &str) {
         let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
         self.set_decision(result, variant.decision);
+        result.unknown_value_carrier_count = variant.unknown_value_carrier_count.filter(|_| !variant.is_excluded);
         result.overlapping_variant_count = (!has_hit).then_some(variant.overlapping_variant_count);
         // Version 0.1 did not look for related variants.
         if (is_count || result.exists.is_none()) && variant.totals.missing_sample_count.is_some() {

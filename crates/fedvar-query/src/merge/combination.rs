@@ -17,6 +17,7 @@ struct CombinedGroup {
 #[derive(Default)]
 pub(super) struct Combination {
     groups: Vec<CombinedGroup>,
+    unknown_value_carriers: SampleSet,
     lookup_count: usize,
     /// The lookups whose variant a sites-only file covers.
     sites_only_count: usize,
@@ -46,7 +47,12 @@ impl Combination {
         }
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
-            self.reasons |= result.reasons;
+            self.reasons |= result.reasons - Reason::UnknownValues;
+            let unknown_value_carriers = std::mem::take(&mut details.unknown_value_carriers);
+            match self.lookup_count {
+                0 => self.unknown_value_carriers = unknown_value_carriers,
+                _ => operation.combine_sets(&mut self.unknown_value_carriers, &unknown_value_carriers),
+            }
             if !details.related_variants.is_empty() {
                 self.reasons |= Reason::RelatedVariants;
             }
@@ -70,6 +76,11 @@ impl Combination {
     pub fn is_genotyped(&self, variant_count: usize) -> bool {
         let has_person = self.groups.iter().any(|group| !group.people.genotyped_people.is_empty());
         self.lookup_count == variant_count && has_person || self.sites_only_count == variant_count
+    }
+
+    pub fn count_unknown_value_carriers(&self, operation: SetOperation, variant_count: usize) -> u64 {
+        let has_people = operation == SetOperation::Union || self.lookup_count == variant_count;
+        if has_people { self.unknown_value_carriers.count_samples() } else { 0 }
     }
 
     /// A dataset has fewer lookups than `variant_count` if it lacks the contig of a variant.

@@ -38,6 +38,8 @@ pub(crate) struct DatasetTotals {
     pub(super) has_possible_hit: bool,
     pub(super) group_values: Vec<GroupValues>,
     pub(super) unknown_value_indexes: Vec<Vec<usize>>,
+    /// For regions and for `combine`, once the dataset is finished.
+    pub(super) unknown_value_carrier_count: u64,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
     /// By contig index, for [`crate::plan::Plan::lists_possible_intervals`]. A count can lack some carriers.
@@ -82,6 +84,7 @@ impl DatasetTotals {
         if region.has_missing_base && !self.evidence.counts.has_hit() {
             self.coverage = self.coverage.min(Some(Coverage::Part));
         }
+        self.unknown_value_carrier_count = region.unknown_value_carriers.take().unwrap_or_default().count_samples();
         for mut totals in std::mem::take(&mut region.groups) {
             totals.count_people(kind == QueryKind::Exists);
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
@@ -188,6 +191,9 @@ impl DatasetTotals {
         self.evidence.counts.allele_count = self.group_counts.iter().map(|counts| counts.allele_count).sum();
         self.evidence.counts.has_carrier = self.evidence.counts.carrier_count > 0;
         self.can_show_combination = combination.is_genotyped(variant_count);
+        self.unknown_value_carrier_count = combination.count_unknown_value_carriers(operation, variant_count);
+        self.evidence.reasons -= Reason::UnknownValues;
+        self.evidence.add_reason_if(self.unknown_value_carrier_count > 0, Reason::UnknownValues);
         if operation == SetOperation::Intersection && variant_count != 1 {
             let has_uncounted_evidence = std::mem::take(&mut self.evidence.counts.has_uncounted_evidence);
             self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;

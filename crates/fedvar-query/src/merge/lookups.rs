@@ -33,6 +33,8 @@ pub(crate) struct VariantAnswer {
     pub totals: VariantTotals,
     pub sample_count: u64,
     pub overlapping_variant_count: u64,
+    /// `None` without `people`, and in the answers of earlier versions.
+    pub unknown_value_carrier_count: Option<u64>,
     pub uncounted_datasets: Vec<u32>,
     pub uncovered_datasets: Vec<u32>,
     /// For `records`. A symbolic ALT has one row for each end and subtype.
@@ -59,6 +61,7 @@ struct RelatedTotals {
 #[derive(Default)]
 struct VariantBuilder {
     sample_count: u64,
+    unknown_value_carrier_count: u64,
     max_name_count: usize,
     uncounted_datasets: Vec<u32>,
     uncounted_dataset_count: u32,
@@ -190,6 +193,7 @@ impl VariantBuilder {
         self.totals.add_counts(counts, planned.site_index as u32);
         if let Some(details) = details {
             self.baseline += details.baseline;
+            self.unknown_value_carrier_count += u64::from(details.unknown_value_carrier_count);
             self.is_excluded |= details.is_excluded;
             for (variant, counts) in &details.rows {
                 self.rows.entry(variant.clone()).or_default().add_counts(*counts, planned.site_index as u32);
@@ -283,6 +287,7 @@ impl VariantBuilder {
             totals: self.totals.finish(has_unknown_ploidy),
             sample_count: self.sample_count,
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
+            unknown_value_carrier_count: plan.echo.people.is_some().then_some(self.unknown_value_carrier_count),
             uncounted_datasets: self.uncounted_datasets,
             uncounted_dataset_count: self.uncounted_dataset_count,
             rows,

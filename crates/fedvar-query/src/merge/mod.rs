@@ -144,12 +144,13 @@ impl<'a> Merger<'a> {
                     .totals
                     .possible_intervals
                     .extend(possible_intervals.map(|(possible, count)| ((task.contig_index, possible), count)));
+                let needs_all_tasks = answer.unknown_value_carriers.is_some();
                 merge.totals.add_region(*answer);
                 // Uncounted evidence is reported only without a carrier, so the search for one goes on.
                 let has_people = self.plan.datasets[dataset_index].dataset.sample_count > 0;
                 let counts = merge.totals.evidence.counts;
                 let is_decided = counts.has_carrier || (counts.has_hit() && !has_people);
-                if kind == QueryKind::Exists && is_decided && merge.missing_coverage_count == 0 {
+                if kind == QueryKind::Exists && is_decided && !needs_all_tasks && merge.missing_coverage_count == 0 {
                     merge.missing_task_count = 1;
                 }
             }
@@ -289,7 +290,7 @@ impl<'a> Merger<'a> {
     /// Returns the indexes of the column and the value for each value of `people` that no dataset with tasks has,
     /// if one has another of that column's values.
     pub fn list_unknown_values(&self) -> Vec<(usize, usize)> {
-        let columns = self.plan.echo.people.iter().flat_map(|people| people.values()).enumerate();
+        let columns = self.plan.people.list_unchecked_values().into_iter().enumerate();
         let unknown_values = columns.filter_map(|(column_index, values)| {
             let mut indexes: Vec<_> = (0..values.len()).map(|index| (column_index, index)).collect();
             indexes.retain(|&indexes| self.is_unknown_value(indexes, |_| true));
@@ -327,6 +328,12 @@ impl<'a> Merger<'a> {
             }
         }
         groups.into_values().filter(|group| group.sample_count > 0).collect()
+    }
+
+    /// Returns the carriers whom only unknown values keep out of `people`, for regions or for `combine`.
+    pub fn count_unknown_value_carriers(&self) -> u64 {
+        let indexes = self.list_complete_datasets().filter(|&index| self.plan.datasets[index].adds_counts);
+        indexes.map(|index| self.get_totals(index).unknown_value_carrier_count).sum()
     }
 
     pub fn count_missing_tasks(&self, site_index: usize) -> usize {

@@ -101,6 +101,9 @@ impl Merger<'_> {
             evidence.reasons |= variant.reasons - Reason::UnverifiedDatasets;
             evidence.add_reason_if(variant.totals.carrier_count == 0, Reason::NoGenotypes);
         }
+        evidence.reasons -= Reason::UnknownValues;
+        let has_unknown_value_carrier = list_totals().any(|totals| totals.unknown_value_carrier_count > 0);
+        evidence.add_reason_if(has_unknown_value_carrier, Reason::UnknownValues);
         let is_unverified = |variant: &VariantAnswer| variant.reasons.contains(Reason::UnverifiedDatasets);
         evidence.add_reason_if(!variants.is_empty() && variants.iter().all(is_unverified), Reason::UnverifiedDatasets);
         evidence

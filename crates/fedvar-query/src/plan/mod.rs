@@ -9,6 +9,7 @@ mod feasibility;
 mod filter;
 mod margin;
 mod options;
+mod people;
 mod people_values;
 mod scope;
 mod split;
@@ -69,6 +70,7 @@ pub(crate) struct Plan {
     /// The request with its target normalized.
     pub echo: QueryRequest,
     pub matcher: Option<VariantFilter>,
+    pub people: fedvar_protocol::task::PeopleQuery,
     pub target: Arc<Target>,
     pub sites: Vec<PlannedSite>,
     pub datasets: Vec<PlannedDataset>,
@@ -120,6 +122,9 @@ impl Planner<'_> {
         let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
         let matcher = build_matcher(&echo, &target)?;
         let mut plan = self.create_empty_plan(scope, echo, &target, &matcher);
+        if request.people.is_some() || request.group_by.is_some() {
+            plan.people = Box::pin(self.build_people_query(request, scope)).await?;
+        }
         let dataset_planner = DatasetPlanner::new(scope, &target, request.combine, self.tuning);
         if let Some((request, max_frequency)) = build_frequency_request(&plan.echo) {
             let mut frequency_plan = self.create_empty_plan(scope, request, &target, &matcher);
@@ -151,6 +156,7 @@ impl Planner<'_> {
             matching: if is_normalized { Matching::Normalized } else { Matching::Trimmed },
             echo,
             matcher: matcher.clone(),
+            people: Default::default(),
             target: target.clone(),
             sites: Vec::with_capacity(self.catalog.sites.len()),
             datasets: Vec::with_capacity(scope.datasets.len()),
@@ -209,6 +215,7 @@ impl Plan {
         Self {
             echo: self.echo.clone(),
             matcher: self.matcher.clone(),
+            people: self.people.clone(),
             target: self.target.clone(),
             sites: self.sites.clone(),
             datasets: self.datasets.clone(),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fedvar_api::query::QueryRequest;
+use fedvar_protocol::task::PeopleQuery;
 
 use super::dataset::DatasetPlanner;
 use super::scope::Scope;
@@ -12,9 +13,9 @@ use super::{Plan, Planner};
 impl Planner<'_> {
     /// Returns an existence query of one base in each dataset for which `plan` has no task.
     ///
-    /// Returns `None` if no column has several values, or if one of those datasets cannot be queried.
+    /// Returns `None` if no undeclared column has several values, or if one of those datasets cannot be queried.
     pub(super) fn build_value_plan(&self, plan: &Plan, scope: &Scope) -> Option<Plan> {
-        let people = plan.echo.people.as_ref().filter(|people| people.values().any(|values| values.len() > 1))?;
+        plan.people.list_unchecked_values().iter().find(|values| values.len() > 1)?;
         let (mut ids, mut contigs) = (BTreeSet::new(), BTreeMap::new());
         for planned in plan.datasets.iter().filter(|planned| planned.tasks.is_empty()) {
             ids.insert(&planned.dataset.id);
@@ -24,12 +25,13 @@ impl Planner<'_> {
         ids.first()?;
         let request = QueryRequest {
             assembly: plan.echo.assembly.clone(),
-            people: Some(people.clone()),
+            people: plan.echo.people.clone(),
             skipped_sites: plan.echo.skipped_sites.clone(),
             ..QueryRequest::default()
         };
         let target = Arc::new(plan.target.build_first_bases(contigs));
         let mut value_plan = self.create_empty_plan(scope, request, &target, &None);
+        value_plan.people = PeopleQuery { group_by: Vec::new(), ..plan.people.clone() };
         let dataset_planner = DatasetPlanner::new(scope, &target, None, self.tuning);
         self.fill_plan(&mut value_plan, scope, &dataset_planner, |index| ids.contains(&scope.datasets[index].id))
             .ok()?;

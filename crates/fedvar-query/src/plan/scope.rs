@@ -59,6 +59,7 @@ pub(crate) struct ScopeContig {
 
 pub(crate) struct Scope {
     pub assembly: Arc<Assembly>,
+    pub user_groups: Vec<Name>,
     /// Sorted by site and then by ID.
     pub datasets: Arc<Vec<Arc<Dataset>>>,
     /// Each site with its indexes into `datasets`.
@@ -175,6 +176,7 @@ impl ScopeKey {
     fn build_scope(&self, catalog: &Catalog, is_lifted: bool) -> Result<Scope, QueryError> {
         let mut scope = Scope {
             assembly: catalog.assemblies[&self.assembly].clone(),
+            user_groups: self.groups.clone(),
             datasets: Arc::default(),
             sites: Vec::new(),
             unconsulted_datasets: UnconsultedDatasets::default(),

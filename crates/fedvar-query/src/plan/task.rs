@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::{Interval, intersect_intervals};
-use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task, TaskSpec};
+use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, Selection, Task, TaskSpec};
 
 use super::split::PlannedTask;
 use super::{Plan, TargetForm, Work};
@@ -70,7 +70,8 @@ impl TaskBuilder {
             self.item_count += spec.options.excluded_variants.len();
             let patterns = spec.options.filter.iter().flat_map(|filter| [&filter.reference, &filter.alternate]);
             self.item_count += patterns.flatten().map(|pattern| pattern.len() / PATTERN_ITEM_LENGTH).sum::<usize>();
-            self.item_count += spec.people.conditions.iter().map(|(_, values)| values.len()).sum::<usize>();
+            self.item_count += spec.people.conditions.iter().flat_map(|(_, condition)| condition.iter_values()).count();
+            self.item_count += spec.people.declarations.len() + spec.people.user_groups.len();
             self.item_count += if let Operation::Lookup(lookups) = &spec.operation { lookups.len() } else { 1 };
             Arc::new(spec)
         });
@@ -99,10 +100,7 @@ impl Plan {
             contig,
             is_only_task: planned.tasks.len() == 1,
             options: self.build_options(task_index).into(),
-            people: PeopleQuery {
-                conditions: self.echo.people.clone().into_iter().flatten().collect(),
-                group_by: self.echo.group_by.clone().unwrap_or_default(),
-            },
+            people: self.people.clone(),
             coverage_intervals: match self.reports_coverage(task_index) {
                 true => self.list_regions(task.contig_index),
                 false => Vec::new(),

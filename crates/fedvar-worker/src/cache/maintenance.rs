@@ -170,7 +170,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
         |kind: ObjectKind, file_number| dataset.versions.get_age(kind.identify(file_number)) >= cache_ttl;
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
-        CacheKey::Sheet => worker
+        CacheKey::Sheet { .. } => worker
             .cache
             .get_value::<SheetColumns>(dataset, key)
             .is_some_and(|sheet| sheet.read_time.elapsed() >= cache_ttl),

@@ -57,7 +57,10 @@ pub(crate) enum CacheKey {
     RemainingStrata {
         contig_number: u32,
     },
-    Sheet,
+    Sheet {
+        min_cohort_size: u32,
+        declarations_hash: u64,
+    },
     Window(CellKey, Detail),
     ShardTotals {
         cell: CellKey,

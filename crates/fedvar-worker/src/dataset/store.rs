@@ -4,8 +4,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fedvar_lease::{CatalogView, LeaseKeeper};
+use fedvar_people::ColumnTypes;
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::catalog::{Assembly, ColumnDeclarations};
 use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
 use fedvar_protocol::method::Method;
 use fedvar_protocol::placement::{FetchPlacement, ReaderPlacement};
@@ -108,6 +109,13 @@ impl DatasetStore {
             WorkerFailure::ReferenceUnavailable { assembly: assembly.id.to_string() }.into()
         });
         reference.map(Some)
+    }
+
+    pub async fn open_columns(&self, declarations: &ColumnDeclarations) -> Result<ColumnTypes, TaskError> {
+        self.references.open_columns(declarations).await.map_err(|error| {
+            tracing::error!(%error, "cannot open an ontology");
+            WorkerFailure::OntologyUnavailable.into()
+        })
     }
 
     /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL.

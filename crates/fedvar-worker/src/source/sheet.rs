@@ -1,91 +1,119 @@
-//! Reads the queryable columns of a dataset's sample sheet.
+//! Reads the queryable columns of a dataset's sample sheet, and generalizes them before any task sees them.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use fedvar_evaluate::SampleSet;
-use fedvar_formats::tables::{Sheet, parse_sheet};
-use fedvar_protocol::Name;
-use fedvar_protocol::dataset::PinnedSheet;
-use fedvar_protocol::task::{DataFailure, TaskError};
+use fedvar_formats::tables::{QueryableColumns, parse_sheet};
+use fedvar_people::{ColumnTypes, PeopleTable};
+use fedvar_protocol::catalog::ColumnDeclarations;
+use fedvar_protocol::codec;
+use fedvar_protocol::task::{PeopleQuery, TaskError};
 
 use crate::cache::CacheKey;
-use crate::dataset::LoadedDataset;
 use crate::error::FileError;
 use crate::source::indexes::parse_range;
 use crate::source::versions::DatasetAccess;
 
-/// The people with each value of one column, and last those without a value.
-pub(crate) type ColumnPeople = Vec<(Option<String>, SampleSet)>;
+/// A class with at least this part of the people also has a bitmap.
+const MAX_BITMAP_COUNT: usize = 64;
 
-/// The queryable columns of a sheet. It holds no sample name.
+/// The queryable columns of a sheet, as the users with one `min_cohort_size` see them.
 pub(crate) struct SheetColumns {
-    columns: Vec<(Name, ColumnPeople)>,
+    pub table: PeopleTable,
+    /// By class.
+    bitmaps: Vec<Option<SampleSet>>,
     /// The start of the read from which they derive.
     pub read_time: Instant,
 }
 
 impl SheetColumns {
-    fn new(sheet: &Sheet, pin: &PinnedSheet, dataset: &LoadedDataset, read_time: Instant) -> Self {
-        let mut columns = Vec::new();
-        for (column_index, name) in sheet.columns.iter().enumerate() {
-            if !dataset.definition.queryable_columns.contains(name) {
-                continue;
-            }
-            let (mut values, mut people_without_value) = (ColumnPeople::new(), dataset.list_remaining_people());
-            for (row, &person) in sheet.rows.iter().zip(&pin.person_numbers) {
-                let Some((value, person)) = row.get_value(column_index).zip(person) else { continue };
-                if !people_without_value.contains(person) {
-                    continue;
-                }
-                let index = values.iter().position(|(other, _)| other.as_deref() == Some(value)).unwrap_or_else(|| {
-                    values.push((Some(value.into()), SampleSet::default()));
-                    values.len() - 1
-                });
-                values[index].1.insert(person);
-                people_without_value.remove(person);
-            }
-            values.push((None, people_without_value));
-            columns.push((name.clone(), values));
-        }
-        Self { columns, read_time }
+    fn new(table: PeopleTable, number_count: u32, read_time: Instant) -> Self {
+        let create_bitmap = |class_index| {
+            let people = table.iter_people(class_index);
+            (people.len() * MAX_BITMAP_COUNT >= number_count as usize).then(|| people.collect())
+        };
+        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), table, read_time }
     }
 
     fn memory_size(&self) -> usize {
-        self.columns.iter().flat_map(|(_, values)| values).map(|(_, people)| size_of_val(people.as_words())).sum()
+        let bitmap_sizes = self.bitmaps.iter().flatten().map(|people| size_of_val(people.as_words()));
+        self.table.estimate_size() + size_of_val(&*self.bitmaps) + bitmap_sizes.sum::<usize>()
     }
 
-    pub fn find_column(&self, name: &str) -> Result<&ColumnPeople, TaskError> {
-        let column = self.columns.iter().find(|(other, _)| other == name);
-        column.map(|(_, values)| values).ok_or_else(|| DataFailure::UnknownColumn { name: name.to_string() }.into())
+    pub fn collect_people(&self, class_indexes: &[usize]) -> SampleSet {
+        let mut people = SampleSet::default();
+        for &index in class_indexes {
+            match &self.bitmaps[index] {
+                Some(bitmap) => people.insert_all(bitmap),
+                None => self.table.iter_people(index).for_each(|person| people.insert(person)),
+            }
+        }
+        people
     }
 }
 
-pub(crate) async fn get_sheet(access: &DatasetAccess) -> Result<Arc<SheetColumns>, TaskError> {
+pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery) -> Result<Arc<SheetColumns>, TaskError> {
     let (worker, dataset) = (&access.site.worker, &access.dataset);
-    let sheet = worker.cache.get_value::<SheetColumns>(dataset, CacheKey::Sheet);
-    match sheet.filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {
-        Some(sheet) => Ok(sheet),
-        None => access.join_load(CacheKey::Sheet, read_sheet).await,
+    let mut declarations = query.declarations.clone();
+    declarations.retain(|name, _| dataset.definition.queryable_columns.contains(name));
+    let digest = blake3::hash(&codec::encode(&declarations));
+    let declarations_hash = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"));
+    let min_cohort_size = dataset.definition.get_min_cohort_size(&query.user_groups);
+    let key = CacheKey::Sheet { min_cohort_size, declarations_hash };
+    let sheet = worker.cache.get_value::<SheetColumns>(dataset, key);
+    if let Some(sheet) = sheet.filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {
+        return Ok(sheet);
     }
+    let load_sheet = |access: DatasetAccess| async move {
+        let (DatasetAccess { site, dataset }, read_time) = (&access, Instant::now());
+        let table = read_table(&access, &declarations, min_cohort_size).await?;
+        let sheet = Arc::new(SheetColumns::new(table, dataset.definition.sample_count, read_time));
+        if !access.get_cache_ttl().is_zero() {
+            site.worker.cache.insert_value(dataset, key, site.context.class, sheet.clone(), sheet.memory_size());
+        }
+        Ok(sheet)
+    };
+    access.join_load(key, load_sheet).await
 }
 
-async fn read_sheet(access: DatasetAccess) -> Result<Arc<SheetColumns>, TaskError> {
-    let (DatasetAccess { site, dataset }, read_time) = (&access, Instant::now());
-    // A backup omits the digest of a sheet without queryable columns.
-    let pin = dataset.files.sheet.as_ref().filter(|_| !dataset.definition.queryable_columns.is_empty());
-    let Some(pin) = pin else { return Ok(Arc::new(SheetColumns { columns: Vec::new(), read_time })) };
-    let parse = |bytes: &bytes::Bytes| parse_sheet(bytes).map_err(|error| FileError::Invalid(error.to_string()));
-    let (sheet, _) = parse_range(site, &pin.object, 0..pin.object.version.size, Some(pin.digest), parse).await?;
-    let columns = Arc::new(SheetColumns::new(&sheet, pin, dataset, read_time));
-    if !access.get_cache_ttl().is_zero() {
-        site.worker.cache.insert_value(
-            dataset,
-            CacheKey::Sheet,
-            site.context.class,
-            columns.clone(),
-            columns.memory_size(),
-        );
+/// Returns the people who are in answers. A number that a summary has retired must not fill a class.
+async fn list_counted_people(access: &DatasetAccess) -> Result<SampleSet, TaskError> {
+    let (definition, people) = (&access.dataset.definition, access.dataset.list_remaining_people());
+    if people.count_samples() == u64::from(definition.count_people()) || !access.dataset.has_dataset_summary() {
+        return Ok(people);
     }
-    Ok(columns)
+    // The people of a multi-sample file are in a stratum only on the contigs where it has records.
+    let (summary, mut summary_people) = (access.get_summary_head(0).await?, SampleSet::default());
+    for strata in summary.contigs.values().map(|contig| &contig.strata).chain([&summary.other_strata]) {
+        summary_people.insert_all(&strata.select_people(|_| true));
+    }
+    Ok(people.intersect(&summary_people))
+}
+
+async fn read_table(
+    access: &DatasetAccess,
+    declarations: &ColumnDeclarations,
+    min_cohort_size: u32,
+) -> Result<PeopleTable, TaskError> {
+    let (site, dataset) = (&access.site, access.dataset.clone());
+    // A backup omits the digest of a sheet without queryable columns.
+    let pin = access.dataset.files.sheet.as_ref().filter(|_| !dataset.definition.queryable_columns.is_empty());
+    let Some(pin) = pin else {
+        let mut table = PeopleTable::new([], &ColumnTypes::new());
+        dataset.list_remaining_people().as_members().for_each(|person| _ = table.add_person(person, []));
+        return Ok(table);
+    };
+    let parse = |bytes: &bytes::Bytes| parse_sheet(bytes).map_err(|error| FileError::Invalid(error.to_string()));
+    let ((sheet, _), types, counted_people) = tokio::try_join!(
+        parse_range(site, &pin.object, 0..pin.object.version.size, Some(pin.digest), parse),
+        site.worker.datasets.open_columns(declarations),
+        list_counted_people(access),
+    )?;
+    let generalize_sheet = move || {
+        let person_numbers = dataset.files.sheet.as_ref().map_or(&[][..], |pin| &pin.person_numbers);
+        let columns = QueryableColumns::new(&sheet, &dataset.definition.queryable_columns, &types);
+        Ok::<_, FileError>(columns.generalize(person_numbers, counted_people, min_cohort_size).0)
+    };
+    site.run_job(generalize_sheet).await.map_err(|error| error.into_task_error(&pin.object.path))
 }

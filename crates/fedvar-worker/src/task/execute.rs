@@ -23,6 +23,7 @@ use crate::task::long_intervals::add_long_intervals;
 use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
+use crate::task::unknown_values::{add_undecided_people, create_carrier_task};
 use crate::worker::Worker;
 
 /// A row must fit into a stored chunk of 32 MiB.
@@ -63,10 +64,33 @@ async fn answer_task(
     query_id: u128,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
-    let groups = divide_people(access, task).await?;
+    let mut groups = divide_people(access, task).await?;
     if groups.as_ref().is_some_and(|groups| groups.memory.is_some()) {
         usage.group_memory_time.get_or_init(tokio::time::Instant::now);
     }
+    let undecided_people = groups.as_mut().map(|groups| std::mem::take(&mut groups.undecided_people));
+    let Some(people) = undecided_people.filter(|people| !people.is_empty()) else {
+        return answer_groups(access, task, query_id, usage, groups).await;
+    };
+    let answer_both = async {
+        let undecided_group = Some(PeopleGroups { sets: vec![(Vec::new(), people)], ..PeopleGroups::default() });
+        let undecided =
+            answer_groups(access, &create_carrier_task(task), query_id, usage.clone(), undecided_group).await?;
+        let mut output = answer_groups(access, task, query_id, usage, groups).await?;
+        output.max_left_shift = output.max_left_shift.max(undecided.max_left_shift);
+        add_undecided_people(&mut output.answer, undecided.answer);
+        Ok(output)
+    };
+    Box::pin(answer_both).await
+}
+
+async fn answer_groups(
+    access: &DatasetAccess,
+    task: &Task,
+    query_id: u128,
+    usage: Arc<SourceUsage>,
+    groups: Option<PeopleGroups>,
+) -> Result<TaskOutput, TaskError> {
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
     let execution = Execution { task, access, query_id, groups, usage };
     let PartAnswer { value: mut answer, max_left_shift } = match &task.operation {

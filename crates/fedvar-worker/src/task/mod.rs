@@ -12,3 +12,4 @@ mod preemption;
 pub(crate) mod service;
 mod split;
 mod uncounted_evidence;
+mod unknown_values;

@@ -90,9 +90,15 @@ struct Definition {
     /// A sample sheet at the site: a TSV or CSV file with the column sample, an optional column withdrawn, and others.
     #[arg(long, value_name = "PATH")]
     samples: Option<String>,
-    /// The columns of the sample sheet by which researchers can select and group people.
+    /// The columns of the sample sheet by which researchers can select and group people, the most important first.
     #[arg(long, value_delimiter = ',', value_name = "COLUMN")]
     queryable_columns: Option<Vec<String>>,
+    /// Generalizes each combination of values that fewer people share; 1 shows every value [default: 5].
+    #[arg(long, value_name = "COUNT")]
+    min_cohort_size: Option<String>,
+    /// The users in these groups see the true values.
+    #[arg(long, value_delimiter = ',', value_name = "GROUP")]
+    trusted_groups: Option<Vec<String>>,
     /// A title that researchers see.
     #[arg(long)]
     name: Option<String>,
@@ -176,6 +182,11 @@ fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequ
         max_detail: max_detail.map_err(|error| anyhow!("--max-detail: {error}"))?,
         samples_path: parse_text(definition.samples),
         queryable_columns: parse_list(definition.queryable_columns),
+        min_cohort_size: (parse_text(definition.min_cohort_size))
+            .map(|text| text.map(|text| text.parse()).transpose())
+            .transpose()
+            .map_err(|error| anyhow!("--min-cohort-size: {error}"))?,
+        trusted_groups: parse_list(definition.trusted_groups),
         name: parse_text(definition.name),
         description: parse_text(definition.description),
         contact: parse_text(definition.contact),
@@ -224,6 +235,15 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
     }
     if let Some(withdrawn_count @ 1..) = dataset.withdrawn_count {
         lines.push(format!("Withdrawn people: {withdrawn_count}."));
+    }
+    if !dataset.generalized_person_counts.is_empty() {
+        let counts = dataset.generalized_person_counts.iter().map(|(column, count)| format!("{count} in {column}"));
+        lines.push(format!(
+            "People whose values are generalized or hidden, so that at least {} share each combination: {}. Queries of \
+             --trusted-groups see the true values.",
+            dataset.min_cohort_size,
+            Vec::from_iter(counts).join(", ")
+        ));
     }
     lines.extend(dataset.call_sets.iter().map(format_call_set));
     lines.extend(format_ignored_contigs(&dataset.ignored_contigs));

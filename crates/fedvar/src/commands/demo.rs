@@ -9,6 +9,7 @@ use fedvar_testkit::model::ModelOptions;
 use fedvar_testkit::synth::generate_federation;
 
 use super::cluster::{print_environment, serve_until_shutdown, start_cluster};
+use super::demo_phenotypes::{add_phenotypes, declare_columns};
 use super::query::format_document;
 use crate::process::listen_for_shutdown;
 use crate::progress::create_progress_bar;
@@ -38,7 +39,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return Ok(());
     }
     print_environment(&cluster);
-    println!("  fedvar query count chr1 --assembly {assembly}\n  fedvar dataset list");
+    println!("  fedvar query count chr1 --assembly {assembly}\n  fedvar dataset list\n  fedvar column list");
     println!("\nThe web page is at {}/ and takes the same token.", cluster.get_description().nodes[0].url);
     serve_until_shutdown(cluster, &shutdown).await;
     Ok(())
@@ -48,16 +49,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 async fn run_examples(directory: PathBuf) -> Result<(Cluster, String)> {
     let federation_directory = directory.join("federation");
     let progress = create_progress_bar("Generating files");
-    let federation = tokio::task::block_in_place(|| {
+    let mut federation = tokio::task::block_in_place(|| {
         generate_federation(
             &ModelOptions { has_exome: true, ..ModelOptions::default() },
             &federation_directory,
             &progress,
         )
     })?;
+    add_phenotypes(&federation_directory, &mut federation)?;
     progress.finish_and_clear();
     let options = ClusterOptions { directory: directory.join("cluster"), ..ClusterOptions::default() };
     let cluster = start_cluster(&options, Some((&federation_directory, &federation))).await?;
+    declare_columns(cluster.get_client(), &federation_directory).await?;
 
     for example in federation.example_queries {
         let request: QueryRequest = serde_json::from_value(example.clone())?;

@@ -4,9 +4,11 @@ mod admin;
 mod bench;
 mod certificates;
 mod cluster;
+mod column;
 mod coordinator;
 mod dataset;
 mod demo;
+mod demo_phenotypes;
 mod history;
 mod query;
 mod site;
@@ -32,6 +34,8 @@ pub enum Command {
     Watch(watch::Arguments),
     /// Registers, lists and removes datasets.
     Dataset(dataset::Arguments),
+    /// Lists and declares the columns of sample sheets by which queries select people.
+    Column(column::Arguments),
     /// Manages tokens, assemblies and sites.
     Admin(admin::Arguments),
     /// Runs a cluster on this machine.
@@ -62,6 +66,7 @@ impl Command {
             Self::Query(arguments) => return query::run(arguments).await,
             Self::Watch(arguments) => watch::run(arguments).await?,
             Self::Dataset(arguments) => dataset::run(arguments).await?,
+            Self::Column(arguments) => column::run(arguments).await?,
             Self::Admin(arguments) => admin::run(arguments).await?,
             Self::Cluster(arguments) => cluster::run(arguments).await?,
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,

@@ -24,6 +24,7 @@ async fn register_people(test: &TestCluster, site: &TestSite, person_count: usiz
     let sheet = "sample,a,b,c\n".to_owned() + &(0..person_count).map(format_row).join("");
     std::fs::write(site.directory.join("people.csv"), sheet).unwrap();
     let mut body = build_dataset_body("s1", &["people.vcf.gz"]);
+    body["min_cohort_size"] = json!(1);
     (body["samples_path"], body["queryable_columns"]) = (json!("people.csv"), json!(["a", "b", "c"]));
     let session = test.get_admin_session(0);
     session.fetch_document("DELETE /v1/datasets/d1", NO_BODY).await;
@@ -82,6 +83,7 @@ async fn grouped_lists_that_wait_for_a_site_leave_memory_for_other_merges() {
     sites[1].write_file("late.vcf.gz", format_vcf([]) + "chr1\t100\t.\tA\tG\t.\tPASS\t.\tGT\t0/1\t0/0\n", "vcf.gz+tbi");
     std::fs::write(sites[1].directory.join("late.csv"), "sample,a,b\nA,0,0\nB,0,0\n").unwrap();
     let mut body = build_dataset_body("s2", &["late.vcf.gz"]);
+    body["min_cohort_size"] = json!(1);
     (body["samples_path"], body["queryable_columns"]) = (json!("late.csv"), json!(["a", "b"]));
     assert_eq!(session.fetch_document("PUT /v1/datasets/late?wait=100", body).await["state"], "active");
     sites[1].server.set_fault(Some(fedvar_site::FaultKind::Hang.into())).await;

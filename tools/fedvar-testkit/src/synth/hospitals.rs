@@ -55,6 +55,8 @@ fn write_dataset(
         sample_count: batches.iter().map(Dataset::sample_count).sum(),
         summary_path: Some(format!("{SUMMARY_PATH}/00000001.fvs")),
         samples_path: Some(SHEET_PATH.into()),
+        // The oracle groups people by their true values.
+        min_cohort_size: Some(1),
         queryable_columns: QUERYABLE_COLUMNS.map(String::from).into(),
         ..FederationDataset::default()
     };

@@ -95,6 +95,8 @@ fn write_sites(model: &Model, directory: &Path, sites: &mut [FederationSite], pr
         site.datasets.push(FederationDataset {
             id: dataset.id.clone(),
             contact: Some(format!("genetics@{}.example.org", site.id)),
+            // The oracle groups people by their true values.
+            min_cohort_size: Some(1),
             queryable_columns: samples_path.iter().flat_map(|_| sheet::QUERYABLE_COLUMNS.map(String::from)).collect(),
             samples_path,
             sample_count: dataset.sample_count(),

@@ -155,6 +155,7 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
         ("Off-target carriers", format_nonzero(result.off_target_carrier_count)),
     ];
     let coverage_lines = [
+        ("Carriers with unknown values", format_nonzero(result.unknown_value_carrier_count)),
         ("Overlapping variants", format_nonzero(result.overlapping_variant_count)),
         ("People covered", Some(result.sample_count.to_string())),
         ("  called", format_known(result.called_sample_count)),

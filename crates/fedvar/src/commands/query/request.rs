@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_api::filter::RowFilter;
+use fedvar_api::people::{PeopleCondition, PeopleOperators};
 use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest, SiteDetail};
 use fedvar_client::Client;
 use fedvar_lists::{ColumnRoles, ListParser};
@@ -62,10 +63,11 @@ pub struct RequestArguments {
     /// variant_types=DEL,DUP. It can be repeated, or be a JSON object.
     #[arg(long, value_name = "FIELD=VALUE", value_parser = parse_conditions)]
     filter: Vec<Map<String, Value>>,
-    /// Counts only the people with one of these values in a column of the sample sheet. It can be repeated. Put a value
-    /// with a comma in double quotation marks.
-    #[arg(long, value_name = "COLUMN=VALUE,...", value_parser = parse_people)]
-    people: Vec<(String, Vec<String>)>,
+    /// Counts only the people with one of these values in a column of the sample sheet. Put a value with a comma in double
+    /// quotation marks. COLUMN!=VALUE,... excludes values, and COLUMN>=N and COLUMN<=N bound a number. It can be repeated, or
+    /// be a JSON object.
+    #[arg(long, value_name = "COLUMN=VALUE,...", value_parser = parse_people_conditions)]
+    people: Vec<BTreeMap<String, PeopleCondition>>,
     /// Divides a count by these columns of the sample sheet, separated by commas.
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     group_by: Option<Vec<String>>,
@@ -103,10 +105,11 @@ impl RequestArguments {
         let parse_filter =
             |options| serde_json::from_value::<RowFilter>(merge_conditions(options)?).context("invalid --filter");
         let filter = (!self.filter.is_empty()).then(|| parse_filter(self.filter)).transpose().map_err(UsageError)?;
-        let mut people = BTreeMap::<_, Vec<_>>::new();
-        for (column, values) in self.people {
-            people.entry(column).or_default().extend(values);
+        let mut people = BTreeMap::<_, PeopleOperators>::new();
+        for (column, condition) in self.people.into_iter().flatten() {
+            people.entry(column).or_default().merge(condition.to_operators());
         }
+        let people = BTreeMap::from_iter(people.into_iter().map(|(column, operators)| (column, operators.into())));
         let request = QueryRequest {
             kind,
             assembly,
@@ -132,6 +135,18 @@ impl RequestArguments {
         };
         Ok((request, row_numbers.unwrap_or_default()))
     }
+}
+
+fn parse_people_conditions(text: &str) -> Result<BTreeMap<String, PeopleCondition>> {
+    if text.trim_start().starts_with('{') {
+        return Ok(serde_json::from_str(text)?);
+    }
+    let (start, values) = parse_people(text)?;
+    let column = start.strip_suffix(['<', '>', '!']).unwrap_or(&start);
+    let operator = format!("{}=", &start[column.len()..]);
+    let operators =
+        PeopleOperators::from_comparison(&operator, values).with_context(|| format!("{operator} takes one number"))?;
+    Ok([(column.trim().to_owned(), operators.into())].into())
 }
 
 /// Returns the column and its values, which are separated and quoted as in CSV. A line break also separates them.

@@ -175,7 +175,7 @@ impl Dataset {
             "max_detail": format_detail(self.max_detail),
             "whole_genome": true,
             "samples_path": format!("{id}-samples.tsv"),
-            "queryable_columns": ["status"],
+            "min_cohort_size": 1, "queryable_columns": ["status"],
             "targets_path": model.dataset_targets.as_ref().map(|targets| write_targets(site, format!("{id}.bed"), targets)),
             "variant_types": model.declares_structural.map(list_type_names),
         });

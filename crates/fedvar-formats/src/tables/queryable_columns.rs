@@ -1,0 +1,48 @@
+//! The queryable columns of a sample sheet.
+
+use fedvar_evaluate::SampleSet;
+use fedvar_genome::Name;
+use fedvar_people::{ColumnTypes, PeopleTable};
+
+use super::Sheet;
+
+/// The true values by row, before the rows have person numbers. It holds no sample name.
+#[derive(Clone)]
+pub struct QueryableColumns {
+    pub table: PeopleTable,
+    /// The line number and the index of the column of the first cell that its type does not allow. It is unknown.
+    pub invalid_cell: Option<(u64, usize)>,
+}
+
+impl QueryableColumns {
+    /// A column that `sheet` lacks is unknown, and so is the row of a withdrawn person.
+    pub fn new(sheet: &Sheet, names: &[Name], types: &ColumnTypes) -> Self {
+        let indexes: Vec<_> = names.iter().map(|name| sheet.columns.iter().position(|title| title == name)).collect();
+        let (mut table, mut invalid_cell) = (PeopleTable::new(names.iter().map(Name::as_str), types), None);
+        for (row_index, row) in (0..).zip(&sheet.rows).filter(|(_, row)| !row.consent.is_withdrawn()) {
+            let texts = indexes.iter().map(|index| index.and_then(|index| row.get_value(index)).unwrap_or_default());
+            let invalid_column = table.add_person(row_index, texts);
+            invalid_cell = invalid_cell.or(invalid_column.map(|index| (row.line_number, index)));
+        }
+        Self { table, invalid_cell }
+    }
+
+    /// Returns the table of `counted_people` that queries see, and for each column how many of them lose their value.
+    /// `person_numbers` are by row.
+    pub fn generalize(
+        mut self,
+        person_numbers: &[Option<u32>],
+        counted_people: SampleSet,
+        min_cohort_size: u32,
+    ) -> (PeopleTable, Vec<u32>) {
+        let mut people_without_row = counted_people;
+        self.table.renumber_people(|row_index| {
+            let person =
+                (*person_numbers.get(row_index as usize)?).filter(|&person| people_without_row.contains(person))?;
+            people_without_row.remove(person);
+            Some(person)
+        });
+        people_without_row.as_members().for_each(|person| _ = self.table.add_person(person, []));
+        self.table.generalize(min_cohort_size)
+    }
+}

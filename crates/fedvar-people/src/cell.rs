@@ -1,0 +1,109 @@
+//! What is known about one person in one column.
+
+use std::sync::Arc;
+
+use indexmap::IndexSet;
+use itertools::Itertools;
+use ordered_float::OrderedFloat;
+
+use crate::column::{ColumnType, split_cell};
+
+/// Statistics programs write these for a missing number or term.
+const MISSING_VALUE_TEXTS: [&str; 2] = ["NA", "."];
+
+pub(crate) type CellIndex = u32;
+/// The index of [`Cell::Unknown`] in every column.
+pub(crate) const UNKNOWN_CELL_INDEX: CellIndex = 0;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Cell {
+    Unknown,
+    /// `indexes` are sorted, and refer to [`Column::values`].
+    Values {
+        indexes: Vec<u32>,
+        precision: Precision,
+    },
+    /// Both bounds are inclusive.
+    Interval {
+        min: OrderedFloat<f64>,
+        max: OrderedFloat<f64>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Precision {
+    Exact,
+    /// The person has a descendant of each term, and no term that is not such a descendant.
+    AllAncestors,
+    /// The person has a descendant of each term, and can have any other term.
+    SomeAncestors,
+}
+
+/// The distinct cells of one column. It has no `Debug` implementation, which keeps them out of logs.
+#[derive(Clone)]
+pub(crate) struct Column {
+    pub name: String,
+    pub column_type: Arc<ColumnType>,
+    /// In their declared spelling.
+    pub values: IndexSet<String>,
+    pub cells: IndexSet<Cell>,
+}
+
+impl Column {
+    pub fn new(name: String, column_type: Arc<ColumnType>) -> Self {
+        Self { name, column_type, values: IndexSet::new(), cells: [Cell::Unknown].into() }
+    }
+
+    pub fn insert_cell(&mut self, cell: Cell) -> CellIndex {
+        self.cells.insert_full(cell).0 as CellIndex
+    }
+
+    pub fn insert_value(&mut self, value: String) -> u32 {
+        self.values.insert_full(value).0 as u32
+    }
+
+    fn insert_values(&mut self, values: impl IntoIterator<Item = String>, precision: Precision) -> CellIndex {
+        let indexes = values.into_iter().map(|value| self.insert_value(value)).sorted().dedup().collect_vec();
+        if indexes.is_empty() { UNKNOWN_CELL_INDEX } else { self.insert_cell(Cell::Values { indexes, precision }) }
+    }
+
+    /// Returns `None` if the column's type does not allow `text`.
+    pub fn parse_cell(&mut self, text: &str) -> Option<CellIndex> {
+        let is_category = matches!(*self.column_type, ColumnType::Category { .. });
+        if text.is_empty() || (!is_category && MISSING_VALUE_TEXTS.contains(&text)) {
+            return Some(UNKNOWN_CELL_INDEX);
+        }
+        if let ColumnType::Number = *self.column_type {
+            // The addition turns -0 into 0.
+            let number = OrderedFloat(text.parse::<f64>().ok().filter(|number| number.is_finite())? + 0.0);
+            return Some(self.insert_cell(Cell::Interval { min: number, max: number }));
+        }
+        let values = split_cell(text).map(|value| self.column_type.resolve_value(value)).collect_vec();
+        let is_valid = !values.iter().any(Vec::is_empty);
+        is_valid.then(|| self.insert_values(values.concat(), Precision::Exact))
+    }
+
+    /// Copies a cell of `source`.
+    pub fn import_cell(&mut self, source: &Self, index: CellIndex) -> CellIndex {
+        match &source.cells[index as usize] {
+            Cell::Values { indexes, precision } => {
+                self.insert_values(indexes.iter().map(|&index| source.values[index as usize].clone()), *precision)
+            }
+            cell => self.insert_cell(cell.clone()),
+        }
+    }
+
+    /// Returns the value of the cell's group, or `None` if it is unknown.
+    pub fn format_cell(&self, index: CellIndex) -> Option<String> {
+        match &self.cells[index as usize] {
+            Cell::Unknown => None,
+            Cell::Values { indexes, precision } => {
+                let values = indexes.iter().map(|&index| self.values[index as usize].as_str()).sorted();
+                Some(values.chain((*precision == Precision::SomeAncestors).then_some("...")).join(";"))
+            }
+            Cell::Interval { min, max } if min == max => Some(min.to_string()),
+            Cell::Interval { min, max } if max.fract() == 0.0 => Some(format!("{min} to {max}")),
+            Cell::Interval { min, max } => Some(format!("{min} to under {}", max.next_up() + 0.0)),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::column::is_ontology_id;
+use crate::hierarchy::OntologyError;
+use crate::*;
+
+const COLUMNS: [&str; 6] = ["sex", "status", "age", "score", "phenotypes", "codes"];
+/// Each term with its parents. `HP:7` has two.
+const TERMS: [(&str, &[&str]); 9] = [
+    ("HP:7", &["HP:4", "HP:3"]),
+    ("HP:1", &[]),
+    ("HP:2", &["HP:1"]),
+    ("HP:3", &["HP:1"]),
+    ("HP:4", &["HP:2"]),
+    ("HP:5", &["HP:2"]),
+    ("HP:6", &["HP:3"]),
+    ("HP:8", &["HP:5"]),
+    ("HP:9", &["HP:1", "OTHER:1"]),
+];
+const CODES: [&str; 8] = ["E", "E11", "E11.9", "e11.2", "E10.1", "I21", "I21.0", "I25.1"];
+
+fn create_definition(id: &str, parent_ids: &[&str]) -> TermDefinition {
+    TermDefinition { id: id.into(), parent_ids: parent_ids.iter().map(|&id| id.into()).collect(), ..Default::default() }
+}
+
+fn create_types() -> ColumnTypes {
+    let mut definitions = TERMS.map(|(id, parent_ids)| create_definition(id, parent_ids)).to_vec();
+    definitions[4].alternative_ids.push("HP:40".into());
+    definitions.push(TermDefinition { replacement_ids: vec!["HP:5".into()], ..create_definition("HP:50", &[]) });
+    let types = [
+        ("status", ColumnType::Category { values: Some(vec!["Affected".into(), "Unaffected".into()]) }),
+        ("age", ColumnType::Number),
+        ("score", ColumnType::Number),
+        ("phenotypes", ColumnType::Terms(Hierarchy::Ontology(Ontology::new(&definitions).unwrap().into()))),
+        ("codes", ColumnType::Terms(Hierarchy::Prefix)),
+    ];
+    types.into_iter().map(|(name, column_type)| (name.into(), Arc::new(column_type))).collect()
+}
+
+/// Each of `rows` is a number of people, and their cells between commas.
+fn create_table(names: &[&str], rows: &[(u32, &str)]) -> PeopleTable {
+    let mut table = PeopleTable::new(names.iter().copied(), &create_types());
+    let rows = rows.iter().flat_map(|&(count, row)| std::iter::repeat_n(row, count as usize));
+    (0..).zip(rows).for_each(|(person, row)| assert_eq!(table.add_person(person, row.split(',')), None, "{row}"));
+    table
+}
+
+fn list_groups(table: &PeopleTable, names: &[&str]) -> BTreeMap<GroupValues, BTreeSet<u32>> {
+    let names = names.iter().map(|&name| name.to_owned()).collect_vec();
+    let groups = table.group_classes(&(0..table.count_classes()).collect_vec(), &names).into_iter();
+    groups
+        .map(|(values, indexes)| (values, indexes.into_iter().flat_map(|index| table.iter_people(index)).collect()))
+        .collect()
+}
+
+/// Returns the size and the values of each group after a generalization to 5 people.
+fn generalize_rows(names: &[&str], rows: &[(u32, &str)]) -> Vec<String> {
+    let groups = list_groups(&create_table(names, rows).generalize(5).0, names).into_iter();
+    let format_values = |values: GroupValues| values.into_iter().map(|value| value.unwrap_or("?".into())).join(",");
+    groups.map(|(values, people)| format!("{} {}", people.len(), format_values(values))).collect()
+}
+
+fn evaluate_people(table: &PeopleTable, conditions: &[(usize, Condition)]) -> BTreeMap<u32, Truth> {
+    let truths = table.evaluate_conditions(conditions.iter().map(|(index, condition)| (*index, condition)));
+    let classes = truths.into_iter().enumerate();
+    classes.flat_map(|(index, truth)| table.iter_people(index).map(move |person| (person, truth))).collect()
+}
+
+#[test]
+fn rare_combinations_lose_their_last_columns_first() {
+    let rows = [(9, "f,affected"), (3, "m,affected"), (2, "m,unaffected"), (2, "x,affected"), (3, "y,")];
+    assert_eq!(generalize_rows(&["sex", "status"], &rows), ["5 ?,?", "9 f,Affected", "5 m,?"]);
+    assert_eq!(create_table(&["sex", "status"], &rows).generalize(5).1, [5, 7]);
+    assert_eq!(create_table(&["sex", "status"], &rows).generalize(1).1, [0, 0]);
+}
+
+#[test]
+fn last_rare_person_takes_the_fewest_values_from_other_people() {
+    let rows = [(50, "m,affected"), (20, "f,affected"), (1, "f,unaffected")];
+    assert_eq!(generalize_rows(&["sex", "status"], &rows), ["5 f,?", "16 f,Affected", "50 m,Affected"]);
+    assert_eq!(generalize_rows(&["sex"], &[(6, "f"), (5, "m"), (1, "")]), ["6 ?", "6 f"]);
+}
+
+#[test]
+fn small_dataset_shows_only_what_everybody_shares() {
+    assert_eq!(generalize_rows(&["sex", "status"], &[(2, "f,affected"), (1, "m,affected")]), ["3 ?,Affected"]);
+}
+
+#[test]
+fn rare_numbers_become_round_intervals() {
+    let rows = [(5, "40"), (3, "51"), (2, "54"), (2, "62"), (3, "77")];
+    assert_eq!(generalize_rows(&["age"], &rows), ["5 40", "5 50 to 54", "5 60 to 79"]);
+    assert_eq!(generalize_rows(&["score"], &[(3, "0.3"), (2, "0.39")]), ["5 0.3 to under 0.4"]);
+}
+
+#[test]
+fn rare_terms_become_their_common_ancestors() {
+    let rows = [(5, "HP:4"), (3, "HP:7"), (2, "HP:6"), (3, "HP:8;HP:9"), (2, "HP:5")];
+    assert_eq!(generalize_rows(&["phenotypes"], &rows), ["5 HP:3", "5 HP:4", "5 HP:5;..."]);
+    assert_eq!(generalize_rows(&["codes"], &[(3, "E11.9;I21"), (2, "I25.1|e112")]), ["5 E11;I2"]);
+}
+
+#[test]
+fn term_matches_its_descendants_its_alternative_ids_and_the_terms_that_it_replaces() {
+    let table = create_table(&["phenotypes"], &[(1, "HP:7"), (1, "hp_40"), (1, "HP:50;HP:6"), (1, "HP:1"), (1, "NA")]);
+    let list_truths = |required: &[&str], excluded: &[&str]| {
+        let required = required.iter().map(|&term| vec![term.to_owned()]).collect();
+        let condition = Condition::Values { required, excluded: excluded.iter().map(|&term| term.into()).collect() };
+        let truths = evaluate_people(&table, &[(0, condition)]).into_values();
+        truths.map(|truth| format!("{truth:?}").remove(0)).collect::<String>()
+    };
+    assert_eq!(list_truths(&["HP:4"], &[]), "TTFFU");
+    assert_eq!(list_truths(&["HP:5"], &[]), "FFTFU");
+    assert_eq!(list_truths(&["HP:2", "HP:3"], &[]), "TFTFU");
+    assert_eq!(list_truths(&[], &["HP:3"]), "FTFTU");
+}
+
+#[test]
+fn cell_that_its_type_does_not_allow_is_reported_and_unknown() {
+    for (column, text) in
+        [("status", "maybe"), ("age", "3;4"), ("age", "inf"), ("phenotypes", "HP:99"), ("codes", "E 1")]
+    {
+        let mut table = PeopleTable::new(["sex", column], &create_types());
+        assert_eq!(table.add_person(0, ["f", text]), Some(1), "{text}");
+        assert_eq!(list_groups(&table, &[column]).into_keys().collect_vec(), [[None]]);
+    }
+}
+
+#[test]
+fn ontology_with_a_cycle_is_refused() {
+    let definitions = [create_definition("A:1", &["A:2"]), create_definition("A:2", &["A:1"])];
+    assert_eq!(Ontology::new(&definitions).err(), Some(OntologyError::Cycle("A:1".into())));
+}
+
+#[test]
+fn ontology_id_differs_from_an_ordinary_label() {
+    assert!(["HP:0001250", "NCIT:C4872", "ORPHA:558", "MONDO_0005027", "ICD10:E11.9"].into_iter().all(is_ontology_id));
+    assert!(!["batch_001", "10:300", "batch:1", "affected", "ratio:high"].into_iter().any(is_ontology_id));
+}
+
+fn draw_values(random: &mut ChaCha8Rng, column: &str, max_count: usize) -> Vec<String> {
+    let draw_value = |random: &mut ChaCha8Rng| match column {
+        "sex" => (*["f", "f", "f", "m", "m", "m", "x"].choose(random).unwrap()).to_owned(),
+        "status" => (*["affected", "UNAFFECTED"].choose(random).unwrap()).to_owned(),
+        "age" => random.random_range(0..100).to_string(),
+        "score" => format!("{:.1}", random.random_range(-2.0..2.0)),
+        "phenotypes" => TERMS.choose(random).unwrap().0.to_owned(),
+        _ => (*CODES.choose(random).unwrap()).to_owned(),
+    };
+    (0..random.random_range(1..=max_count)).map(|_| draw_value(random)).collect()
+}
+
+fn draw_condition(random: &mut ChaCha8Rng, column: &str, types: &ColumnTypes) -> Condition {
+    let column_type = types.get(column).cloned().unwrap_or_default();
+    if let ColumnType::Number = *column_type {
+        let bounds = draw_values(random, column, 2).iter().map(|text| text.parse::<f64>().unwrap()).collect_vec();
+        return Condition::from_bounds(Some(bounds[0]), bounds.get(1).map(|max| max.max(bounds[0])));
+    }
+    let (required_count, has_exclusion) = (random.random_range(0..3), random.random_bool(0.3));
+    let mut draw_list =
+        || draw_values(random, column, 2).iter().flat_map(|text| column_type.resolve_value(text)).collect();
+    let required: Vec<Vec<_>> = (0..required_count).map(|_| draw_list()).collect();
+    Condition::Values {
+        excluded: if has_exclusion || required.is_empty() { draw_list() } else { Vec::new() },
+        required,
+    }
+}
+
+#[test]
+fn no_selection_group_or_difference_isolates_people_and_no_condition_changes_its_truth() {
+    let types = create_types();
+    for seed in 0..400 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (column_count, min_size) = (random.random_range(1..=4), random.random_range(1..=8));
+        let names = COLUMNS.sample(random, column_count).copied().collect_vec();
+        let max_person_count = *[4, 12, 60, 400].choose(random).unwrap();
+        let person_count = random.random_range(0..=max_person_count);
+        let mut true_table = PeopleTable::new(names.iter().copied(), &types);
+        for person in 0..person_count {
+            let draw_cell = |&column: &&str| match column {
+                _ if random.random_bool(0.05) => String::new(),
+                "phenotypes" | "codes" => draw_values(random, column, 3).join(";"),
+                _ => draw_values(random, column, 1).concat(),
+            };
+            let cells = names.iter().map(draw_cell).collect_vec();
+            assert_eq!(true_table.add_person(3 * person, cells.iter().map(String::as_str)), None);
+        }
+        let (table, _) = true_table.clone().generalize(min_size);
+        assert_eq!(list_groups(&table, &names), list_groups(&true_table.clone().generalize(min_size).0, &names));
+
+        let mut sets = vec![(0..person_count).map(|person| 3 * person).collect::<BTreeSet<_>>()];
+        for _ in 0..10 {
+            let indexes = (0..names.len()).filter(|_| random.random_bool(0.6)).collect_vec();
+            sets.extend(
+                list_groups(&table, &indexes.iter().map(|&index| names[index]).collect_vec()).into_values().take(4),
+            );
+            let conditions =
+                indexes.iter().map(|&index| (index, draw_condition(random, names[index], &types))).collect_vec();
+            let (true_truths, truths) =
+                (evaluate_people(&true_table, &conditions), evaluate_people(&table, &conditions));
+            assert!(truths.keys().eq(&sets[0]), "seed {seed}");
+            for (person, &truth) in &truths {
+                assert!([Truth::Unknown, true_truths[person]].contains(&truth), "seed {seed}: {conditions:?}");
+            }
+            let select_people =
+                |expected| truths.iter().filter(move |entry| *entry.1 == expected).map(|entry| *entry.0);
+            sets.extend([Truth::True, Truth::Unknown].map(|truth| select_people(truth).collect()));
+        }
+        for (left, right) in sets.iter().cartesian_product(&sets) {
+            for size in [left.len(), left.difference(right).count()].map(|size| size as u32) {
+                assert!(size == 0 || size >= min_size || size == person_count, "seed {seed}: {size} of {person_count}");
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Checks the conditions of `people` against the declarations of their columns.
+
+use fedvar_api::people::PeopleOperators;
+use fedvar_api::query::QueryRequest;
+use fedvar_people::column::is_ontology_id;
+use fedvar_people::{ColumnType, Condition};
+use fedvar_protocol::task::PeopleQuery;
+use itertools::Itertools;
+
+use super::Planner;
+use super::scope::Scope;
+use crate::QueryError;
+
+impl Planner<'_> {
+    pub(super) async fn build_people_query(
+        &self,
+        request: &QueryRequest,
+        scope: &Scope,
+    ) -> Result<PeopleQuery, QueryError> {
+        let is_queried = |name: &str| request.people.as_ref().is_some_and(|people| people.contains_key(name));
+        let types = self.references.open_columns(&self.catalog.select_columns(|name| is_queried(name))).await?;
+        let mut conditions = Vec::new();
+        for (column, condition) in request.people.iter().flatten() {
+            let column_type = types.get(column).cloned().unwrap_or_default();
+            conditions.push((column.clone(), resolve_condition(column, &column_type, &condition.to_operators())?));
+        }
+        let iter_datasets = || scope.datasets.iter();
+        let is_trusted = |group| iter_datasets().any(|dataset| dataset.trusted_groups.contains(group));
+        Ok(PeopleQuery {
+            conditions,
+            group_by: request.group_by.clone().unwrap_or_default(),
+            user_groups: scope.user_groups.iter().filter(|group| is_trusted(*group)).cloned().collect(),
+            declarations: (self.catalog)
+                .select_columns(|name| iter_datasets().any(|dataset| dataset.queryable_columns.contains(name))),
+        })
+    }
+}
+
+fn resolve_condition(
+    column: &str,
+    column_type: &ColumnType,
+    operators: &PeopleOperators,
+) -> Result<Condition, QueryError> {
+    let refuse = |message: &str| Err(QueryError::unanswerable("invalid_condition", message).in_field("people", column));
+    let [min, max] = [&operators.min, &operators.max].map(|bound| bound.as_ref()?.as_f64());
+    match column_type {
+        ColumnType::Number if operators.iter_values().next().is_some() => refuse("it holds numbers; use min and max"),
+        ColumnType::Number if min.zip(max).is_some_and(|(min, max)| min > max) => refuse("min is above max"),
+        ColumnType::Number => Ok(Condition::from_bounds(min, max)),
+        _ if operators.has_bound() => refuse("min and max need a column that an admin has declared as number"),
+        _ => {
+            let resolve_values = |texts: &[String]| -> Result<Vec<_>, _> {
+                texts.iter().map(|text| resolve_value(column, column_type, text)).flatten_ok().collect()
+            };
+            let lists = operators.all.chunks(1).chain(Some(&operators.any[..]).filter(|texts| !texts.is_empty()));
+            let required = lists.map(resolve_values).try_collect()?;
+            Ok(Condition::Values { required, excluded: resolve_values(&operators.none)? })
+        }
+    }
+}
+
+fn resolve_value(column: &str, column_type: &ColumnType, text: &str) -> Result<Vec<String>, QueryError> {
+    let refuse =
+        |code, message: &str| Err(QueryError::unanswerable(code, message).in_field(&format!("people.{column}"), text));
+    let is_undeclared = matches!(column_type, ColumnType::Category { values: None });
+    if is_undeclared && is_ontology_id(text) {
+        let message = "a term matches its descendants, which are unknown until an admin declares the column with its \
+                       ontology (`fedvar column add`)";
+        return refuse("missing_ontology", message);
+    }
+    match column_type.resolve_value(text) {
+        values if values.is_empty() => refuse("unknown_value", &format!("not {}", column_type.describe_values())),
+        values => Ok(values),
+    }
+}

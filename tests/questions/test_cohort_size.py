@@ -1,0 +1,170 @@
+"""No query isolates a person by their values, and a hidden value never makes a variant absent."""
+
+import itertools
+import random
+
+import pytest
+from support.federation import format_snv, start_federation
+
+COLUMNS = ["status", "sex", "ancestry"]
+SHEET_OPTIONS = ["--samples", "samples.tsv", "--queryable-columns", ",".join(COLUMNS)]
+
+
+@pytest.fixture(scope="module")
+def shared_federation(tmp_path_factory):
+    with start_federation(tmp_path_factory.mktemp("cohort-size")) as federation:
+        # Trusted and other users then share the workers' caches.
+        federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 600})
+        yield federation
+
+
+@pytest.fixture
+def federation(shared_federation):
+    yield shared_federation
+    shared_federation.run_command("dataset", "remove", "lab", check=False)
+
+
+def list_variants(person_count):
+    return [f"chr1:{100 * (index + 1)}:A:G" for index in range(person_count)]
+
+
+def write_cohort(federation, rows, extra_records=()):
+    """Person `index` has `rows[index]`, and alone carries the variant at `100 * (index + 1)`."""
+    indexes = range(len(rows))
+    records = [
+        format_snv(100 * (index + 1), " ".join(["0/0", "0/1"][other == index] for other in indexes))
+        for index in indexes
+    ]
+    lines = [f"P{index} {row}" for index, row in enumerate(rows) if row is not None]
+    federation.write_table("samples.tsv", " ".join(["sample", *COLUMNS, "withdrawn"]), *lines)
+    return federation.write_vcf("cohort", " ".join(f"P{index}" for index in indexes), [*records, *extra_records])
+
+
+def select_people(federation, person_count, people):
+    """Returns the selected people, and those whom only unknown values keep out."""
+    entries = federation.get_result(variants=list_variants(person_count), people=people)["variants"]
+    for entry in entries:
+        assert ("unknown_values" in entry.get("verdict_reasons", [])) == (entry["unknown_value_carrier_count"] == 1)
+    fields = ("carrier_count", "unknown_value_carrier_count")
+    return [frozenset(index for index, entry in enumerate(entries) if entry[field]) for field in fields]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_selection_group_or_difference_has_fewer_people_than_the_minimum(federation, seed):
+    generator, person_count = random.Random(seed), [4, 23, 40, 60][seed]
+    values = [["case", "control"], ["f", "m"], ["EUR", "AFR", "EAS"]]
+    cells = [
+        [generator.choices([*column, ""], [9, 5, 1, 1][: len(column) + 1])[0] for column in values]
+        for _ in range(person_count)
+    ]
+    path = write_cohort(federation, [" ".join(row) if any(row) else None for row in cells])
+    federation.add_dataset(path, *SHEET_OPTIONS, "--max-detail", "count")
+    sets = {frozenset(range(person_count))}
+    for combination in itertools.product(*([None, *column] for column in values)):
+        people = {name: [value] for name, value in zip(COLUMNS, combination, strict=True) if value}
+        if people:
+            selected, undecided = select_people(federation, person_count, people)
+            is_match = [
+                all(value in (None, cell) for value, cell in zip(combination, row, strict=True)) for row in cells
+            ]
+            assert selected <= {index for index in range(person_count) if is_match[index]} <= selected | undecided
+            sets |= {selected, undecided}
+    groups = {}
+    for index, entry in enumerate(
+        federation.get_result(variants=list_variants(person_count), group_by=COLUMNS)["variants"]
+    ):
+        (group,) = [group for group in entry["groups"] if group["carrier_count"]]
+        groups.setdefault(str(group["values"]), set()).add(index)
+    sets |= set(map(frozenset, groups.values()))
+    sizes = {len(left - right) for left in sets for right in [*sets, frozenset()]}
+    assert not sizes & (set(range(1, 5)) - {person_count})
+    assert len(groups) > 1 or person_count < 10
+
+
+RARE_ROWS = ["case f EUR"] * 5 + ["control m EUR"] * 5 + ["case m AFR"] * 3 + ["case m EAS"] * 2
+
+
+def test_only_trusted_users_see_rare_values(federation):
+    process = federation.add_dataset(write_cohort(federation, RARE_ROWS), *SHEET_OPTIONS, "--trusted-groups", "lab")
+    assert "at least 5 share each combination: 5 in ancestry." in process.stderr
+    service = federation.service
+    tokens = [
+        service.administer("POST", "/v1/tokens", {"user": name, "groups": [name]})["token"] for name in ("lab", "other")
+    ]
+    request = {"kind": "count", "assembly": "GRCh38", "region": "chr1:1401-1500", "people": {"ancestry": ["EAS"]}}
+    for _ in range(8):
+        for token, expected in zip([*tokens, service.admin_token], [(1, 0), (0, 1), (0, 1)], strict=True):
+            result = service.send_request("POST", "/v1/queries?wait=60", request, token).json()["result"]
+            assert (result["carrier_count"], result["unknown_value_carrier_count"]) == expected
+    assert "generalized_person_counts" not in str(service.send_request("GET", "/v1/datasets").json())
+
+    federation.add_dataset("cohort.vcf.gz", "--min-cohort-size", "1")
+    assert select_people(federation, len(RARE_ROWS), {"ancestry": ["EAS"]}) == [{13, 14}, set()]
+    federation.add_dataset("cohort.vcf.gz", "--min-cohort-size", "none")
+    assert select_people(federation, len(RARE_ROWS), {"ancestry": ["EAS"]}) == [set(), {10, 11, 12, 13, 14}]
+    assert "min_cohort_size is 0" in federation.add_dataset("cohort.vcf.gz", "--min-cohort-size=0", check=False).stderr
+
+
+def test_errors_and_listings_do_not_tell_a_rare_value_from_one_that_nobody_has(federation):
+    federation.add_dataset(write_cohort(federation, RARE_ROWS), *SHEET_OPTIONS)
+    beacon_path = "/beacon/v2/g_variants?referenceName=1&start=1499&referenceBases=A&alternateBases=G"
+    responses = {}
+    for value in ("EAS", "SAS"):
+        documents = [
+            federation.run_query(variant="chr1:1500:A:G", people={"ancestry": values})
+            for values in ([value], ["EUR", value])
+        ]
+        beacon_error = federation.service.send_request("GET", f"{beacon_path}&filters=ancestry={value}").json()["error"]
+        responses[value] = str([documents[0]["result"], documents[1]["error"], beacon_error]).replace(value, "")
+    assert responses["EAS"] == responses["SAS"] and "unknown_values" in beacon_error["errorMessage"]
+    for path in ("/v1/columns", "/v1/datasets", "/beacon/v2/filtering_terms"):
+        assert b"EAS" not in federation.service.send_request("GET", path).data
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_every_kind_of_query_counts_the_carriers_with_unknown_values(federation, is_summary):
+    """The ancestry of P10 to P14 is hidden. P14 also carries the variants at 5000 and, with P0, at 6000."""
+    other_calls = " ".join(["0/0"] * 13)
+    records = [format_snv(5000, f"0/0 {other_calls} 0/1"), format_snv(6000, f"0/1 {other_calls} 0/1")]
+    source = [write_cohort(federation, RARE_ROWS, [*records, f"chr1 7000 . AC GT . PASS . GT 0/0 {other_calls} 0/1"])]
+    if is_summary:
+        federation.run_command(
+            "summarize", "--manifest", federation.write_table("files.tsv", *source), "--output", "kinds"
+        )
+        source = ["--summary", "kinds"]
+    federation.add_dataset(*source, *SHEET_OPTIONS)
+
+    def get_answer(people=None, **request):
+        result = federation.get_result(people=people or {"ancestry": ["EUR"]}, **request)
+        return result.get("verdict_reasons") or result["verdict"], result["unknown_value_carrier_count"]
+
+    for kind in ("exists", "count", "records"):
+        assert get_answer(kind=kind, variant="chr1:1500:A:G") == (["unknown_values"], 1)
+        assert get_answer(kind=kind, region="chr1:1301-5500") == (["unknown_values"], 2)
+        assert get_answer(kind=kind, regions=["chr1:1-100", "chr1:1301-1500", "chr1:4000-5500"]) == ("present", 2)
+        assert get_answer(kind=kind, variant="chr1:6000:A:G") == ("present", 1)
+        assert get_answer(kind=kind, region="chr1:4000-4100") == ("absent", 0)
+        assert get_answer(kind=kind, variant="chr1:7000:A:G") == (["related_variants"], 0)
+        assert get_answer({"ancestry": ["EUR"], "sex": ["f"]}, kind=kind, variant="chr1:1500:A:G") == ("absent", 0)
+    for positions, combine, expected in [
+        ((1400, 1500, 5000), "any", (["unknown_values"], 2)),
+        ((1500, 5000, 6000), "all", (["unknown_values"], 1)),
+        ((1400, 5000), "all", ("absent", 0)),
+        ((100, 5000), "all", ("absent", 0)),
+    ]:
+        assert get_answer(variants=[f"chr1:{position}:A:G" for position in positions], combine=combine) == expected
+    assert get_answer(variant="chr1:1500:A:G", group_by=["sex"]) == (["unknown_values"], 1)
+
+
+def test_withdrawn_and_removed_people_fill_no_class(federation):
+    rows = ["case f EUR"] * 9 + ["case f EAS"] * 5
+    write_cohort(federation, rows)
+    paths = [federation.write_vcf(f"P{index}", f"P{index}", [format_snv(100 * (index + 1))]) for index in range(14)]
+    for file_count, last_row in [(14, "case f EAS"), (14, "case f EAS yes"), (13, "case f EAS no")]:
+        write_cohort(federation, [*rows[:-1], last_row])
+        federation.write_table("files.tsv", *paths[:file_count])
+        federation.run_command("summarize", "--manifest", "files.tsv", "--output", "removals")
+        federation.add_dataset("--summary", "removals", *SHEET_OPTIONS)
+        groups = federation.get_result(variant="chr1:100:A:G", group_by=["ancestry"])["groups"]
+        expected = {"EAS": 5, "EUR": 9} if last_row == "case f EAS" else {None: 5, "EUR": 8}
+        assert {group["values"]["ancestry"]: group["sample_count"] for group in groups} == expected
