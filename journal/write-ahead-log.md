@@ -69,6 +69,21 @@ with its former incarnation is closed.
 
 No step compares clocks. Timeouts only select holders, start a closing or fall back to Raft.
 
+## Second reading
+
+The reader found no flaw in the quorums, and raised these cases.
+
+| Case | Answer |
+| --- | --- |
+| A late checkpoint commits a query again after its release, erasure or expiry | Every commit of a record names its epoch. A released or erased query keeps its index entry, so the first ID still wins. A record has its finish time, so one that returns after its expiry is expired. A batch with an erased site reopens the erasure, as today. |
+| A holder misses the keys of the previous epoch | It accepts only for the epoch in its own manifest, which has then applied the closing. |
+| Old and damaged files | A file's name has its epoch, and others are ignored and deleted. A restarted holder's lack of a record is never evidence. |
+| A write or a sync fails | That batch is refused and the next one starts a new file. The holder stays intact, because only its memory is evidence. |
+| Backups and forced clusters | They read audit pages, which follow a survey. After `--force-new-cluster`, the former holders are no members, so the survivor's files close the epoch. |
+| Locks of abandoned proposals | A lock that is 60 s old fences the epoch. |
+| Compaction and snapshots | A voter reports at least its last purged index, and its applied index if that is beyond its log. User removals are catalog entries. Erasures count too. |
+| The file format | Its frames are those of segments, with their version and checksum, and a new kind. |
+
 ## What it does not change
 
 Running and waiting queries, their endings, cancellations, takeovers, releases and erasures stay in Raft, as do large results. A release
