@@ -229,18 +229,19 @@ impl TargetResolver<'_> {
         (gene, contig): (&GeneLocus, &TargetContig),
         parts: &mut FilterParts,
     ) {
-        let stated = query.transcripts.iter().find(|named| named.contig == contig.key);
-        let mut has_main = false;
         let transcripts = sort_by_preference(query.annotation.list_transcripts(gene));
-        for transcript in &transcripts {
-            let placed = self.place_transcript(transcript).ok().filter(|placed| placed.contig == *contig);
-            let Some(placed) = placed.filter(|placed| condition.fits_transcript(&placed.model)) else { continue };
-            let is_main = !has_main && stated.is_none_or(|named| named.id == transcript.id);
-            has_main |= is_main;
-            if is_main || placed.model.get_protein().is_some() {
-                parts.transcripts.push((placed.model.clone(), is_main));
-            }
-        }
+        let place_transcript = |transcript: &&AnnotatedTranscript| {
+            let placed = self.place_transcript(transcript).ok().filter(|placed| placed.contig == *contig)?;
+            Some((query.transcripts.iter().any(|named| named.id == transcript.id), placed.model.clone()))
+        };
+        let (is_stated, models): (Vec<_>, Vec<_>) = transcripts.iter().filter_map(place_transcript).unzip();
+        // A further copy of the gene can have other identifiers.
+        let (main_index, has_main) =
+            (is_stated.iter().position(|&is_stated| is_stated).unwrap_or(0), !models.is_empty());
+        let entries = models.into_iter().enumerate().map(|(index, model)| (model, index == main_index));
+        parts.transcripts.extend(entries.filter(|(model, is_main)| {
+            (*is_main || model.get_protein().is_some()) && condition.fits_transcript(model)
+        }));
         let is_unmapped = |transcript: &&AnnotatedTranscript| {
             (transcript.rank > TranscriptRank::Other || !has_main) && self.place_transcript(transcript).is_err()
         };
