@@ -47,3 +47,8 @@ rest are indels of 1 to 9 bases. VEP's finer splice terms and `protein_altering_
 
 Where both describe a protein, 41,497 are equal. In the other 2, a base of the UTR restores the stop, and bcftools reads another base. Each `hgvs_p` inside an exon also equals a
 plain translation of the edited transcript, and each `hgvs_c` of another 20,000 variants parses to its variant again.
+
+## Speed
+
+`cargo run --release -p fedvar-consequence --example predict_speed` takes the same 100,000 variants, of which 58% are indels and 42% coding. On a busy machine, terms and both descriptions
+took 52 to 67 ms, and the `lof` filter 32 to 38. Testing an intron's eight sites only near its ends gave a third alone in the runs at a higher load. With a table for codons, they take 45 to 47 ms and 22 to 24.

@@ -1,5 +1,6 @@
 """A filter, which reads only some bases, selects what the consequences of all rows of a random contig say."""
 
+import itertools
 import random
 
 import pytest
@@ -27,7 +28,7 @@ def draw_gene(generator, name, offset, strand):
     coding = "ATG" + "".join(codon * generator.choice([1] * 9 + [3]) for codon in codons) + "TAA"
     cuts = [0, *(index * len(coding) // 4 + generator.randrange(3) for index in (1, 2, 3)), len(coding)]
     bases, parts = draw_bases(generator, 30), []
-    for start, end in zip(cuts, cuts[1:]):
+    for start, end in itertools.pairwise(cuts):
         bases += f"GT{draw_bases(generator, 80)}AG" if start else ""
         parts.append((len(bases) + 1, len(bases) + end - start))
         bases += coding[start:end]
@@ -35,11 +36,15 @@ def draw_gene(generator, name, offset, strand):
     exons = [(1, parts[0][1]), *parts[1:-1], (parts[-1][0], len(bases))]
     features = [("gene", 1, len(bases), f"ID={name};Name={name}")]
     features += [("mRNA", 1, len(bases), f"ID=t{name};Parent={name};transcript_id=NM_{offset}.1")]
-    features += [(kind, *span, f"Parent=t{name}") for kind, spans in [("exon", exons), ("CDS", parts)] for span in spans]
+    features += [
+        (kind, *span, f"Parent=t{name}") for kind, spans in [("exon", exons), ("CDS", parts)] for span in spans
+    ]
     if strand == "-":
         bases = bases[::-1].translate(str.maketrans("ACGT", "TGCA"))
         features = [(kind, len(bases) + 1 - end, len(bases) + 1 - start, text) for kind, start, end, text in features]
-    return bases, [f"chr1 . {kind} {offset + start} {offset + end} . {strand} . {text}" for kind, start, end, text in features]
+    return bases, [
+        f"chr1 . {kind} {offset + start} {offset + end} . {strand} . {text}" for kind, start, end, text in features
+    ]
 
 
 def draw_record(generator, sequence, position):
@@ -55,7 +60,9 @@ def draw_record(generator, sequence, position):
         [60, 20, 19, 1],
     )[0]
     carrier = generator.choice(PEOPLE)
-    return f"chr1 {position} . {alleles} . PASS {info} GT " + " ".join("0/1" if name == carrier else "0/0" for name in PEOPLE)
+    return f"chr1 {position} . {alleles} . PASS {info} GT " + " ".join(
+        "0/1" if name == carrier else "0/0" for name in PEOPLE
+    )
 
 
 @pytest.fixture(scope="module")
@@ -95,7 +102,7 @@ def test_loss_of_function_equals_the_rows_with_those_terms(genes, target):
     expected = [
         row
         for row in all_rows
-        if row["consequence"] in LOSS_OF_FUNCTION or row["alt"] == "<DEL>" and is_truncation(row["consequence"])
+        if row["consequence"] in LOSS_OF_FUNCTION or (row["alt"] == "<DEL>" and is_truncation(row["consequence"]))
     ]
     assert len(expected) > 20 and identify_rows(actual) == identify_rows(expected)
     assert genes.get_result(**target, filter=conditions)["allele_count"] == sum(row["allele_count"] for row in expected)

@@ -1,6 +1,6 @@
 //! Prints the time for the terms and both HGVS descriptions of 100,000 variants, and for their `lof` filter.
 //!
-//! Half are indels and over 40% are coding, so they cost more than the rows of a real region.
+//! Over half are indels and over 40% are coding, so they cost more than the rows of a real region.
 
 #[path = "../tests/consequence/random_genome.rs"]
 mod random_genome;

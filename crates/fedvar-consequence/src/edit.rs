@@ -61,9 +61,13 @@ impl Edit {
         let is_repeated = |&(&base, position): &(&u8, u64)| base != b'N' && sequence.get_base(position) == Some(base);
         let max_shift = unit.iter().cycle().zip(end..).take_while(is_repeated).count();
         let shift = if is_reverse { max_shift } else { 0 };
-        let orient_bases = |bases: &[u8]| match is_reverse {
-            true => rotate_bases(bases, shift).into_iter().rev().map(complement_base).collect(),
-            false => Bases::from_slice(bases),
+        let orient_bases = |bases: &[u8]| {
+            let mut bases = rotate_bases(bases, shift);
+            if is_reverse {
+                bases.reverse();
+                bases.iter_mut().for_each(|base| *base = complement_base(*base));
+            }
+            bases
         };
         Self {
             span: orient_positions(start + shift as u64..end + shift as u64, is_reverse),

@@ -16,6 +16,8 @@ use crate::translation::{Translation, TranslationError};
 pub const FLANK_LENGTH: u64 = 5000;
 /// The bases of an exon that belong to a splice region.
 const SPLICE_EXON_LENGTH: i64 = 3;
+/// The bases at each end of an intron that can belong to one of its splice sites or regions.
+const SPLICE_INTRON_LENGTH: i64 = 17;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Exon {
@@ -39,6 +41,8 @@ pub(crate) struct CodingRegion {
     pub span: Span,
     /// In the spliced transcript.
     pub indexes: Range<i64>,
+    /// The first and the last codon, each with any intron in it.
+    end_codons: [Span; 2],
     pub translation: Translation,
 }
 
@@ -49,7 +53,7 @@ fn list_intron_sites(Range { start, end }: Span) -> [(Consequence, Span); 8] {
         (SpliceAcceptor, end - 2..end),
         (SpliceDonorFifthBase, start + 4..end.min(start + 5)),
         (SpliceDonorRegion, start + 2..end.min(start + 6)),
-        (SplicePolypyrimidineTract, start.max(end - 17)..end - 2),
+        (SplicePolypyrimidineTract, start.max(end - SPLICE_INTRON_LENGTH)..end - 2),
         (SpliceRegion, start - SPLICE_EXON_LENGTH..start + 8),
         (SpliceRegion, end - 8..end + SPLICE_EXON_LENGTH),
         (Intron, start + 2..end - 2),
@@ -76,7 +80,9 @@ impl TranscriptModel {
             let translation = Translation::new(&model.transcript, indexes, sequence, code)?;
             let base_count = indexes.base_count().max(3 * translation.protein.len() as u64);
             let indexes = indexes.start as i64..(indexes.start + base_count) as i64;
-            model.coding = Some(CodingRegion { span: model.map_indexes(indexes.clone()), indexes, translation });
+            let end_codons = [indexes.start, indexes.end - 3].map(|index| model.map_indexes(index..index + 3));
+            model.coding =
+                Some(CodingRegion { span: model.map_indexes(indexes.clone()), indexes, end_codons, translation });
         }
         Ok(model)
     }
@@ -144,8 +150,13 @@ impl TranscriptModel {
             }
             terms |= self.list_exon_terms(span, exon);
             let Some(next_exon) = self.exons.get(index + 1) else { break };
-            let sites = list_intron_sites(exon.end..next_exon.span.start).into_iter();
-            terms.extend(sites.filter_map(|(term, site)| touches_site(span, site).then_some(term)));
+            let intron = exon.end..next_exon.span.start;
+            if intron.start + SPLICE_INTRON_LENGTH <= span.start && span.end <= intron.end - SPLICE_INTRON_LENGTH {
+                terms |= Intron;
+            } else if touches_site(span, intron.start - SPLICE_EXON_LENGTH..intron.end + SPLICE_EXON_LENGTH) {
+                let sites = list_intron_sites(intron).into_iter();
+                terms.extend(sites.filter_map(|(term, site)| touches_site(span, site).then_some(term)));
+            }
         }
         if terms.contains(SpliceDonorFifthBase) {
             terms -= SpliceDonorRegion;
@@ -164,17 +175,16 @@ impl TranscriptModel {
         if part.start > part.end || part.is_empty() && !span.is_empty() {
             return ConsequenceSet::new();
         }
-        let Some(CodingRegion { span: coding, indexes, translation }) = &self.coding else {
+        let Some(CodingRegion { span: coding, end_codons: [first_codon, last_codon], translation, .. }) = &self.coding
+        else {
             return NonCodingExon.into();
         };
-        let touches_codon = |index: i64| touches_site(&part, self.map_indexes(index..index + 3));
-        let is_coding = touches_site(&part, coding.clone());
         let terms = [
             (FivePrimeUtr, part.start < coding.start || part.end <= coding.start),
             (ThreePrimeUtr, part.end > coding.end || part.start >= coding.end),
-            (CodingSequence, is_coding),
-            (StartLost, is_coding && touches_codon(indexes.start)),
-            (StopLost, is_coding && translation.has_stop() && touches_codon(indexes.end - 3)),
+            (CodingSequence, touches_site(&part, coding.clone())),
+            (StartLost, touches_site(&part, first_codon.clone())),
+            (StopLost, translation.has_stop() && touches_site(&part, last_codon.clone())),
         ];
         terms.into_iter().filter_map(|(term, applies)| applies.then_some(term)).collect()
     }
@@ -203,13 +213,12 @@ impl TranscriptModel {
         };
         let whole_terms = TranscriptAblation | TranscriptAmplification;
         match &self.coding {
-            Some(CodingRegion { span, indexes, .. }) => {
+            Some(CodingRegion { span, end_codons: [first_codon, last_codon], .. }) => {
                 let codon_terms = CODON_CHANGE - (StartLost | StartRetained | StopLost | StopRetained);
                 let other_terms = CodingSequence | FeatureTruncation | CodingTranscript | whole_terms;
-                let last_codon = self.map_indexes(indexes.end - 3..indexes.end);
                 add_exon_parts(codon_terms | LENGTH_CHANGE | other_terms, span.clone());
-                add_exon_parts(StartLost | StartRetained, self.map_indexes(indexes.start..indexes.start + 3));
-                add_exon_parts(StopLost | StopRetained | IncompleteTerminalCodon, last_codon);
+                add_exon_parts(StartLost | StartRetained, first_codon.clone());
+                add_exon_parts(StopLost | StopRetained | IncompleteTerminalCodon, last_codon.clone());
                 add_exon_parts(FivePrimeUtr.into(), whole.start..span.start);
                 add_exon_parts(ThreePrimeUtr.into(), span.end..whole.end);
             }

@@ -11,6 +11,13 @@ pub(crate) const NAMES: &str =
     "Ala|Arg|Asn|Asp|Cys|Gln|Glu|Gly|His|Ile|Leu|Lys|Met|Phe|Pro|Ser|Thr|Trp|Tyr|Val|Sec|Ter";
 const LETTERS: &[u8] = b"ARNDCQEGHILKMFPSTWYVU*";
 
+/// The digit of each base in a codon's index. That of any other byte gives an index beyond a table.
+const BASE_DIGITS: [u8; 256] = {
+    let mut digits = [64; 256];
+    (digits[b'T' as usize], digits[b'C' as usize], digits[b'A' as usize], digits[b'G' as usize]) = (0, 1, 2, 3);
+    digits
+};
+
 /// NCBI's translation tables 1 and 2.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GeneticCode {
@@ -28,11 +35,10 @@ impl GeneticCode {
             Self::Standard => b"FFLLSSSSYY**CC*WLLLLPPPPHHQQRRRRIIIMTTTTNNKKSSRRVVVVAAAADDEEGGGG",
             Self::VertebrateMitochondrial => b"FFLLSSSSYY**CCWWLLLLPPPPHHQQRRRRIIMMTTTTNNKKSS**VVVVAAAADDEEGGGG",
         };
-        let append_base =
-            move |index: usize, base: u8| Some(4 * index + b"TCAG".iter().position(|&other| other == base)?);
         std::iter::from_fn(move || {
-            let codon = [bases.next()?, bases.next()?, bases.next()?];
-            Some(codon.into_iter().try_fold(0, append_base).map_or(UNKNOWN, |index| table[index]))
+            let digits = [bases.next()?, bases.next()?, bases.next()?].map(|base| BASE_DIGITS[usize::from(base)]);
+            let index = digits.into_iter().fold(0, |index, digit| 4 * index + usize::from(digit));
+            Some(table.get(index).copied().unwrap_or(UNKNOWN))
         })
     }
 }

@@ -75,7 +75,7 @@ impl RandomGenome {
         Self { models: transcripts.into_iter().map(translate).collect(), sequence, random }
     }
 
-    /// Returns sorted and distinct variants with the indexes of their genes. Half are SNVs, and half are indels.
+    /// Returns sorted and distinct variants with the indexes of their genes. SNVs and indels are drawn equally often.
     pub fn draw_variants(&mut self, count: usize) -> Vec<(Variant, usize)> {
         let (random, mut variants) = (&mut self.random, std::collections::BTreeSet::new());
         while variants.len() < count {
