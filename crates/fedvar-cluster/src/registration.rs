@@ -63,7 +63,8 @@ pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &Federation
     }
 }
 
-/// Registers the assembly, the sites and the datasets. `directory` is absolute, and `progress` counts files.
+/// Registers the assembly, the sites and the datasets. `directory` is absolute, and `progress` counts files, and a
+/// dataset without any as one.
 pub async fn register_federation(
     description: &ClusterDescription,
     directory: &Path,
@@ -75,7 +76,7 @@ pub async fn register_federation(
     client.put_assembly(&federation.assembly, &assembly).await.context("cannot register the assembly")?;
 
     let datasets = federation.sites.iter().flat_map(|site| &site.datasets);
-    progress.set_length(datasets.map(|dataset| dataset.files.len() as u64).sum());
+    progress.set_length(datasets.map(|dataset| dataset.files.len().max(1) as u64).sum());
     progress.set_position(0);
     let registrations: Vec<_> =
         federation.sites.iter().map(|site| register_site(client, description, federation, site, progress)).collect();
@@ -133,7 +134,7 @@ async fn register_site(
         let request = build_dataset_request(&federation.assembly, &site.id, dataset);
         let result = client.register_dataset(&dataset.id, &request, report_progress).await;
         result.with_context(|| format!("cannot register dataset {}", dataset.id))?;
-        report_count(dataset.files.len() as u64);
+        report_count(dataset.files.len().max(1) as u64);
     }
     Ok(())
 }

@@ -3,6 +3,8 @@
 #![forbid(unsafe_code)]
 
 pub mod bench;
+pub mod computed;
+pub mod consortium;
 pub mod full;
 pub mod model;
 pub mod oracle;

@@ -85,7 +85,7 @@ async fn run_scenarios(arguments: &Arguments) -> Result<()> {
         executable: &std::env::current_exe()?,
         federation_directory: &arguments.federation,
         federation: &federation,
-        model: Model::from_federation(&federation)?.into(),
+        model: Model::open(&arguments.federation, &federation)?.into(),
         cluster_options: &arguments.cluster,
         is_attached: arguments.attach,
         peer_command: &arguments.peer_command,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use fedvar_site::{DirectorySource, ObjectSource, SiteConfig, run_site};
-use fedvar_testkit::full::ComputedSource;
+use fedvar_testkit::computed::open_source;
 
 use crate::process::listen_for_shutdown;
 
@@ -14,7 +14,7 @@ pub struct Arguments {
     /// The directory to serve.
     #[arg(long)]
     directory: PathBuf,
-    /// Computes the files from the template that `fedvar synth --profile full` wrote to the directory.
+    /// Computes the files from the templates that `fedvar synth` wrote to the directory for `full` or `consortium`.
     #[arg(long)]
     computed: bool,
     #[command(flatten)]
@@ -23,7 +23,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let source: Arc<dyn ObjectSource> = if arguments.computed {
-        Arc::new(ComputedSource::open(&arguments.directory)?)
+        open_source(&arguments.directory)?
     } else {
         Arc::new(DirectorySource::new(arguments.directory)?)
     };

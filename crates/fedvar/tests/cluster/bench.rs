@@ -61,6 +61,22 @@ fn timed_faults_divide_a_run_into_phases_without_a_wrong_answer() {
     assert_eq!(phases, ["start", "fault_onset"]);
 }
 
+#[test]
+fn answers_on_the_consortium_are_exact_during_registrations_and_an_outage() {
+    let directory = tempfile::tempdir().unwrap();
+    let synth = "synth --profile consortium --sites 4 --scale 0.02 --people-scale 0.004 --directory data";
+    let faults = "--fault register:dataset,every=2 --fault unavailable:site,at=3,for=1";
+    let bench = format!("bench --seed 1 --scenario consortium --rate 30 --duration-s 5 --scan-count 4 {faults}");
+    run_script(
+        directory.path(),
+        &format!("$0 {synth} && $0 {bench} --federation data --output report.json"),
+        EXECUTABLE,
+    );
+    let answers = &read_json(&directory.path().join("report.json"))["answers"];
+    assert_eq!(answers["wrong_count"], 0, "{answers}");
+    assert!(answers["complete_count"].as_u64() > Some(50), "{answers}");
+}
+
 fn check_hospitals_scenario(scenario: &str) {
     let directory = tempfile::tempdir().unwrap();
     let synth = "synth --profile hospitals --sites 10 --scale 0.05 --people-scale 0.005 --directory data";

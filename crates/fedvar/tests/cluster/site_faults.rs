@@ -5,7 +5,7 @@ use std::iter::repeat_with;
 use fedvar_api::query::{QueryKind, QueryState};
 use fedvar_cluster::ClusterOptions;
 use fedvar_site::{Fault, FaultKind};
-use fedvar_testkit::bench::check::Checker;
+use fedvar_testkit::bench::check::{AnswerChecker, Checker};
 use fedvar_testkit::bench::workload::{Query, Target, VariantTarget, Workload};
 use futures::future::join_all;
 use serde_json::json;

@@ -11,7 +11,7 @@ use fedvar_api::query::QueryState;
 use fedvar_cluster::{ClusterOptions, build_assembly_request, build_dataset_request};
 use fedvar_site::{Behavior, DirectorySource, Site, SiteConfig};
 use fedvar_storage::{Connector, SiteAddress, TcpConnector};
-use fedvar_testkit::bench::check::Checker;
+use fedvar_testkit::bench::check::{AnswerChecker, Checker};
 use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
 use fedvar_testkit::synth::generate_federation;

@@ -18,11 +18,26 @@ use super::question::is_rare;
 use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::{format_site_id, parse_site_id};
+use crate::model::genome::Contig;
 use crate::oracle::{AbsenceSupport, Counts, Oracle, RelatedComposites, Row};
 
-const DEFAULT_PAGE_SIZE: usize = 1000;
+pub(super) const DEFAULT_PAGE_SIZE: usize = 1000;
 const MAX_CACHED_ORACLE_COUNT: usize = 16;
 
+pub trait AnswerChecker: Sync {
+    /// Returns whether `target` has a carrier at any site.
+    fn is_present(&self, target: &VariantTarget) -> bool;
+
+    /// Returns an error unless a terminal `document` is exact over its complete sites.
+    ///
+    /// The query must have consulted all datasets of the federation and no others.
+    fn check_document(&self, query: &Query, document: &QueryDocument) -> Result<()>;
+
+    /// Returns an error unless `rows` are all rows of the region `query`, which `document` answered.
+    fn check_all_rows(&self, query: &Query, document: &QueryDocument, rows: &[api::Row]) -> Result<()>;
+}
+
+/// Checks the answers of any profile but `consortium`.
 pub struct Checker<'a> {
     model: &'a Model,
     site_ids: Vec<String>,
@@ -54,41 +69,6 @@ impl<'a> Checker<'a> {
     /// See [`Oracle::is_unverified`].
     pub fn with_unverified_datasets(self, is_unverified: bool) -> Self {
         Self { is_unverified, oracles: Mutex::default(), ..self }
-    }
-
-    /// Returns whether `target` has a carrier at any site.
-    pub fn is_present(&self, target: &VariantTarget) -> bool {
-        self.get_oracle(Vec::new()).look_up_variant(target.contig_index, &target.variant).0.carrier_count > 0
-    }
-
-    /// Returns an error unless a terminal `document` is exact over its complete sites.
-    ///
-    /// The query must have consulted all datasets of the federation and no others.
-    pub fn check_document(&self, query: &Query, document: &QueryDocument) -> Result<()> {
-        match document.state {
-            QueryState::Running => bail!("state is running"),
-            QueryState::Failed => {
-                ensure!(
-                    document.result.is_none() && document.error.is_some(),
-                    "a failed query has a result or no error"
-                );
-                return Ok(());
-            }
-            QueryState::Complete | QueryState::Partial => {}
-        }
-        let is_complete = document.state == QueryState::Complete;
-        check_field!(document.incomplete_sites.is_empty(), is_complete);
-        let oracle = self.get_document_oracle(document)?;
-        let result = document.result.as_ref().context("result is missing")?;
-        let carriers = check_result(&oracle, query, result, is_complete)?;
-        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query, document, &carriers))
-    }
-
-    /// Returns an error unless `rows` are all rows of the region `query`, which `document` answered.
-    pub fn check_all_rows(&self, query: &Query, document: &QueryDocument, rows: &[api::Row]) -> Result<()> {
-        let Target::Region { contig_index, interval } = query.target else { bail!("the target is not a region") };
-        let oracle = self.get_document_oracle(document)?;
-        check_rows(&oracle, contig_index, rows, &oracle.list_rows(contig_index, interval))
     }
 
     fn get_document_oracle(&self, document: &QueryDocument) -> Result<Arc<Oracle<'a>>> {
@@ -144,9 +124,44 @@ impl<'a> Checker<'a> {
     }
 }
 
+impl AnswerChecker for Checker<'_> {
+    fn is_present(&self, target: &VariantTarget) -> bool {
+        self.get_oracle(Vec::new()).look_up_variant(target.contig_index, &target.variant).0.carrier_count > 0
+    }
+
+    fn check_document(&self, query: &Query, document: &QueryDocument) -> Result<()> {
+        check_state(document)?;
+        if document.state == QueryState::Failed {
+            return Ok(());
+        }
+        let oracle = self.get_document_oracle(document)?;
+        let result = document.result.as_ref().context("result is missing")?;
+        let carriers = check_result(&oracle, query, result, document.state == QueryState::Complete)?;
+        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query, document, &carriers))
+    }
+
+    fn check_all_rows(&self, query: &Query, document: &QueryDocument, rows: &[api::Row]) -> Result<()> {
+        let Target::Region { contig_index, interval } = query.target else { bail!("the target is not a region") };
+        let oracle = self.get_document_oracle(document)?;
+        check_rows(&oracle, contig_index, rows, &oracle.list_rows(contig_index, interval))
+    }
+}
+
+/// Returns an error unless `document` is terminal, and has the fields of its state.
+pub(super) fn check_state(document: &QueryDocument) -> Result<()> {
+    match document.state {
+        QueryState::Running => bail!("state is running"),
+        QueryState::Failed => {
+            ensure!(document.result.is_none() && document.error.is_some(), "a failed query has a result or no error");
+        }
+        state => check_field!(document.incomplete_sites.is_empty(), state == QueryState::Complete),
+    }
+    Ok(())
+}
+
 /// Returns an error unless the complete sites with a hit in `document` are those with a carrier. `carrier_counts` is by
 /// site.
-pub(crate) fn check_sites_with_hits(query: &Query, document: &QueryDocument, carrier_counts: &[u64]) -> Result<()> {
+pub(super) fn check_sites_with_hits(query: &Query, document: &QueryDocument, carrier_counts: &[u64]) -> Result<()> {
     let sites = document.sites.iter().filter(|site| site.state == SiteState::Complete && site.exists == Some(true));
     let sites = sites.map(|site| (parse_site_id(&site.id), site.carrier_count.flatten())).sorted().collect_vec();
     let expected = carrier_counts.iter().enumerate().filter(|(_, count)| **count > 0);
@@ -215,23 +230,22 @@ pub fn check_site_answer(
 }
 
 /// The facts from which a verdict follows.
-struct Evidence {
-    has_hit: bool,
-    is_complete: bool,
-    has_genotypes: bool,
-    has_related_variants: bool,
+pub(super) struct Evidence {
+    pub has_hit: bool,
+    pub is_complete: bool,
+    pub has_genotypes: bool,
+    pub has_related_variants: bool,
 }
 
-fn check_verdict(oracle: &Oracle, result: &QueryResult, evidence: Evidence) -> Result<()> {
+pub(super) fn check_verdict(result: &QueryResult, evidence: Evidence, is_unverified: bool) -> Result<()> {
     let mut reasons = Vec::new();
     if !evidence.has_hit {
         reasons.extend((!evidence.is_complete).then_some(VerdictReason::IncompleteSites));
         reasons.extend(
-            (evidence.is_complete && !evidence.has_genotypes && !oracle.is_unverified)
-                .then_some(VerdictReason::NoGenotypes),
+            (evidence.is_complete && !evidence.has_genotypes && !is_unverified).then_some(VerdictReason::NoGenotypes),
         );
         reasons.extend(evidence.has_related_variants.then_some(VerdictReason::RelatedVariants));
-        reasons.extend(oracle.is_unverified.then_some(VerdictReason::UnverifiedDatasets));
+        reasons.extend(is_unverified.then_some(VerdictReason::UnverifiedDatasets));
     }
     let expected = match (evidence.has_hit, reasons.is_empty()) {
         (true, _) => (Verdict::Present, Some(true)),
@@ -247,9 +261,9 @@ fn check_verdict(oracle: &Oracle, result: &QueryResult, evidence: Evidence) -> R
     Ok(())
 }
 
-fn is_autosome(oracle: &Oracle, contig_index: usize) -> bool {
+fn is_autosome(contig: &Contig) -> bool {
     // The rule follows the name, although the X and Y of `full` are diploid.
-    !matches!(oracle.model.contigs[contig_index].get_name(false), "X" | "Y")
+    !matches!(contig.get_name(false), "X" | "Y")
 }
 
 /// `frequencies` are `carrier_frequency` and `allele_frequency`.
@@ -290,6 +304,13 @@ macro_rules! check_counts {
     };
 }
 
+pub(super) fn check_variant_counts(result: &QueryResult, &expected: &Counts, contig: &Contig) -> Result<()> {
+    check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
+    check_field!(result.allele_count.flatten(), Some(expected.allele_count));
+    check_counts!(result, expected, is_autosome(contig));
+    Ok(())
+}
+
 /// Returns the expected carriers.
 pub(super) fn check_variant(
     oracle: &Oracle,
@@ -308,7 +329,7 @@ pub(super) fn check_variant(
         has_genotypes: expected.called_sample_count + expected.unlisted_sample_count > 0,
         has_related_variants: !related_rows.is_empty() || !composites.people.is_empty(),
     };
-    check_verdict(oracle, result, evidence)?;
+    check_verdict(result, evidence, oracle.is_unverified)?;
     if kind == QueryKind::Count || result.verdict == Verdict::Inconclusive {
         check_related_variants(
             result.related_variants.as_ref().context("related_variants is missing")?,
@@ -320,9 +341,7 @@ pub(super) fn check_variant(
         check_field!(result.sample_count, oracle.count_covered_samples(contig_index, variant));
         return Ok(carriers);
     }
-    check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
-    check_field!(result.allele_count.flatten(), Some(expected.allele_count));
-    check_counts!(result, expected, is_autosome(oracle, contig_index));
+    check_variant_counts(result, &expected, &oracle.model.contigs[contig_index])?;
     if expected.carrier_count == 0 && is_complete {
         let rows = oracle.iter_rows(contig_index, variant.span());
         let overlapping_count = rows.filter(|row| row.end >= variant.position).count() as u64;
@@ -373,7 +392,11 @@ fn check_region(
     let has_hit = expected.variant_count > 0;
     let has_composite = |site_index| oracle.has_composite_at_edge(contig_index, site_index, &[interval], |_| true);
     let has_related_variants = !has_hit && (0..oracle.model.options.site_count).any(has_composite);
-    check_verdict(oracle, result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants })?;
+    check_verdict(
+        result,
+        Evidence { has_hit, is_complete, has_genotypes, has_related_variants },
+        oracle.is_unverified,
+    )?;
     let counted_carriers = (kind != QueryKind::Exists).then_some(&expected.carriers);
     check_field!(result.sample_count, oracle.count_region_samples(contig_index, interval, counted_carriers));
     match kind {
@@ -395,10 +418,14 @@ fn check_region(
 
 /// Returns an error unless `rows` equal `expected_rows`.
 pub fn check_rows(oracle: &Oracle, contig_index: usize, rows: &[api::Row], expected_rows: &[Row]) -> Result<()> {
-    let expected_contig = ContigKey::new(&oracle.model.contigs[contig_index].name);
+    check_model_rows(&oracle.model.contigs[contig_index], rows, expected_rows)
+}
+
+pub(super) fn check_model_rows(contig: &Contig, rows: &[api::Row], expected_rows: &[Row]) -> Result<()> {
+    let expected_contig = ContigKey::new(&contig.name);
     for (row_index, (row, expected_row)) in rows.iter().zip(expected_rows).enumerate() {
         check_field!(ContigKey::new(&row.contig), expected_contig);
-        check_row(row, expected_row, is_autosome(oracle, contig_index))
+        check_row(row, expected_row, is_autosome(contig))
             .with_context(|| format!("row {row_index} at position {}", row.position))?;
     }
     check_field!(rows.len(), expected_rows.len());

@@ -16,15 +16,19 @@ use nix::unistd::Pid;
 
 use super::connections::Service;
 use super::resources::ProcessList;
+use super::scenario::Scenario;
 use super::traffic::{MAX_FLOODING_USER_COUNT, USER_COUNT};
 
-const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 100;
+const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 8;
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Creates a token for each user.
-pub async fn connect_service(description: &ClusterDescription) -> Result<Service> {
+/// Creates a token for each user of `scenario`.
+pub async fn connect_service(description: &ClusterDescription, scenario: &Scenario) -> Result<Service> {
     let client = description.build_client()?;
     let create_token = async |user_index| {
+        if !scenario.streams.iter().any(|stream| stream.user_indexes.contains(&user_index)) {
+            return Ok(String::new());
+        }
         let request = TokenRequest { user: format!("bench-{user_index}"), ..TokenRequest::default() };
         client.create_token(&request).await.map(|created| created.token)
     };

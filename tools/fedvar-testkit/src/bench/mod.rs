@@ -2,6 +2,7 @@
 
 pub mod check;
 mod connections;
+mod consortium_check;
 mod deployment;
 mod driver;
 pub mod fault;

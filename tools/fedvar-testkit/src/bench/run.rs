@@ -30,6 +30,7 @@ use crate::model::{Model, Profile};
 const MIB: f64 = (1 << 20) as f64;
 /// 32 GiB for each 40 sites.
 const MAX_SITE_CACHE_MIB: f64 = 32.0 * 1024.0 / 40.0;
+const CONSORTIUM_CACHE_MIB: f64 = 32.0 * 1024.0;
 /// The senders select the hot genes in this time.
 const SENDER_START_DELAY: Duration = Duration::from_millis(50);
 const RESOURCE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -72,7 +73,7 @@ impl Benchmark<'_> {
             let is_supported = scenario.faults.is_empty() && federation == *self.federation;
             ensure!(is_supported, "scenario {} changes nodes, so it cannot use --attach", scenario.name);
             let description = &ClusterDescription::read_file(&self.cluster_options.directory)?;
-            let service = connect_service(description).await?.into();
+            let service = connect_service(description, scenario).await?.into();
             let deployment = Deployment { description, cluster: None, injector: None, service, peer: None };
             return self.measure_load(&deployment, scenario, seed).await;
         }
@@ -92,7 +93,7 @@ impl Benchmark<'_> {
         let cluster = Cluster::start(self.executable, &options, manifest, self.progress).await?;
         let description = cluster.get_description();
         let (peer, service) = if self.peer_command.is_empty() {
-            (None, connect_service(description).await?)
+            (None, connect_service(description, scenario).await?)
         } else {
             let (peer, service) = Peer::start(self.peer_command, &cluster, self.federation_directory).await?;
             (Some(peer), service)
@@ -116,8 +117,11 @@ impl Benchmark<'_> {
         Ok(Report { startup_time_s, cache_mib: options.cache_mib, ..result? })
     }
 
-    /// Returns 1% of the sources, or for `hospitals` 15% of the summaries.
+    /// Returns 1% of the sources, for `hospitals` 15% of the summaries, and for `consortium` 32 GiB at its full size.
     fn compute_cache_bound_mib(&self) -> Result<f64> {
+        if self.model.options.profile == Profile::Consortium {
+            return Ok(CONSORTIUM_CACHE_MIB * self.model.options.scale);
+        }
         if self.model.options.profile != Profile::Hospitals {
             return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0)
                 .min(MAX_SITE_CACHE_MIB * self.federation.sites.len().max(40) as f64));

@@ -89,6 +89,8 @@ pub enum ScenarioName {
     SitePaused,
     /// `peak` with a site that takes 2 s for every read from its registration on
     SlowSite,
+    /// 1,000 queries/s with scans and `site_detail: hits`, while a dataset is registered again every 5 s
+    Consortium,
     /// 200 scans of the largest contig, with random bounds, and no other load
     Scans,
     /// One scan of the whole largest contig, without a stalling site
@@ -184,6 +186,7 @@ impl ScenarioName {
             WorkerKilled | WorkerPaused | WorkerRestarted | WorkerAdded | WorkerCut | WorkersLost | LeaderKilled
             | LeaderPaused | LeaderIsolated | CoordinatorCut | SiteUnavailable | SiteSlow | SiteHung | SiteKilled
             | Flood | FloodOfFive | WeeklyUpdate => (PEAK_RATE, 45, 70, 200),
+            Consortium => (1000, 120, 70, 200),
             CrashLoop => (20, 180, 70, 0),
             Surge | Overload => (2000, 35, 70, 0),
             Scans => (0, 1, 0, 200),
@@ -219,6 +222,7 @@ impl ScenarioName {
             LeaderIsolated => Fault::new(Action::CutFromCoordinators, Target::Leader, time_s),
             CoordinatorCut => Fault::new(Action::CutFromWorkers, Target::Leader, time_s),
             PowerLoss => Fault::new(Action::Kill, Target::Service, early_time_s).with_duration(0),
+            Consortium => Fault::new(Action::Register, Target::Dataset, 5).with_period(5),
             SiteUnavailable => build_outage(Action::Unavailable),
             SiteSlow => build_outage(Action::Slow),
             SiteHung => build_outage(Action::Hang),
@@ -302,6 +306,11 @@ impl Scenario {
             }
             _ => {}
         }
+        // Each user costs a change of the catalog, and a short run has fewer queries than users.
+        let query_count = streams.iter().map(Stream::estimate_query_count).sum::<u64>() as usize;
+        for stream in streams.iter_mut().filter(|stream| stream.user_indexes.start == 0) {
+            stream.user_indexes.end = query_count.clamp(1, USER_COUNT);
+        }
         Self {
             name,
             rate: normal_rate,
@@ -314,7 +323,7 @@ impl Scenario {
             },
             surge_times_s,
             small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
-            site_detail: overrides.only_hits.then_some(SiteDetail::Hits),
+            site_detail: (overrides.only_hits || name == Consortium).then_some(SiteDetail::Hits),
             retries_busy: name == Overload,
             sends_idempotency_keys: !overrides.no_idempotency_keys,
         }

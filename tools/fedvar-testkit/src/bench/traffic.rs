@@ -129,7 +129,8 @@ impl<'a> Traffic<'a> {
     pub fn build_query(&self, arrival: Arrival) -> ScheduledQuery {
         let Stream { content, ref user_indexes, .. } = self.streams[arrival.stream_index];
         let mut random = self.random.derive(3).derive(arrival.stream_index as u64).derive(arrival.query_index);
-        let (mut workload, query_index) = (self.workload.fork(random.derive(0)), arrival.query_index as usize);
+        let (mut workload, query_index) =
+            (self.workload.fork(random.derive(0), arrival.send_time), arrival.query_index as usize);
         let query = match content {
             Content::Interactive { mix, hot_percent } => workload.draw_query(mix, f64::from(hot_percent) / 100.0),
             Content::Question { hot_percent } => {

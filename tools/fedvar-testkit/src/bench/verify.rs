@@ -11,8 +11,9 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::check::Checker;
+use super::check::{AnswerChecker, Checker};
 use super::connections::{ConnectionPool, Request, Service};
+use super::consortium_check::ConsortiumChecker;
 use super::outcome::{Answer, Outcome, OutcomeReader};
 use super::scenario::Scenario;
 use super::traffic::{ScheduledQuery, Traffic};
@@ -54,7 +55,7 @@ pub struct CheckedQuery {
 pub struct Verifier<'a> {
     model: &'a Model,
     traffic: Traffic<'a>,
-    checker: Checker<'a>,
+    checker: Box<dyn AnswerChecker + 'a>,
     pool: Arc<ConnectionPool>,
     id_period: u64,
 }
@@ -64,7 +65,10 @@ impl<'a> Verifier<'a> {
         Self {
             model,
             traffic: Traffic::new(model, &scenario.streams, seed),
-            checker: Checker::new(model).with_unverified_datasets(scenario.trusts_indexes()),
+            checker: match &model.consortium {
+                Some(consortium) => Box::new(ConsortiumChecker { model, consortium }),
+                None => Box::new(Checker::new(model).with_unverified_datasets(scenario.trusts_indexes())),
+            },
             pool: ConnectionPool::new(service, CONCURRENT_REQUEST_COUNT).into(),
             id_period: if scenario.rate > MAX_FULLY_READ_RATE { SAMPLED_ID_PERIOD } else { 1 },
         }

@@ -1,17 +1,22 @@
 //! Random queries on a model.
 
+use std::time::Duration;
+
 use compact_str::CompactString;
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
 use super::question::Question;
+use crate::consortium::genome::{Allele, SLOT_COUNT, align_to_cells};
 use crate::model::genome::{Contig, Gene};
 use crate::model::loci::SYMBOLIC_DELETION;
 use crate::model::random::{Random, Stream};
-use crate::model::{ASSEMBLY, Model, Profile};
+use crate::model::{ASSEMBLY, Model};
 
 const HOT_GENE_COUNT: usize = 10;
+/// In `consortium`, one hot gene is replaced in each period.
+const HOT_GENE_PERIOD_S: u64 = 30;
 const ABSENT_VARIANT_FRACTION: f64 = 0.55;
 
 #[derive(Clone, Debug)]
@@ -102,6 +107,8 @@ pub struct Workload<'a> {
     model: &'a Model,
     /// In descending popularity.
     pub hot_genes: Vec<&'a Gene>,
+    /// In `consortium`, the genes that become hot during a run.
+    next_hot_genes: Vec<&'a Gene>,
     random: Random,
 }
 
@@ -109,7 +116,12 @@ impl<'a> Workload<'a> {
     /// Selects the hot genes at random. One of them is among the longest, which are over 2 Mb at full scale.
     pub fn new(model: &'a Model, seed: u64) -> Self {
         let mut random = Random::new(seed, Stream::Traffic);
-        let mut genes: Vec<&Gene> = model.genes.iter().collect();
+        let mut genes: Vec<&Gene> = match &model.consortium {
+            Some(consortium) => {
+                consortium.layout.popular_gene_indexes.iter().map(|&index| &model.genes[index]).collect()
+            }
+            None => model.genes.iter().collect(),
+        };
         genes.sort_by_key(|gene| u64::MAX - gene.span.base_count());
         let long_gene_rank = random.draw_below(HOT_GENE_COUNT as u64) as usize;
         let hot_genes = (0..HOT_GENE_COUNT.min(genes.len()))
@@ -118,12 +130,20 @@ impl<'a> Workload<'a> {
                 genes.remove(random.draw_below(candidate_count as u64) as usize)
             })
             .collect();
-        Self { model, hot_genes, random }
+        genes.retain(|_| model.consortium.is_some());
+        Self { model, hot_genes, next_hot_genes: genes, random }
     }
 
-    /// Returns a workload with the same hot genes that draws from `random`.
-    pub fn fork(&self, random: Random) -> Self {
-        Self { model: self.model, hot_genes: self.hot_genes.clone(), random }
+    /// Returns a workload with the hot genes of `time` that draws from `random`.
+    pub fn fork(&self, random: Random, time: Duration) -> Self {
+        let mut hot_genes = self.hot_genes.clone();
+        let replacement_count = (time.as_secs() / HOT_GENE_PERIOD_S) as usize;
+        hot_genes
+            .iter_mut()
+            .zip(&self.next_hot_genes)
+            .take(replacement_count)
+            .for_each(|(gene, next_gene)| *gene = next_gene);
+        Self { model: self.model, hot_genes, next_hot_genes: Vec::new(), random }
     }
 
     pub fn draw_interactive_query(&mut self, hot_fraction: f64) -> Query {
@@ -147,10 +167,10 @@ impl<'a> Workload<'a> {
         Query { kind, target, origin }
     }
 
-    /// Returns a scan of the mix: half are whole contigs, and one in ten is `records` except in `full`.
+    /// Returns a scan of the mix: half are whole contigs, and one in ten is `records` except in a computed profile.
     pub fn draw_scan(&mut self, scan_index: usize) -> Query {
         let contig = self.random.draw_item(&self.model.contigs);
-        let kind = if scan_index % 20 < 2 && self.model.options.profile != Profile::Full {
+        let kind = if scan_index % 20 < 2 && !self.model.options.profile.is_computed() {
             QueryKind::Records
         } else {
             QueryKind::Count
@@ -164,7 +184,7 @@ impl<'a> Workload<'a> {
         let length = self.random.draw_between(contig_length.div_ceil(2), contig_length);
         let length = if is_whole_contig { contig_length } else { length };
         let start = self.random.draw_between(1, contig_length - length + 1);
-        let target = Target::Region { contig_index, interval: Interval::new(start, start + length - 1) };
+        let target = self.build_region(contig_index, Interval::new(start, start + length - 1));
         Query { kind, target, origin: Origin::Scan }
     }
 
@@ -225,15 +245,35 @@ impl<'a> Workload<'a> {
     fn draw_region(&mut self, contig: &Contig, position: u64) -> Target {
         let length = self.random.draw_between(1000, 100_000);
         let start = position.saturating_sub(self.random.draw_below(length)).max(1);
-        let interval = Interval::new(start, (start + length - 1).min(contig.length));
-        Target::Region { contig_index: contig.index, interval }
+        self.build_region(contig.index, Interval::new(start, (start + length - 1).min(contig.length)))
     }
 
-    /// Returns a variant of the next locus, or a random substitution, which is almost always absent.
+    fn build_region(&self, contig_index: usize, interval: Interval) -> Target {
+        let interval = if self.model.consortium.is_some() { align_to_cells(interval) } else { interval };
+        Target::Region { contig_index, interval }
+    }
+
     fn draw_variant(&mut self, contig: &Contig, position: u64) -> VariantTarget {
+        let (variant, spelling) = match &self.model.consortium {
+            Some(consortium) => {
+                let first_allele = Allele::new(position, self.random.draw_below(SLOT_COUNT.into()) as u32);
+                let is_present = !self.random.draw_bool(ABSENT_VARIANT_FRACTION);
+                let allele = consortium.get_table().find_allele(first_allele, is_present);
+                (allele.build_variant(contig, (position - 1) / contig.period), None)
+            }
+            None => self.draw_locus_variant(contig, position),
+        };
+        let Variant { position, reference, alternate, .. } = spelling.as_ref().unwrap_or(&variant);
+        let text = format!("{}:{position}:{reference}:{alternate}", contig.get_name(self.random.draw_bool(0.5)));
+        VariantTarget { contig_index: contig.index, variant, text }
+    }
+
+    /// Returns a variant of the next locus, or a random substitution, which is almost always absent, and
+    /// sometimes another spelling of it.
+    fn draw_locus_variant(&mut self, contig: &Contig, position: u64) -> (Variant, Option<Variant>) {
         let mut loci = self.model.get_loci(contig.index).iter_within(Interval::new(position, contig.length));
         let locus = loci.find(|locus| locus.build_variants()[0].alternate != SYMBOLIC_DELETION);
-        let (variant, spelling) = match locus.filter(|_| !self.random.draw_bool(ABSENT_VARIANT_FRACTION)) {
+        match locus.filter(|_| !self.random.draw_bool(ABSENT_VARIANT_FRACTION)) {
             Some(locus) => {
                 let variant = self.random.draw_item(&locus.build_variants()).clone();
                 let spelling = locus.shift_right(&variant).filter(|_| self.random.draw_bool(0.5));
@@ -246,9 +286,6 @@ impl<'a> Workload<'a> {
                     None,
                 )
             }
-        };
-        let Variant { position, reference, alternate, .. } = spelling.as_ref().unwrap_or(&variant);
-        let text = format!("{}:{position}:{reference}:{alternate}", contig.get_name(self.random.draw_bool(0.5)));
-        VariantTarget { contig_index: contig.index, variant, text }
+        }
     }
 }

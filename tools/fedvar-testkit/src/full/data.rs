@@ -12,21 +12,13 @@ use fedvar_formats::{IndexFormat, IndexWriter, VirtualOffset, VirtualRange};
 use fedvar_genome::interval::Interval;
 
 use super::template::{Template, TemplateFile, TemplateRecord};
+use crate::computed::copy_part;
 use crate::model::pool::PERIOD;
 use crate::synth::vcf::MULTI_FIELD_FORMAT;
 
 /// The combined width of CHROM, POS, ID and the digits of END.
 const PADDED_WIDTH: usize = 26;
 const TBI_WINDOW_SHIFT: u32 = 14;
-
-/// Copies the part of `bytes` from `*offset` on into `output`, and advances both past it.
-pub(super) fn copy_part(bytes: &[u8], offset: &mut u64, output: &mut &mut [u8]) {
-    let skipped_size = (*offset).min(bytes.len() as u64);
-    *offset -= skipped_size;
-    let bytes = &bytes[skipped_size as usize..];
-    let size = bytes.len().min(output.len());
-    output.split_off_mut(..size).unwrap_or_default().copy_from_slice(&bytes[..size]);
-}
 
 fn encode_first_block(record: &TemplateRecord, contig_name: &str, period: u64) -> Vec<u8> {
     let position = (record.span.start + period * PERIOD).to_string();

@@ -5,9 +5,8 @@
 
 mod data;
 mod description;
-mod period;
+pub(crate) mod period;
 mod source;
-mod summary;
 mod template;
 
 pub use self::source::{ComputedSource, SUMMARY_PATH};

@@ -12,17 +12,24 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use crate::model::Model;
-use crate::model::calls::Record;
+use crate::model::calls::{self, Record};
 use crate::model::cohort::Dataset;
 use crate::model::loci::Locus;
 
 /// One ALT of a record of the model.
-struct ModelLine<'a> {
-    variant: &'a Variant,
-    certain_end: u64,
-    allele_code: u8,
-    record: &'a Record,
-    file: &'a FileColumns,
+pub(crate) struct ModelLine<'a> {
+    pub variant: &'a Variant,
+    pub certain_end: u64,
+    pub allele_code: u8,
+    pub record: &'a Record,
+    pub file: &'a FileColumns,
+}
+
+/// Returns the call that `genotype` is of the ALT with `allele_code`.
+pub(crate) fn convert_genotype(genotype: calls::Genotype, allele_code: u8, is_passing: bool) -> Call {
+    let copy_count = genotype.count_copies(allele_code) as u8;
+    let converted = Genotype::new(copy_count, copy_count == 2, genotype.count_called_alleles() as u8);
+    Call::new(Genotype { is_half_call: genotype.is_half_call(), ..converted }, is_passing)
 }
 
 impl Line for ModelLine<'_> {
@@ -43,21 +50,19 @@ impl Line for ModelLine<'_> {
         _: Detail,
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
-        let build_call = |genotype| Call::new(genotype, !self.record.fails_filter);
+        let reference_call = Call::new(Genotype::REFERENCE, !self.record.fails_filter);
         let (mut classes, mut reference_count) = (BTreeMap::<Call, Vec<u32>>::new(), self.file.column_count);
-        for call in &self.record.calls {
-            let copy_count = call.genotype.count_copies(self.allele_code) as u8;
-            let genotype = Genotype::new(copy_count, copy_count == 2, call.genotype.count_called_alleles() as u8);
-            let genotype = Genotype { is_half_call: call.genotype.is_half_call(), ..genotype };
-            if genotype != Genotype::REFERENCE {
-                classes.entry(build_call(genotype)).or_default().push(call.sample_index);
+        for &calls::Call { sample_index, genotype } in &self.record.calls {
+            let call = convert_genotype(genotype, self.allele_code, !self.record.fails_filter);
+            if call != reference_call {
+                classes.entry(call).or_default().push(sample_index);
                 reference_count -= 1;
             }
         }
         for (call, columns) in &classes {
             visit(call.clone(), columns.len() as u32, ClassMembers::Known(Members::List(columns)))?;
         }
-        visit(build_call(Genotype::REFERENCE), reference_count, ClassMembers::Remainder)
+        visit(reference_call, reference_count, ClassMembers::Remainder)
     }
 }
 

@@ -9,14 +9,13 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result};
 use fedvar_site::{Object, ObjectSource};
 
-use super::data::{DataLayout, copy_part};
-use super::summary::ComputedSummary;
+use super::data::DataLayout;
 use super::template::Template;
+use crate::computed::summary::ComputedSummary;
+use crate::computed::{POINTER_FILE_NAME, TEMPLATE_FILE_NAME, VERSION_FILE_NAME, copy_part, read_template};
 
 /// The `summary_path` of a computed site's dataset.
 pub const SUMMARY_PATH: &str = "summary";
-const VERSION_FILE_NAME: &str = "00000001.fvs";
-const POINTER_FILE_NAME: &str = "latest";
 
 struct ComputedSite {
     template: Template,
@@ -27,7 +26,7 @@ struct ComputedSite {
     file_indexes: HashMap<String, usize>,
     /// By file.
     indexes: Vec<OnceLock<Vec<u8>>>,
-    summary: ComputedSummary,
+    summary: Arc<ComputedSummary>,
 }
 
 /// Serves each file of a template as `PATH` and `PATH.tbi`, and their summary below [`SUMMARY_PATH`].
@@ -36,7 +35,7 @@ pub struct ComputedSource(Arc<ComputedSite>);
 impl ComputedSource {
     /// Opens a site's `directory` of the `full` federation.
     pub fn open(directory: &Path) -> Result<Self> {
-        let (template, summary) = Template::read(directory)?;
+        let (template, summary): (Template, _) = read_template(&directory.join(TEMPLATE_FILE_NAME))?;
         let pool_path = directory.join(&template.pool_path);
         Ok(Self(Arc::new(ComputedSite {
             version: blake3::hash(&fedvar_protocol::codec::encode(&template)).to_hex()[..16].into(),
@@ -44,7 +43,7 @@ impl ComputedSource {
             layout: DataLayout::new(&template),
             file_indexes: template.files.iter().map(|file| file.path.clone()).zip(0..).collect(),
             indexes: vec![OnceLock::new(); template.files.len()],
-            summary: ComputedSummary::new(summary),
+            summary: ComputedSummary::new(summary).into(),
             template,
         })))
     }
@@ -54,7 +53,7 @@ impl ObjectSource for ComputedSource {
     fn open_object(&self, path: &str) -> io::Result<Arc<dyn Object>> {
         let find_file = |path| self.0.file_indexes.get(path).copied().ok_or(io::ErrorKind::NotFound);
         let kind = match (path.split_once('/'), path.strip_suffix(".tbi")) {
-            (Some((SUMMARY_PATH, VERSION_FILE_NAME)), _) => ObjectKind::Summary,
+            (Some((SUMMARY_PATH, VERSION_FILE_NAME)), _) => return Ok(self.0.summary.clone()),
             (Some((SUMMARY_PATH, POINTER_FILE_NAME)), _) => ObjectKind::Pointer,
             (_, Some(data_path)) => ObjectKind::Index(find_file(data_path)?),
             (_, None) => ObjectKind::Data(find_file(path)?),
@@ -68,7 +67,6 @@ impl ObjectSource for ComputedSource {
 enum ObjectKind {
     Data(usize),
     Index(usize),
-    Summary,
     Pointer,
 }
 
@@ -89,7 +87,6 @@ impl Object for ComputedObject {
         match self.kind {
             ObjectKind::Data(file_index) => site.layout.compute_file_size(&site.template.files[file_index]),
             ObjectKind::Index(file_index) => site.get_index(file_index).len() as u64,
-            ObjectKind::Summary => site.summary.get_size(),
             ObjectKind::Pointer => VERSION_FILE_NAME.len() as u64,
         }
     }
@@ -99,11 +96,10 @@ impl Object for ComputedObject {
     }
 
     fn read_range(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        let ComputedSite { template, pool, layout, summary, .. } = &*self.site;
+        let ComputedSite { template, pool, layout, .. } = &*self.site;
         match self.kind {
             ObjectKind::Data(index) => layout.read_range(template, pool, &template.files[index], offset, buffer)?,
             ObjectKind::Index(index) => copy_part(self.site.get_index(index), &mut offset, &mut buffer),
-            ObjectKind::Summary => summary.read_range(offset, buffer),
             ObjectKind::Pointer => copy_part(VERSION_FILE_NAME.as_bytes(), &mut offset, &mut buffer),
         }
         Ok(())

@@ -4,31 +4,36 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use fedvar_cluster::federation::{FederationFile, FederationSite};
+use fedvar_coverage::CallSetId;
+use fedvar_evaluate::{FileColumns, FileProfile, PersonNumber, SampleNumbering, SampleSet, StrataBuilder};
 use fedvar_formats::description::SummaryDescription;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::{Digest, codec};
+use fedvar_protocol::Digest;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::data::DataLayout;
-use super::description::{classify_records, describe_dataset};
-use super::summary::SummaryTemplate;
+use super::description::{CALL_SET_NAME, classify_records, describe_dataset};
+use super::period::encode_part;
+use crate::computed::summary::SummaryTemplate;
+use crate::computed::{TEMPLATE_FILE_NAME, write_template};
 use crate::model::Model;
 use crate::model::calls::{Genotype, Record};
 use crate::model::cohort::Dataset;
+use crate::model::genome::Contig;
 use crate::model::pool::{ENTRY_COUNT, GenotypePool, PERIOD};
 use crate::model::random::{Random, Stream};
 use crate::synth::data_file::{create_writer, finish_blocks};
 use crate::synth::line::{Line, format_header};
 use crate::synth::vcf::{encode_multi_field_samples, write_allele_columns};
 
-const TEMPLATE_FILE_NAME: &str = "template.bin";
-const TEMPLATE_VERSION: u32 = 4;
 const POOL_FILE_NAME: &str = "sample-columns.bgzf";
 /// It gives about 1,400 files for a human genome.
 const PERIODS_PER_FILE: u64 = 17;
@@ -61,20 +66,6 @@ pub(super) struct Template {
     pub records: Vec<TemplateRecord>,
 }
 
-impl Template {
-    pub fn read(directory: &Path) -> Result<(Self, SummaryTemplate)> {
-        let path = directory.join(TEMPLATE_FILE_NAME);
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let version: u32 = codec::decode_prefix(&bytes)?;
-        ensure!(
-            version == TEMPLATE_VERSION,
-            "{} has version {version}, expected {TEMPLATE_VERSION}; run `fedvar synth` again",
-            path.display()
-        );
-        Ok(codec::decode::<(u32, _)>(&bytes)?.1)
-    }
-}
-
 /// Writes the pool and each site's template below `directory`, and returns the files of each dataset.
 pub fn write_templates(
     model: &Model,
@@ -86,15 +77,14 @@ pub fn write_templates(
 ) -> Result<Vec<Vec<FederationFile>>> {
     progress.set_length((ENTRY_COUNT + model.datasets.len()) as u64);
     let pool_offsets = write_pool(model, pool, &directory.join(POOL_FILE_NAME), progress)?;
-    let write_template = |dataset: &Dataset| {
+    let write_site = |dataset: &Dataset| {
         let site_directory = &sites[dataset.site_index].directory;
         let pool_path = site_directory.iter().map(|_| "..").chain([POOL_FILE_NAME]).collect();
         let template = build_template(model, pool, dataset, &pool_offsets, pool_path)?;
         if model.options.served_site_indexes.as_ref().is_none_or(|indexes| indexes.contains(&dataset.site_index)) {
             let summary = build_summary(model, dataset, &template, reference_digest)?;
             fs::create_dir_all(directory.join(site_directory))?;
-            let bytes = codec::encode(&(TEMPLATE_VERSION, (&template, summary)));
-            fs::write(directory.join(site_directory).join(TEMPLATE_FILE_NAME), bytes)?;
+            write_template(&directory.join(site_directory).join(TEMPLATE_FILE_NAME), &(&template, summary))?;
         }
         progress.inc(1);
         let layout = DataLayout::new(&template);
@@ -106,7 +96,7 @@ pub fn write_templates(
         };
         Ok(template.files.iter().map(describe_file).collect())
     };
-    model.datasets.par_iter().map(write_template).collect()
+    model.datasets.par_iter().map(write_site).collect()
 }
 
 /// Writes the compressed sample columns of each entry, and returns their offsets, then the file size.
@@ -168,7 +158,18 @@ fn build_summary(
     let (Template { records, files, .. }, header) = (template, format_header(model, dataset));
     let description = describe_dataset(model, dataset, &header, records, files, reference_digest);
     let description = SummaryDescription::Dataset(description).encode().into();
-    SummaryTemplate::new(model, dataset, classify_records(records).to_content(), description)
+    let (content, call_set) = (classify_records(records).to_content(), Some(CallSetId::new(CALL_SET_NAME)));
+    let (profile, mut builder) = (FileProfile { content, call_set, ..FileProfile::COHORT }, StrataBuilder::default());
+    builder.add_people(profile, (0..dataset.sample_count()).map(PersonNumber));
+    let strata = Arc::new(builder.finish(&SampleSet::default()));
+    let numbering = SampleNumbering::Consecutive { first_number: 0 };
+    let file = FileColumns::new(numbering, dataset.sample_count(), profile, &strata);
+    // Only the second period has rows that span into it, as all later ones do.
+    let encode_period = |start, end| encode_part(model, dataset, &strata, &file, Interval::new(start, end));
+    let parts = [encode_period(0, PERIOD)?, encode_period(PERIOD + 1, 2 * PERIOD)?];
+    let list_shifts = |contig: &Contig| (0..contig.last_locus_position - PERIOD).step_by(PERIOD as usize).collect();
+    let shifts = model.contigs.iter().map(|contig| (ContigKey::new(&contig.name), list_shifts(contig))).collect();
+    Ok(SummaryTemplate::new(strata, parts, shifts, description))
 }
 
 fn list_files(model: &Model, dataset: &Dataset) -> Vec<TemplateFile> {

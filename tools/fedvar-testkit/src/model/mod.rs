@@ -9,6 +9,8 @@ pub mod loci;
 pub mod pool;
 pub mod random;
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::federation::Federation;
 use fedvar_genome::interval::Interval;
@@ -19,6 +21,8 @@ use self::cohort::{CohortOptions, Dataset, FileLayout};
 use self::genome::{Contig, Gene};
 use self::loci::{ContigLoci, Locus, shows_structural_caller};
 use self::pool::GenotypePool;
+use crate::consortium::layout::Layout;
+use crate::consortium::{self, Consortium};
 use crate::oracle::CoverageCache;
 
 /// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
@@ -44,6 +48,15 @@ pub enum Profile {
     Full,
     /// 50,000 files of single patients, batches of exomes and cohorts on a 20 Mb genome, with dataset summaries
     Hospitals,
+    /// 300 uneven sites with 3,000 datasets and 20 million people, on a twentieth of the genome, with computed summaries
+    Consortium,
+}
+
+impl Profile {
+    /// Returns whether the sites compute their objects on demand.
+    pub fn is_computed(self) -> bool {
+        matches!(self, Self::Full | Self::Consortium)
+    }
 }
 
 /// The parameters that determine a federation's content.
@@ -57,8 +70,8 @@ pub struct ModelOptions {
     /// Factor on the contig lengths, and therefore on the size
     #[arg(long, default_value_t = 1.0)]
     pub scale: f64,
-    /// Number of sites, which divide the profile's people
-    #[arg(long = "sites", default_value_t = 40, default_value_if("profile", "wide", "1"))]
+    /// Number of sites, which divide the profile's people; `consortium` has ten datasets for each
+    #[arg(long = "sites", default_value_t = 40, default_value_ifs([("profile", "wide", "1"), ("profile", "consortium", "300")]))]
     pub site_count: usize,
     /// Each site has between 1 and this many datasets
     #[arg(long, default_value_t = 1)]
@@ -71,7 +84,7 @@ pub struct ModelOptions {
     #[arg(long = "hospitals", value_name = "COUNT")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hospital_count: Option<usize>,
-    /// Factor on the number of people at each site of the `hospitals` profile or of --hospitals [default: 1]
+    /// Factor on the number of people at each site of `hospitals`, `consortium` or --hospitals [default: 1]
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_scale: Option<f64>,
@@ -79,6 +92,10 @@ pub struct ModelOptions {
     #[arg(long = "exome")]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_exome: bool,
+    /// For `consortium`: no sheet withdraws a person whom the summary still holds
+    #[arg(long = "no-withdrawals")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_withdrawals: bool,
     /// For `full` on several hosts: the indexes, from 0, of the only sites that this directory can serve
     #[arg(long = "served-sites", value_delimiter = ',', num_args = 0.., value_name = "INDEX")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -97,6 +114,7 @@ impl Default for ModelOptions {
             hospital_count: None,
             people_scale: None,
             has_exome: false,
+            has_no_withdrawals: false,
             served_site_indexes: None,
         }
     }
@@ -122,6 +140,8 @@ pub struct Model {
     slot_length: u64,
     /// The source of all genotypes of the `full` profile.
     pub pool: Option<GenotypePool>,
+    /// The datasets of the `consortium` profile, which has no others.
+    pub consortium: Option<Consortium>,
     /// This site and the later ones are hospitals.
     pub first_hospital_index: usize,
     /// The people whom the sample sheets mark as withdrawn.
@@ -159,7 +179,19 @@ impl Model {
         let hospital_count = if profile == Profile::Hospitals { site_count } else { hospital_count.unwrap_or(0) };
         ensure!(hospital_count <= site_count, "hospitals is {hospital_count}, expected at most the {site_count} sites");
         let (has_hospitals, first_hospital_index) = (hospital_count > 0, site_count - hospital_count);
-        ensure!(has_hospitals || people_scale.is_none(), "people_scale applies only to hospitals");
+        let is_consortium = profile == Profile::Consortium;
+        ensure!(
+            has_hospitals || is_consortium || people_scale.is_none(),
+            "people_scale applies only to hospitals and `consortium`"
+        );
+        ensure!(
+            is_consortium || !options.has_no_withdrawals,
+            "no_withdrawals applies only to the profile `consortium`"
+        );
+        ensure!(
+            !is_consortium || (!has_hospitals && !has_exome && max_datasets_per_site == 1),
+            "the profile `consortium` has no hospitals, exome or max_datasets_per_site"
+        );
         ensure!(
             !has_hospitals || (!is_full && !has_exome && max_datasets_per_site == 1),
             "a federation with hospitals has one dataset a site, and is not `full`"
@@ -176,6 +208,7 @@ impl Model {
             Profile::Peak => (0.1, 100_000, 36),
             Profile::Wide => (0.000_136, 75_000, 8),
             Profile::Hospitals => (0.006_476, 0, 8),
+            Profile::Consortium => return Ok(Self::build_consortium(options)),
             Profile::Full => (1.0, people_per_site * site_count as u32, 8),
         };
         let is_wide = profile == Profile::Wide;
@@ -208,8 +241,34 @@ impl Model {
             person_count: datasets.iter().map(Dataset::sample_count).sum(),
             datasets,
             slot_length,
+            consortium: None,
             pool: is_full.then(|| GenotypePool::new(seed, site_count, people_per_site)),
         })
+    }
+
+    fn build_consortium(options: ModelOptions) -> Self {
+        let contigs = consortium::genome::build_contigs(options.seed, options.scale);
+        let genes = consortium::genome::build_genes(&contigs);
+        Self {
+            consortium: Some(Consortium::new(Layout::new(&options, &genes))),
+            first_hospital_index: options.site_count,
+            coverage_cache: CoverageCache::new(contigs.len()),
+            options,
+            contigs,
+            genes,
+            datasets: Vec::new(),
+            person_count: 0,
+            slot_length: 1,
+            pool: None,
+            withdrawn_people: FixedBitSet::new(),
+        }
+    }
+
+    /// Does what [`Self::from_federation`] does, and loads the expected answers that are stored in `directory`.
+    pub fn open(directory: &Path, federation: &Federation) -> Result<Self> {
+        let mut model = Self::from_federation(federation)?;
+        model.consortium.iter_mut().try_for_each(|consortium| consortium.load_table(directory))?;
+        Ok(model)
     }
 
     /// Rebuilds the model from which `federation` was generated.

@@ -4,7 +4,7 @@ mod bcf;
 pub(crate) mod data_file;
 pub mod hospitals;
 pub(crate) mod line;
-mod patient_file;
+pub(crate) mod patient_file;
 mod reference;
 mod sample_fields;
 pub mod sheet;
@@ -15,11 +15,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::federation::{Federation, FederationDataset, FederationFile, FederationSite, MANIFEST_VERSION};
+use fedvar_genome::variant::Variant;
 use fedvar_reference::Reference;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde_json::json;
 
+use crate::consortium::{self, Consortium};
 use crate::full::{SUMMARY_PATH, write_templates};
 use crate::model::cohort::format_site_id;
 use crate::model::{ASSEMBLY, Model, ModelOptions, Profile};
@@ -56,9 +58,14 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
     let reference_path = directory.join(REFERENCE_PATH);
     reference::write_reference(model, &reference_path)?;
     reference::write_annotation(model, &directory.join(ANNOTATION_PATH))?;
-    let (cohort_sites, hospital_sites) = sites.split_at_mut(model.first_hospital_index);
-    write_sites(model, directory, cohort_sites, progress)?;
-    hospitals::write_sites(model, directory, hospital_sites, progress)?;
+    if let Some(Consortium { layout, .. }) = &model.consortium {
+        let reference_digest = Reference::open_local(&reference_path)?.digest();
+        consortium::write_sites(model, layout, directory, &mut sites, reference_digest, progress)?;
+    } else {
+        let (cohort_sites, hospital_sites) = sites.split_at_mut(model.first_hospital_index);
+        write_sites(model, directory, cohort_sites, progress)?;
+        hospitals::write_sites(model, directory, hospital_sites, progress)?;
+    }
     Ok(Federation {
         version: MANIFEST_VERSION,
         assembly: ASSEMBLY.to_owned(),
@@ -131,7 +138,7 @@ fn write_data_files(
 /// The first site of `peak`, `full` and `hospitals` is the one that stalls.
 fn describe_site(model: &Model, site_index: usize) -> FederationSite {
     let id = format_site_id(site_index);
-    let is_computed = model.options.profile == Profile::Full;
+    let is_computed = model.options.profile.is_computed();
     let is_stalling =
         matches!(model.options.profile, Profile::Peak | Profile::Full | Profile::Hospitals) && site_index == 0;
     FederationSite {
@@ -150,18 +157,25 @@ fn describe_site(model: &Model, site_index: usize) -> FederationSite {
     }
 }
 
-/// Selects a variant that several sites share, and a region of ten rows around it.
-fn build_example_queries(model: &Model) -> Result<Vec<serde_json::Value>> {
-    let oracle = Oracle::new(model, &[]);
+/// Returns a variant that several sites share, and the last position of ten rows from it on.
+fn select_example(model: &Model) -> Result<(Variant, u64)> {
     let contig = &model.contigs[0];
-    let rows: Vec<_> = oracle.iter_rows(contig.index, contig.get_extent()).take(500).collect();
+    if model.consortium.is_some() {
+        let allele = consortium::genome::get_shared_allele();
+        return Ok((allele.build_variant(contig, 0), allele.get_span().end + 9));
+    }
+    let rows: Vec<_> = Oracle::new(model, &[]).iter_rows(contig.index, contig.get_extent()).take(500).collect();
     let (row_index, row) = (rows.iter().enumerate())
         .filter(|(_, row)| row.reference.len() + row.alternate.len() == 2)
         .min_by_key(|(_, row)| row.counts.carrier_count.abs_diff(12))
         .context("the first contig has no substitution")?;
-    let last_position = rows[(row_index + 9).min(rows.len() - 1)].position;
-    let variant = format!("{}:{}:{}:{}", contig.name, row.position, row.reference, row.alternate);
-    let region = format!("{}:{}-{last_position}", contig.name, row.position);
+    Ok((row.to_variant(), rows[(row_index + 9).min(rows.len() - 1)].position))
+}
+
+fn build_example_queries(model: &Model) -> Result<Vec<serde_json::Value>> {
+    let (Variant { position, reference, alternate, .. }, last_position) = select_example(model)?;
+    let variant = format!("{}:{position}:{reference}:{alternate}", model.contigs[0].name);
+    let region = format!("{}:{position}-{last_position}", model.contigs[0].name);
     Ok(vec![
         json!({"kind": "exists", "assembly": ASSEMBLY, "variant": variant}),
         json!({"kind": "count", "assembly": ASSEMBLY, "variant": variant}),

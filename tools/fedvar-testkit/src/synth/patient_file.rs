@@ -180,7 +180,7 @@ fn list_records(
 }
 
 /// Both lists are sorted and disjoint.
-fn subtract_intervals(intervals: &[Interval], mut removed: &[Interval]) -> Vec<Interval> {
+pub(crate) fn subtract_intervals(intervals: &[Interval], mut removed: &[Interval]) -> Vec<Interval> {
     let mut remainders = Vec::new();
     for &Interval { mut start, end } in intervals {
         removed = &removed[removed.iter().take_while(|other| other.end < start).count()..];
