@@ -132,7 +132,8 @@ def test_clients_send_only_the_expected_entries(
             assert request_path.startswith("/v1/queries?"), client_name
             assert json.loads(body)[field] == case["entries"], client_name
             assert [text for text in PRIVATE_TEXTS if text in request_path + body] == [], client_name
-        document = proxy.exchanges[0][2]
+        # A client repeats a request after a busy response.
+        document = proxy.exchanges[-1][2]
         if "id" in document:
             document = service.send_request("GET", f"/v1/queries/{document['id']}?wait=60", token=proxy.token).json()
         result = document.get("result", {})

@@ -77,7 +77,8 @@ class Transcript:
         span, number = range(self.exons[0].start, self.exons[-1].stop), self.number
         features = [
             ("gene", span, f"ID=g{number};Name=RANDOM{number}"),
-            ("mRNA", span, f"ID=t{number};Parent=g{number};transcript_id=NM_{number:06}.1"),
+            # The random coding sequence has stop codons.
+            ("mRNA", span, f"ID=t{number};Parent=g{number};transcript_id=NM_{number:06}.1;tag=stop_codon_readthrough"),
         ]
         for exon in self.exons:
             features.append(("exon", exon, f"Parent=t{number}"))
