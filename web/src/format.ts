@@ -81,6 +81,7 @@ export function listScope(query: QueryRequest): string[] {
   const options = [
     query.feature && FEATURE_LABELS[query.feature],
     query.pass_only && "PASS only",
+    query.padding && `${query.padding} bases around exons`,
     query.combine && `carriers of ${query.combine} of the variants`,
   ];
   return [...options.filter((text) => typeof text === "string"), ...conditions];

@@ -125,6 +125,9 @@ pub struct QueryRequest {
     /// The default is 10 for a small plan and 600 for a large one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_s: Option<f64>,
+    /// Keeps the query running until each site has answered, or `timeout_s` (default 86,400) has passed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wait_for_sites: bool,
     /// Adds `result.datasets`, the answer of each dataset.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_datasets: bool,

@@ -50,6 +50,10 @@ impl QueryId {
         u128::from_be_bytes(self.0)
     }
 
+    pub fn from_u128(number: u128) -> Self {
+        Self(number.to_be_bytes())
+    }
+
     /// Returns the lowest ID above this one.
     pub fn get_successor(self) -> Self {
         Self(self.to_u128().saturating_add(1).to_be_bytes())

@@ -130,6 +130,19 @@ pub struct Principal {
     pub groups: Vec<Name>,
 }
 
+impl Principal {
+    /// Keeps the users of an OpenID Connect provider apart from those of stored tokens, who cannot have this prefix.
+    pub const PROVIDER_PREFIX: &str = "oidc:";
+    /// The user of the admin token that the configuration holds.
+    pub const FIRST_ADMIN_USER: &str = "admin";
+
+    /// Returns whether the user can have a token that the catalog lacks.
+    pub fn has_external_token(&self) -> bool {
+        self.user.starts_with(Self::PROVIDER_PREFIX)
+            || (self.role == Role::Admin && self.user == Self::FIRST_ADMIN_USER)
+    }
+}
+
 /// A token, stored under the hash of its secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {

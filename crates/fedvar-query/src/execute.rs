@@ -24,6 +24,7 @@ use crate::merge::{
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
 use crate::result_size::{ListSize, OutputBudget, OutputUsage};
+use crate::round::{Pass, Round};
 
 /// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
@@ -72,6 +73,8 @@ pub(crate) struct RunState<'a> {
     pub fallback_trigger: Option<&'a FallbackTrigger>,
     /// Those of the query's previous plan. A run that meets a retired dataset leaves its own here.
     pub earlier_results: &'a mut Option<EarlierResults>,
+    /// Set for a query with `wait_for_sites`.
+    pub round: Option<&'a Round>,
 }
 
 impl RunState<'_> {
@@ -133,6 +136,7 @@ struct Execution<'a, S> {
     /// The task for which a streaming merge waits, and the time from which the other sites need the rest.
     blocking_task: Option<(usize, Instant)>,
     fallback_trigger: Option<&'a FallbackTrigger>,
+    pass: Option<Pass<'a>>,
     sink: &'a mut S,
     has_read_site: bool,
 }
@@ -195,12 +199,16 @@ async fn run_own_tasks(
     plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
     let _row_buffer = state.reserve_row_buffer(plan, permit, context.deadline).await;
-    let view = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await;
+    let view = match state.round {
+        // The rows of a hot block are summed over sites.
+        Some(_) => None,
+        None => directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await,
+    };
     let context = match plan.tasks.is_empty() || view.as_ref().is_some_and(HotView::has_all_datasets) {
         true => context,
         false => &record_reads(context, sink).await?,
     };
-    let mut execution = Execution::new(progress, directory, context, permit, sink);
+    let mut execution = Execution::new(progress, directory, context, permit, sink, state.round);
     (execution.has_read_site, execution.fallback_trigger) = (frequency_run.has_read_site, state.fallback_trigger);
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
@@ -246,7 +254,7 @@ async fn check_people_values(
         let Some(value_plan) = &plan.value_plan else { return Ok(()) };
         let deadline = context.deadline.min(Instant::now() + VALUE_PLAN_TIMEOUT);
         let (progress, context) = (Progress::new(value_plan.clone()), CallContext { deadline, ..*context });
-        let mut execution = Execution::new(&progress, directory, &context, permit, sink);
+        let mut execution = Execution::new(&progress, directory, &context, permit, sink, None);
         execution.run(permit).await?;
         let is_complete = |site_index| execution.merger.get_failure(site_index).is_none();
         unknown_values.retain(|&indexes| execution.merger.is_unknown_value(indexes, is_complete));
@@ -288,7 +296,7 @@ async fn run_frequency_plan(
     let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
     let _row_buffer = state.reserve_row_buffer(plan, permit, deadline).await;
-    let mut execution = Execution::new(&progress, directory, &context, permit, sink);
+    let mut execution = Execution::new(&progress, directory, &context, permit, sink, state.round);
     (execution.has_read_site, execution.fallback_trigger) = (earlier_run.has_read_site, state.fallback_trigger);
     for (site_index, reason) in earlier_run.failures {
         execution.fail_site(site_index, reason);
@@ -328,14 +336,19 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         context: &'a CallContext,
         permit: &'a AdmissionPermit,
         sink: &'a mut S,
+        round: Option<&'a Round>,
     ) -> Self {
         let plan = &*progress.plan;
+        let (dispatcher, mut merger) = (Dispatcher::new(plan, directory, context), Merger::new(plan));
+        let pass = round.map(|round| round.restore_sites(plan, &mut merger));
+        let skipped_sites = pass.as_ref().map(|pass| pass.list_skipped_sites(&merger));
         let mut execution = Self {
             plan,
             progress,
             deadline: context.deadline,
-            dispatcher: Dispatcher::new(plan, directory, context).with_summed_rows(),
-            merger: Merger::new(plan),
+            dispatcher: if round.is_some() { dispatcher } else { dispatcher.with_summed_rows() },
+            merger,
+            pass,
             output_budget: OutputBudget::new(plan, permit.create_result_memory()),
             next_search_time: Instant::now() + EARLY_ROW_SEARCH_INTERVAL,
             reread_datasets: BTreeSet::new(),
@@ -356,6 +369,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 execution.fail_site(site_index, "the site is in skipped_sites".into());
             }
         }
+        skipped_sites.into_iter().flatten().for_each(|(site_index, reason)| execution.fail_site(site_index, reason));
         execution
     }
 
@@ -389,7 +403,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     async fn run(&mut self, permit: &AdmissionPermit) -> Result<(), ExecutionError> {
         for (site_index, site) in self.plan.sites.iter().enumerate() {
-            if site.site.paused && !site.tasks.is_empty() {
+            let has_part = self.pass.is_some() && self.merger.is_complete(site_index);
+            if site.site.paused && !site.tasks.is_empty() && !has_part {
                 self.fail_site(site_index, "the site is paused by its steward".into());
             }
         }
@@ -412,6 +427,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if now >= self.next_search_time || self.merger.is_finished() {
                 self.next_search_time = now + EARLY_ROW_SEARCH_INTERVAL;
                 self.start_second_pass();
+            }
+            if let Some(pass) = self.pass.as_ref().filter(|_| self.merger.is_finished() && self.row_merge.is_none()) {
+                pass.record_sites(&self.merger)?;
             }
             let is_merging = self.plan.has_row_tasks()
                 && self.hot_rows.is_none()
@@ -608,6 +626,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn restart_dataset(&mut self, dataset_index: usize) {
         self.merger.reset_dataset(dataset_index);
+        if let Some(pass) = &mut self.pass {
+            pass.forget_restoration(self.plan.datasets[dataset_index].site_index);
+        }
         self.searched_open_count = None;
         self.output_budget.remove_dataset(dataset_index);
         self.dispatcher.cancel_tasks(self.plan.datasets[dataset_index].tasks.clone());

@@ -15,6 +15,7 @@ use crate::answer::Answer;
 use crate::dispatch::{CallContext, ReaderDirectory};
 use crate::execute::{ChunkSink, EarlierResults, ExecutionError, RunState, SiteFailures, execute_plan};
 use crate::progress::Progress;
+use crate::round::Round;
 
 /// The signals of a first run whose merge has been blocked for half of the remaining time.
 #[derive(Default)]
@@ -49,7 +50,7 @@ async fn run_fallback(
     let failures = trigger.failures.wait().await.clone();
     // A run adds its early positions and its common variants to its plan.
     let progress = Progress::new(Arc::new(progress.plan.copy_initial_plan()));
-    let state = RunState { fallback_trigger: None, earlier_results: &mut None };
+    let state = RunState { fallback_trigger: None, earlier_results: &mut None, round: None };
     Box::pin(execute_plan(&progress, directory, context, permit, sink, state, failures)).await
 }
 
@@ -61,12 +62,13 @@ pub(crate) async fn execute_with_fallback<S: ChunkSink>(
     permit: &AdmissionPermit,
     sink: &mut S,
     earlier_results: &mut Option<EarlierResults>,
+    round: Option<&Round>,
 ) -> RunResult {
     let (trigger, mut fallback_sink) = (FallbackTrigger::default(), sink.create_empty_sink());
     let (lease_source, mut row_lease, fallback_end) = (sink.create_empty_sink(), None, SetOnce::new());
     // `Left` is the result of the first run, and `Right` that of the fallback run.
     let selected_result = {
-        let state = RunState { fallback_trigger: Some(&trigger), earlier_results };
+        let state = RunState { fallback_trigger: Some(&trigger), earlier_results, round };
         let is_final = |result: &RunResult| match (result, trigger.failures.get()) {
             (Ok(answer), Some(failures)) => count_failures(answer) <= failures.len(),
             _ => true,

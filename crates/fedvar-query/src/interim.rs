@@ -54,10 +54,14 @@ impl Progress {
     pub async fn serve_snapshots(&self, merger: &Merger<'_>) {
         loop {
             self.snapshots.request.notified().await;
-            let snapshot = Snapshot { statuses: self.list_statuses(), answer: build_answer(&self.plan, merger) };
-            *self.snapshots.latest.lock() = Some(snapshot);
-            self.snapshots.response.notify_waiters();
+            self.publish_snapshot(merger);
         }
+    }
+
+    pub fn publish_snapshot(&self, merger: &Merger<'_>) {
+        let snapshot = Snapshot { statuses: self.list_statuses(), answer: build_answer(&self.plan, merger) };
+        *self.snapshots.latest.lock() = Some(snapshot);
+        self.snapshots.response.notify_waiters();
     }
 
     pub async fn take_snapshot(&self) -> Snapshot {

@@ -21,10 +21,12 @@ mod hot;
 mod interim;
 mod merge;
 mod metrics;
+mod outages;
 mod plan;
 mod progress;
 mod request;
 mod result_size;
+mod round;
 
 pub use config::QueryConfig;
 pub use engine::{
@@ -32,4 +34,5 @@ pub use engine::{
     QueryEngine, QuerySubmission, ResolvedRequest, TOO_MANY_ATTEMPTS_CODE,
 };
 pub use error::{ErrorKind, QueryError};
+pub use outages::SiteOutages;
 pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};

@@ -25,6 +25,7 @@ const MAX_PEOPLE_SIZE: usize = 32 << 10;
 const MAX_PATTERN_LENGTH: usize = 10_000;
 const MAX_PADDING: u32 = 100_000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const MAX_WAITING_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
 pub(crate) const FORMAT_VERSION: u8 = 2;
@@ -67,10 +68,10 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
     }
     validate_questions(request)?;
     validate_condition_sizes(request)?;
+    let max_timeout_s = if request.wait_for_sites { MAX_WAITING_TIMEOUT } else { MAX_TIMEOUT }.as_secs_f64();
     if let Some(timeout_s) = request.timeout_s
-        && !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT.as_secs_f64())
+        && !(timeout_s > 0.0 && timeout_s <= max_timeout_s)
     {
-        let max_timeout_s = MAX_TIMEOUT.as_secs();
         return Err(QueryError::malformed(format!("timeout_s {timeout_s} is not above 0 and at most {max_timeout_s}")));
     }
     resolve_limit(request.limit).map(drop)

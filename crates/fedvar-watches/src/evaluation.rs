@@ -9,7 +9,7 @@ use fedvar_api::watch::WatchEvent;
 use fedvar_ledger::{Record, RecordSnapshot, RecordTransaction, RecordVersion};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
-use fedvar_query::{ErrorKind, QueryError};
+use fedvar_query::{ErrorKind, QueryError, SiteOutages};
 use tokio::time::Instant;
 
 use crate::Watches;
@@ -20,7 +20,7 @@ use crate::format::{
 };
 use crate::rights::{CurrentRights, is_after_removal};
 use crate::site_counts::{CountError, SiteCounter, SiteCounts};
-use crate::sites::{Outages, SiteVersion, SiteVersions, list_erased_sites};
+use crate::sites::{SiteVersion, SiteVersions, list_erased_sites};
 use crate::store::{MAX_REMOVAL_COUNT, remove_event};
 
 /// The single variants that share one query.
@@ -149,7 +149,7 @@ impl Watches {
         &self,
         owner: Owner,
         earlier_progress: Option<Progress>,
-        outages: &Outages,
+        outages: &SiteOutages,
     ) -> Result<Option<Progress>, QueryError> {
         let name = owner.name.clone();
         let read = move |records: &RecordSnapshot| {
@@ -260,11 +260,13 @@ impl Evaluation<'_> {
         &mut self,
         catalog: &Catalog,
         versions: &SiteVersions,
-        outages: &Outages,
+        outages: &SiteOutages,
     ) -> Result<(), QueryError> {
         let mut sites = self.list_due_sites(versions);
         sites.retain(|site| !site.version.is_paused);
-        let blocked_sites = sites.extract_if(.., |site| !outages.acquire_turn(&site.version.key.0));
+        let blocked_ids =
+            outages.list_blocked_sites(&Vec::from_iter(sites.iter().map(|site| site.version.key.0.clone())));
+        let blocked_sites = sites.extract_if(.., |site| blocked_ids.contains(&site.version.key.0));
         self.progress.pending_sites.extend(blocked_sites.map(|site| site.version.key.0.clone()));
         let principal =
             Principal { user: self.owner.name.clone(), role: Role::Researcher, groups: self.groups.clone() };

@@ -8,6 +8,7 @@ use std::time::Duration;
 use fedvar_ledger::{RecordSnapshot, RecordVersion};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
+use fedvar_query::SiteOutages;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -16,7 +17,7 @@ use crate::Watches;
 use crate::evaluation::Progress;
 use crate::format::{Key, Kind, Owner};
 use crate::rights::CurrentRights;
-use crate::sites::{Outages, SiteVersions, list_erased_sites};
+use crate::sites::{SiteVersions, list_erased_sites};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CONCURRENT_OWNER_COUNT: usize = 16;
@@ -45,7 +46,7 @@ struct OwnerState {
 }
 
 impl OwnerState {
-    fn is_due(&self, inputs: &Inputs, outages: &Outages) -> bool {
+    fn is_due(&self, inputs: &Inputs, outages: &SiteOutages) -> bool {
         let mut pending_sites = self.progress.iter().flat_map(|progress| &progress.pending_sites);
         match &self.inputs {
             _ if self.is_running => false,
@@ -97,7 +98,7 @@ impl Schedule {
         }
     }
 
-    async fn refresh_queue(&mut self, service: &Watches, outages: &Outages) {
+    async fn refresh_queue(&mut self, service: &Watches, outages: &SiteOutages) {
         let (ledger, catalog) = (&service.ledger, service.ledger.get_local_catalog());
         // A restore writes the owners after the generation.
         let generation = if catalog.is_recovery_pending || self.catalog.is_recovery_pending {
@@ -140,7 +141,7 @@ impl Schedule {
 
 impl Watches {
     pub(crate) async fn schedule_evaluations(&self) {
-        let (outages, mut schedule) = (&Outages::default(), Schedule::default());
+        let (outages, mut schedule) = (self.engine.get_outages(), Schedule::default());
         let (mut evaluations, mut ticks) = (FuturesUnordered::new(), interval(CHECK_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {

@@ -1,19 +1,12 @@
-//! What has changed at each site, and which sites are worth asking.
+//! What has changed at each site.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use fedvar_ledger::Ledger;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::{Name, codec};
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::format::SiteKey;
-
-/// After this many consecutive failures, only one owner at a time asks a site. One failure can be that of a file.
-const MAX_FAILURE_COUNT: u32 = 3;
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub fn list_erased_sites(ledger: &Ledger) -> BTreeSet<SiteKey> {
     let erased_numbers = ledger.read_manifest().header.erased_sites.clone();
@@ -70,46 +63,5 @@ impl SiteVersions {
             datasets: datasets.remove(&site.id).unwrap_or_default(),
         });
         Self { sites: sites.collect(), erased_sites }
-    }
-}
-
-struct Outage {
-    failure_count: u32,
-    next_probe_time: Instant,
-}
-
-impl Outage {
-    fn is_blocking(&self) -> bool {
-        self.failure_count >= MAX_FAILURE_COUNT && Instant::now() < self.next_probe_time
-    }
-}
-
-/// Keeps thousands of owners from asking a site that is down, each with an audit record.
-#[derive(Default)]
-pub struct Outages(Mutex<BTreeMap<Name, Outage>>);
-
-impl Outages {
-    pub fn can_ask(&self, site: &Name) -> bool {
-        !self.0.lock().get(site).is_some_and(Outage::is_blocking)
-    }
-
-    /// As [`Self::can_ask`], and if the site is down, the caller is its probe.
-    pub fn acquire_turn(&self, site: &Name) -> bool {
-        match self.0.lock().get_mut(site) {
-            Some(outage) if outage.is_blocking() => return false,
-            Some(outage) => outage.next_probe_time = Instant::now() + PROBE_INTERVAL,
-            None => {}
-        }
-        true
-    }
-
-    pub fn record_answer(&self, site: &Name) {
-        self.0.lock().remove(site);
-    }
-
-    pub fn record_failure(&self, site: &Name) {
-        let (mut outages, next_probe_time) = (self.0.lock(), Instant::now() + PROBE_INTERVAL);
-        let failure_count = outages.get(site).map_or(0, |outage| outage.failure_count) + 1;
-        outages.insert(site.clone(), Outage { failure_count, next_probe_time });
     }
 }

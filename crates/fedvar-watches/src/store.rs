@@ -57,7 +57,15 @@ fn validate_request(WatchRequest { query, label }: &WatchRequest) -> Result<(), 
 /// Omits the options that only shape a response, and the regions of a gene, which each evaluation resolves again.
 fn select_stored_fields(query: QueryRequest) -> QueryRequest {
     let regions = query.regions.filter(|_| query.gene.is_none() && query.variant.is_none());
-    QueryRequest { regions, limit: None, timeout_s: None, include_datasets: false, site_detail: None, ..query }
+    QueryRequest {
+        regions,
+        limit: None,
+        timeout_s: None,
+        include_datasets: false,
+        site_detail: None,
+        wait_for_sites: false,
+        ..query
+    }
 }
 
 fn read_document(records: &RecordSnapshot, owner: &str, definition: Definition) -> io::Result<WatchDocument> {

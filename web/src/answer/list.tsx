@@ -8,6 +8,7 @@ import type { UploadNotes } from "../search/upload";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
 import type { ListEntry, QueryRequest } from "../types";
 import { Card, Select, StateLabel } from "../widgets";
+import { describeConsequence } from "./consequences";
 import { listCoverageNotes, listReasons } from "./notes";
 
 interface Item {
@@ -39,8 +40,14 @@ function formatNotes({ entry, rowNumber }: Item, rowTitle: string): string {
           .map((value) => value ?? "(none)")
           .join(", ")}: ${formatCarriers(group)}.`,
     );
-  const notes = [...listReasons(entry), ...groups, ...related, ...listCoverageNotes(entry)];
-  return entry.error?.message.replace(/^variants\[\d+\]/, `${rowTitle} ${rowNumber},`) ?? notes.join(" ");
+  const notes = [
+    describeConsequence(entry) ?? [],
+    ...listReasons(entry),
+    ...groups,
+    ...related,
+    ...listCoverageNotes(entry),
+  ];
+  return entry.error?.message.replace(/^variants\[\d+\]/, `${rowTitle} ${rowNumber},`) ?? notes.flat().join(" ");
 }
 
 function listColumns(query: QueryRequest, rowTitle: string): Column<Item>[] {

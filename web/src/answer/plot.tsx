@@ -5,6 +5,7 @@ import uPlot from "uplot";
 import { formatCount } from "../format";
 import type { Gene, Row, Span } from "../types";
 import { Select } from "../widgets";
+import { classifyConsequence } from "./consequences";
 import { computePointKey } from "./rows";
 
 const HEIGHT = 230;
@@ -14,13 +15,32 @@ const MIN_AXIS_VALUE = 0.5;
 const EXON_TRACK_HEIGHT = 12;
 const EXON_COLOR = "#47536b";
 
-export const ROW_CLASSES = [
-  { name: "SNV", color: "#1f5fbf" },
-  { name: "Indel or MNV", color: "#c2410c" },
-  { name: "Structural", color: "#7e22ce" },
-];
+export interface Classification {
+  // In the order of drawing, so the last is on top.
+  classes: { name: string; color: string }[];
+  classifyRow: (row: Row) => string;
+}
 
-export function classifyRow({ ref, alt }: Row): string {
+export const BY_TYPE: Classification = {
+  classes: [
+    { name: "SNV", color: "#1f5fbf" },
+    { name: "Indel or MNV", color: "#c2410c" },
+    { name: "Structural", color: "#7e22ce" },
+  ],
+  classifyRow: classifyType,
+};
+
+export const BY_CONSEQUENCE: Classification = {
+  classes: [
+    { name: "Other", color: "#6b7280" },
+    { name: "Synonymous", color: "#17703a" },
+    { name: "Missense or in-frame", color: "#b45309" },
+    { name: "Loss of function", color: "#c81e1e" },
+  ],
+  classifyRow: (row) => classifyConsequence(row.consequence),
+};
+
+function classifyType({ ref, alt }: Row): string {
   if (ref.length + alt.length === 2) return "SNV";
   return /[<[\].]/.test(alt) || Math.abs(ref.length - alt.length) >= 50 ? "Structural" : "Indel or MNV";
 }
@@ -28,23 +48,21 @@ export function classifyRow({ ref, alt }: Row): string {
 type Range = [number, number];
 
 // Returns one series for each class, without the points that would be drawn over another.
-function buildData(rows: Row[], [start, end]: Range): uPlot.AlignedData {
-  const pointKeys = new Map(ROW_CLASSES.map(({ name }) => [name, new Set<number>()]));
+function buildData(rows: Row[], [start, end]: Range, { classes, classifyRow }: Classification): uPlot.AlignedData {
+  const pointKeys = new Map(classes.map(({ name }) => [name, new Set<number>()]));
   const points = rows.filter((row) => {
     const [keys, key] = [pointKeys.get(classifyRow(row)), computePointKey(row, (end - start) / BIN_COUNT)];
     return row.carrier_count && row.position >= start && row.position <= end && !keys?.has(key) && keys?.add(key);
   });
-  const series = ROW_CLASSES.map(({ name }) =>
-    points.map((row) => (classifyRow(row) === name ? row.carrier_count : null)),
-  );
+  const series = classes.map(({ name }) => points.map((row) => (classifyRow(row) === name ? row.carrier_count : null)));
   return [points.map((row) => row.position), ...series];
 }
 
 // Squares are several times faster to draw than uPlot's circles.
-function drawPoints(plot: uPlot, seriesIndex: number): boolean {
+function drawPoints(plot: uPlot, seriesIndex: number, color: string): boolean {
   const size = (plot.data[0].length > 500 ? 4 : 6) * devicePixelRatio;
   plot.ctx.save();
-  plot.ctx.fillStyle = `${ROW_CLASSES[seriesIndex - 1]?.color}a0`;
+  plot.ctx.fillStyle = `${color}a0`;
   plot.data[0].forEach((position, index) => {
     const count = plot.data[seriesIndex]?.[index];
     if (count)
@@ -74,7 +92,13 @@ function drawSpans(plot: uPlot, spans: Span[], heightFraction: number) {
   plot.ctx.restore();
 }
 
-function buildOptions(width: number, range: Range, gene: Gene, onZoom: (range: Range) => void): uPlot.Options {
+function buildOptions(
+  width: number,
+  range: Range,
+  gene: Gene,
+  { classes }: Classification,
+  onZoom: (range: Range) => void,
+): uPlot.Options {
   const font = "12px system-ui, sans-serif";
   const formatDecade = (value: number) => (value >= 1 && Number.isInteger(Math.log10(value)) ? formatCount(value) : "");
   const selectRange = (plot: uPlot) => {
@@ -106,7 +130,13 @@ function buildOptions(width: number, range: Range, gene: Gene, onZoom: (range: R
         values: (_plot, values) => values.map(formatDecade),
       },
     ],
-    series: [{}, ...ROW_CLASSES.map(() => ({ paths: () => null, points: { show: drawPoints } }))],
+    series: [
+      {},
+      ...classes.map(({ color }) => ({
+        paths: () => null,
+        points: { show: (plot: uPlot, index: number) => drawPoints(plot, index, color) },
+      })),
+    ],
     hooks: {
       draw: [(plot) => drawSpans(plot, gene.exons, 0.45), (plot) => drawSpans(plot, gene.coding_sequence, 1)],
       setSelect: [selectRange],
@@ -114,7 +144,13 @@ function buildOptions(width: number, range: Range, gene: Gene, onZoom: (range: R
   };
 }
 
-function ContigPlot({ contig, rows, gene }: { contig: string; rows: Row[]; gene?: Gene }) {
+interface PlotProps {
+  rows: Row[];
+  gene?: Gene;
+  classification: Classification;
+}
+
+function ContigPlot({ contig, rows, gene, classification }: PlotProps & { contig: string }) {
   const container = useRef<HTMLDivElement>(null);
   const [zoom, setZoom] = useState<Range>();
   useEffect(() => {
@@ -130,8 +166,8 @@ function ContigPlot({ contig, rows, gene }: { contig: string; rows: Row[]; gene?
     const end = Math.max(contigRows.at(-1)?.position ?? 0, spans.exons.at(-1)?.end ?? 0);
     const range = zoom ?? [Math.max(start - 5, 0), end + 5];
     const plot = new uPlot(
-      buildOptions(element.clientWidth, range, spans, setZoom),
-      buildData(contigRows, range),
+      buildOptions(element.clientWidth, range, spans, classification, setZoom),
+      buildData(contigRows, range, classification),
       element,
     );
     const observer = new ResizeObserver(
@@ -142,13 +178,13 @@ function ContigPlot({ contig, rows, gene }: { contig: string; rows: Row[]; gene?
       observer.disconnect();
       plot.destroy();
     };
-  }, [contig, rows, gene, zoom]);
+  }, [contig, rows, gene, classification, zoom]);
   const label = `Carriers by position on ${contig}${gene ? `, above ${gene.exons.length} exons` : ""}`;
   return (
     <>
       <div class="row muted legend">
         {label}. Drag to zoom.
-        {ROW_CLASSES.map(({ name, color }) => (
+        {classification.classes.map(({ name, color }) => (
           <span key={name} style={{ color }}>
             ■ {name}
           </span>
@@ -164,7 +200,7 @@ function ContigPlot({ contig, rows, gene }: { contig: string; rows: Row[]; gene?
   );
 }
 
-export function VariantPlot({ rows, gene }: { rows: Row[]; gene?: Gene }) {
+export function VariantPlot({ rows, gene, classification }: PlotProps) {
   const contigs = useMemo(() => [...new Set(rows.map((row) => row.contig))], [rows]);
   const [selectedContig, setContig] = useState("");
   const contig = contigs.includes(selectedContig) ? selectedContig : contigs[0];
@@ -174,7 +210,7 @@ export function VariantPlot({ rows, gene }: { rows: Row[]; gene?: Gene }) {
       {contigs.length > 1 && (
         <Select label="Plotted contig" value={contig} options={contigs.map((name) => [name])} onChange={setContig} />
       )}
-      <ContigPlot key={contig} contig={contig} rows={rows} gene={gene} />
+      <ContigPlot key={contig} contig={contig} rows={rows} gene={gene} classification={classification} />
     </>
   );
 }

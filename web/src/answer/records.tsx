@@ -15,8 +15,9 @@ import { buildSearchLink } from "../route";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
 import type { Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
 import { Card, ErrorMessage, Select } from "../widgets";
+import { formatConsequence } from "./consequences";
 import { listCoverageNotes } from "./notes";
-import { classifyRow, ROW_CLASSES, VariantPlot } from "./plot";
+import { BY_CONSEQUENCE, BY_TYPE, VariantPlot } from "./plot";
 import { loadRows, MAX_TABLE_ROW_COUNT } from "./rows";
 import { PartialWarning } from "./sites";
 
@@ -26,8 +27,14 @@ interface RecordsProps {
   scope: QueryRequest;
 }
 
+// The first one colors the plot.
+const WITH_CONSEQUENCES = [BY_CONSEQUENCE, BY_TYPE] as const;
+const WITHOUT_CONSEQUENCES = [BY_TYPE] as const;
+
 // Exceeds the length of every contig.
 const CONTIG_STRIDE = 2 ** 36;
+
+const formatChange = ({ hgvs_p, hgvs_c }: Row) => hgvs_p ?? (hgvs_c && abbreviateBases(hgvs_c));
 
 function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
   const contigOffsets = new Map<string, number>();
@@ -42,6 +49,9 @@ function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
   );
   return [
     { title: "Variant", getValue: (row) => (contigOffsets.get(row.contig) ?? 0) + row.position, render: renderVariant },
+    { title: "Gene", getValue: (row) => (scope.gene ? undefined : row.gene), isOptional: true, isSecondary: true },
+    { title: "Change", getValue: (row) => formatChange(row), isOptional: true, isSecondary: true },
+    { title: "Consequence", getValue: (row) => formatConsequence(row.consequence), isOptional: true, isName: true },
     { title: "Carriers", getValue: (row) => row.carrier_count, render: formatCarriers },
     {
       title: "Frequency",
@@ -76,14 +86,17 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
     if (result.next_cursor) startLoading();
   }, [result.next_cursor, startLoading]);
 
+  const classifications = query.include_consequences ? WITH_CONSEQUENCES : WITHOUT_CONSEQUENCES;
   const columns = useMemo(() => listColumns(scope, rows), [scope, rows]);
   const [tableRows, plotRows] = useMemo(() => {
     const matchesText = createTextMatcher(pattern);
     const isShown = (row: Row) =>
-      (!rowClass || classifyRow(row) === rowClass) && (!pattern || matchesText(formatVariant(row)));
+      (!rowClass || classifications.some(({ classifyRow }) => classifyRow(row) === rowClass)) &&
+      (!pattern ||
+        matchesText([formatVariant(row), row.hgvs_c, row.hgvs_p, formatConsequence(row.consequence)].join(" ")));
     const shownRows = rows.slice(0, MAX_TABLE_ROW_COUNT).filter(isShown);
     return [shownRows, shownRows.concat(rows.slice(MAX_TABLE_ROW_COUNT).filter(isShown))];
-  }, [rows, pattern, rowClass]);
+  }, [rows, pattern, rowClass, classifications]);
   const loadedCount = Math.min(rows.length, MAX_TABLE_ROW_COUNT);
 
   return (
@@ -103,13 +116,13 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
         )}
         <ErrorMessage error={error} />
       </div>
-      <VariantPlot rows={plotRows} gene={gene} />
+      <VariantPlot rows={plotRows} gene={gene} classification={classifications[0]} />
       <div class="row">
         <FilterInput value={pattern} onChange={setPattern} />
         <Select
           label="Show"
           value={rowClass}
-          options={[["", "Every type"], ...ROW_CLASSES.map(({ name }) => [name])]}
+          options={[["", "Every type"], ...classifications.flatMap(({ classes }) => classes.map(({ name }) => [name]))]}
           onChange={setRowClass}
         />
       </div>

@@ -8,7 +8,7 @@ import type { Row } from "../types";
 export const MAX_TABLE_ROW_COUNT = 1_000_000;
 const PLOT_BIN_BASE_COUNT = 100_000;
 const UPDATE_INTERVAL_MS = 500;
-const TEXT_COLUMNS = ["contig", "ref", "alt"];
+const TEXT_COLUMNS = ["contig", "ref", "alt", "gene", "transcript", "consequence", "hgvs_c", "hgvs_p"];
 
 // Rows with the same key would be drawn as the same point.
 export const computePointKey = (row: Row, binBaseCount: number) =>
@@ -18,7 +18,7 @@ function parseRow(titles: string[], line: string): Row {
   const row: Record<string, unknown> = {};
   for (const [index, cell] of line.split("\t").entries()) {
     const title = titles[index] ?? "";
-    row[title] = TEXT_COLUMNS.includes(title) ? cell : cell ? Number(cell) : null;
+    row[title] = cell === "" ? null : TEXT_COLUMNS.includes(title) ? cell : Number(cell);
   }
   return row as unknown as Row;
 }

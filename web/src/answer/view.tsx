@@ -21,6 +21,7 @@ import type { Catalog, Counts, GroupResult, QueryDocument, QueryRequest, QueryRe
 import { WatchForm } from "../watches";
 import { Card } from "../widgets";
 import { Actions } from "./actions";
+import { describeConsequence } from "./consequences";
 import { countVerdicts, ListCard } from "./list";
 import { listCoverageNotes, listReasons } from "./notes";
 import { RecordsCard } from "./records";
@@ -69,7 +70,10 @@ function describeFinding(result: QueryResult): string {
 
 function describeProgress({ query, interim }: QueryDocument): string {
   const finding = interim?.verdict === "present" && !query.variants ? ` So far: ${describeFinding(interim)}` : "";
-  return `Waiting for the remaining sites.${finding}`;
+  const duration = query.wait_for_sites
+    ? " This can take up to a day, and goes on if you close the page; see Recent."
+    : "";
+  return `Waiting for the remaining sites.${duration}${finding}`;
 }
 
 // Returns the card's style and its title. A running query and a plain list have no verdict of their own.
@@ -122,9 +126,11 @@ interface AnswerProps {
   catalog: Catalog;
   // Set if the documents come from a link or the history, and not from a search that was just submitted.
   earlierTime?: string;
+  // Repeats the search with `wait_for_sites`.
+  onWait: () => void;
 }
 
-export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
+export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerProps) {
   const records = documents.find((document) => document.query.kind === "records");
   // A dataset can be registered between the count and the record list.
   const isCountOutdated = documents[0]?.result?.verdict === "absent" && records?.result?.verdict === "present";
@@ -149,6 +155,7 @@ export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
           <span class="state">{title}</span>
           <code>{formatTarget(query)}</code>
         </h2>
+        {result?.consequence && <p id="consequence">{describeConsequence(result)}</p>}
         {scope.length > 0 && <p class="scope">{scope.join("; ")}</p>}
         {earlierTime && result && (
           <p id="earlier-answer" class="scope">
@@ -159,6 +166,11 @@ export function AnswerView({ documents, catalog, earlierTime }: AnswerProps) {
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
         <PartialWarning document={first} />
+        {documents.some((document) => document.state === "partial") && (
+          <button type="button" onClick={onWait}>
+            Wait for these sites
+          </button>
+        )}
         {notes.map((note) => (
           <p key={note} class="muted">
             {note}

@@ -1,10 +1,12 @@
 // The search form. Its state is a request.
 
 import { useEffect, useRef, useState } from "preact/hooks";
+import { CONSEQUENCE_FILTERS } from "../answer/consequences";
 import { FEATURE_LABELS, formatTarget, listScope } from "../format";
 import { useFocusIfLost } from "../hooks";
 import type { Catalog, Combine, GeneFeature, QueryKind, QueryRequest } from "../types";
 import { Select } from "../widgets";
+import { DEFAULT_PADDING } from "./submit";
 import { createPastedFile } from "./upload";
 
 const KINDS = [
@@ -28,6 +30,7 @@ const FREQUENCIES = [
   ["0.001", "0.1%"],
   ["0.0001", "0.01%"],
 ];
+const PADDINGS = ["0", "2", "8", "20", "75"].map((value) => [value]);
 const OVERLAPS = [
   ["", "Any"],
   ["0.5", "50%"],
@@ -42,7 +45,7 @@ interface FieldProps {
 }
 
 // Returns the fields that have a value, or nothing if there are none.
-function omitEmptyFields<Fields extends object>(fields: Fields): Fields | undefined {
+export function omitEmptyFields<Fields extends object>(fields: Fields): Fields | undefined {
   const entries = Object.entries(fields).filter(([, value]) => value != null && value.length !== 0);
   return entries.length > 0 ? (Object.fromEntries(entries) as Fields) : undefined;
 }
@@ -125,6 +128,18 @@ function FilterFields(props: FieldProps) {
           value={form.filter?.variant_types?.join() ?? ""}
           options={TYPES}
           onChange={(value) => changeFilter({ variant_types: splitValues(value) })}
+        />
+        <Select
+          label="Consequence"
+          value={form.filter?.consequences?.join() ?? ""}
+          options={CONSEQUENCE_FILTERS}
+          onChange={(value) => changeFilter({ consequences: splitValues(value) })}
+        />
+        <Select
+          label="Bases around exons"
+          value={String(form.padding ?? DEFAULT_PADDING)}
+          options={PADDINGS}
+          onChange={(value) => onChange({ padding: Number(value) })}
         />
         <Select
           label="Carrier frequency at most"
@@ -235,7 +250,8 @@ export function SearchForm(
           spellcheck={false}
           required={!listFile && !props.pastedText && !hasRestoredList}
           placeholder={
-            listFile?.name ?? (hasRestoredList ? formatTarget(form) : "A variant, HGVS, an rsID, a region or a gene")
+            listFile?.name ??
+            (hasRestoredList ? formatTarget(form) : "A variant, HGVS, an rsID, a protein change, a region or a gene")
           }
           value={form.target ?? ""}
           onInput={(event) => onChange({ target: event.currentTarget.value })}

@@ -1,7 +1,10 @@
 // The queries of one search: a count and, for a region or a gene, its record list.
 
 import { generateKey, requestJson } from "../api";
-import type { QueryDocument, QueryRequest } from "../types";
+import type { Catalog, QueryDocument, QueryRequest } from "../types";
+
+// It includes the splice sites.
+export const DEFAULT_PADDING = 2;
 
 function submitQuery(request: QueryRequest, signal: AbortSignal): Promise<QueryDocument> {
   const headers = { "Idempotency-Key": generateKey() };
@@ -14,20 +17,28 @@ function submitQuery(request: QueryRequest, signal: AbortSignal): Promise<QueryD
 }
 
 // Leaves out the options of the form that do not apply to the target.
-export async function submitSearch(form: QueryRequest, signal: AbortSignal): Promise<QueryDocument[]> {
+export async function submitSearch(
+  form: QueryRequest,
+  catalog: Catalog,
+  signal: AbortSignal,
+): Promise<QueryDocument[]> {
   const isCount = form.kind !== "exists";
+  const assembly = catalog.assemblies.find(({ id }) => id === form.assembly);
+  const feature = form.target ? form.feature : undefined;
   const request: QueryRequest = {
     ...form,
     kind: isCount ? "count" : "exists",
-    feature: form.target ? form.feature : undefined,
+    feature,
+    padding: feature && (form.padding ?? DEFAULT_PADDING),
+    include_consequences: assembly?.has_annotation && assembly.matching === "normalized",
     group_by: isCount ? form.group_by : undefined,
     combine: isCount && form.variants ? form.combine : undefined,
     include_datasets: !form.variants,
   };
   // Only the service can tell whether the text is a gene.
   const first = await submitQuery(request, signal).catch((error: Error) => {
-    if (error.message !== "feature requires gene") throw error;
-    request.feature = undefined;
+    if (!/^(feature|padding) requires /.test(error.message)) throw error;
+    [request.feature, request.padding] = [undefined, undefined];
     return submitQuery(request, signal);
   });
   if (form.kind !== "records" || first.query.variant || first.query.variants) return [first];

@@ -1,6 +1,6 @@
 // The form and the answer that the URL names.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { AnswerView } from "../answer/view";
 import { buildQueryPath, requestJson, sleep } from "../api";
 import { useResource, useTask } from "../hooks";
@@ -8,7 +8,7 @@ import { buildQueryLink, navigate, pickSearchOptions } from "../route";
 import type { Catalog, QueryDocument, QueryRequest, QuerySummary } from "../types";
 import { ErrorMessage } from "../widgets";
 import { ColumnPreview } from "./columns";
-import { SearchForm } from "./form";
+import { omitEmptyFields, SearchForm } from "./form";
 import { Introduction } from "./introduction";
 import { submitSearch } from "./submit";
 import {
@@ -39,15 +39,29 @@ function restoreForm(
   documents: QueryDocument[],
   input?: string | null,
 ): QueryRequest {
+  const { protein_change: proteinChange, ...filter } = query.filter ?? {};
   const hasEverything = documents.length > 1 || (query.kind === "count" && (query.variant || query.variants));
   const kind = hasEverything ? "records" : query.kind;
   const [target, feature] = [
-    query.variant ? (input ?? query.variant) : (query.gene ?? query.region),
-    query.feature === "gene" ? undefined : query.feature,
+    query.variant
+      ? (input ?? query.variant)
+      : proteinChange
+        ? (input ?? `${query.transcript}:${proteinChange}`)
+        : (query.gene ?? query.region),
+    query.feature === "gene" || proteinChange ? undefined : query.feature,
   ];
   const variants = result?.variants?.map((entry) => entry.input) ?? query.variants;
   const list = target ? {} : { variants, regions: query.regions };
-  return { ...pickSearchOptions(query), filter: query.filter, combine: query.combine, kind, target, feature, ...list };
+  return {
+    ...pickSearchOptions(query),
+    filter: omitEmptyFields(filter),
+    padding: feature && query.padding,
+    combine: query.combine,
+    kind,
+    target,
+    feature,
+    ...list,
+  };
 }
 
 function selectDefaultAssembly({ assemblies, datasets }: Catalog): string {
@@ -93,7 +107,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         };
         setForm(request);
         scrollTo(0, 0);
-        submittedDocuments.current = await submitSearch(request, signal);
+        submittedDocuments.current = await submitSearch(request, catalog, signal);
         return navigate(buildQueryLink(submittedDocuments.current.map(({ id }) => id)), "replaceState");
       }
       const loadDocument = (id: string) =>
@@ -119,10 +133,10 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         setDocuments((current) => current.map((document) => (document.id === update.id ? update : document)));
       await Promise.all(loaded.map((document) => followQuery(document, signal, replaceDocument)));
     });
-  }, [route, assembly, startTask]);
+  }, [route, assembly, catalog, startTask]);
 
   async function sendSearch(request: QueryRequest, notes: UploadNotes | null, signal: AbortSignal) {
-    submittedDocuments.current = await submitSearch(request, signal);
+    submittedDocuments.current = await submitSearch(request, catalog, signal);
     const ids = submittedDocuments.current.map(({ id }) => id);
     if (notes && ids[0]) storeUploadNotes(ids[0], notes);
     navigate(buildQueryLink(ids), "pushState");
@@ -155,6 +169,14 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         ? submitList(createPastedFile(rowText), signal)
         : sendSearch({ ...form, ...NO_LIST }, null, signal);
     });
+  }
+
+  // The form can have changed since the answer.
+  function waitForSites() {
+    const [first] = documents;
+    if (!first) return;
+    const request = { ...restoreForm(first, documents), wait_for_sites: true };
+    startTask((signal) => sendSearch(request, loadUploadNotes(first.id), signal));
   }
 
   function changeRoles(upload: Upload, roles: ColumnRoles) {
@@ -200,7 +222,13 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         <Introduction catalog={catalog} assembly={form.assembly} />
       )}
       {!error && (
-        <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} earlierTime={earlierTime} />
+        <AnswerView
+          key={documents[0]?.id}
+          documents={documents}
+          catalog={catalog}
+          earlierTime={earlierTime}
+          onWait={waitForSites}
+        />
       )}
     </>
   );
@@ -210,7 +238,10 @@ export function SearchView({ route }: { route: string }) {
   const assemblies = useResource<Pick<Catalog, "assemblies">>("/v1/assemblies");
   const sites = useResource<Pick<Catalog, "sites">>("/v1/sites");
   const datasets = useResource<Pick<Catalog, "datasets">>("/v1/datasets");
-  if (!assemblies.body || !sites.body || !datasets.body)
-    return <ErrorMessage error={assemblies.error ?? sites.error ?? datasets.error} />;
-  return <Search route={route} catalog={{ ...assemblies.body, ...sites.body, ...datasets.body }} />;
+  const catalog = useMemo(
+    () => assemblies.body && sites.body && datasets.body && { ...assemblies.body, ...sites.body, ...datasets.body },
+    [assemblies.body, sites.body, datasets.body],
+  );
+  if (!catalog) return <ErrorMessage error={assemblies.error ?? sites.error ?? datasets.error} />;
+  return <Search route={route} catalog={catalog} />;
 }

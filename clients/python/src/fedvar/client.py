@@ -54,6 +54,7 @@ class QueryOptions(TypedDict, total=False):
     include_datasets: bool
     limit: int
     timeout_s: float
+    wait_for_sites: bool
 
 
 class Client:

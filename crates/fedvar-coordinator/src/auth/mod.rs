@@ -17,7 +17,7 @@ use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::request_order::RequestArrival;
 
-pub use self::oidc::{OidcConfig, OidcVerifier, SignInGrant, SignInTokens, USER_PREFIX as OIDC_USER_PREFIX};
+pub use self::oidc::{OidcConfig, OidcVerifier, SignInGrant, SignInTokens};
 pub use self::provisional::ProvisionalCaller;
 pub use self::revocation::{check_request_token, track_request_token};
 use crate::error::{ApiError, ApiResult};
@@ -26,8 +26,6 @@ use crate::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
 
 const MIN_ADMIN_TOKEN_LENGTH: usize = 16;
 
-/// The user of the token that the configuration holds.
-const FIRST_ADMIN_USER: &str = "admin";
 const MONITOR_USER: &str = "monitor";
 const MONITOR_TOKEN_VARIABLE: &str = "FEDVAR_MONITOR_TOKEN";
 
@@ -102,7 +100,8 @@ impl Authenticator {
 
     /// Returns the first admin if `digest` is that of the configured token.
     fn find_first_admin(&self, digest: Digest) -> Option<Principal> {
-        let create_admin = || Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() };
+        let create_admin =
+            || Principal { user: Principal::FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() };
         (*self.first_admin_digest.borrow() == Some(digest)).then(create_admin)
     }
 

@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::audit_events::AuditedResource;
-use crate::auth::{Admin, OIDC_USER_PREFIX, Observer, hash_token};
+use crate::auth::{Admin, Observer, hash_token};
 use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
@@ -81,7 +81,8 @@ async fn create_token(
     Admin(caller): Admin,
     JsonBody(request): JsonBody<TokenRequest>,
 ) -> ApiResult<impl IntoResponse> {
-    if request.user.starts_with(OIDC_USER_PREFIX) {
+    let prefix = Principal::PROVIDER_PREFIX;
+    if request.user.starts_with(prefix) {
         return Err(ApiError::invalid_field("user", &request.user, "has the prefix of the OIDC provider's users"));
     }
     let role = match (request.role, &request.site) {

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use fedvar_api::watch::{WatchDocument, WatchEventPage, WatchList, WatchRequest};
+use fedvar_protocol::catalog::Principal;
 use fedvar_watches::{Credential, WatchUser};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -11,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use super::queries::{IdempotencyKey, PageParameters};
-use crate::auth::{Caller, OIDC_USER_PREFIX};
+use crate::auth::Caller;
 use crate::error::ApiResult;
 use crate::http::{JsonBody, Parameters, PathId};
 use crate::state::SharedState;
@@ -30,7 +31,7 @@ pub fn build_routes() -> ApiRouter {
 
 async fn identify_user(state: &SharedState, caller: &Caller) -> ApiResult<WatchUser> {
     let principal = caller.principal.clone();
-    let credential = if principal.user.starts_with(OIDC_USER_PREFIX) {
+    let credential = if principal.user.starts_with(Principal::PROVIDER_PREFIX) {
         Credential::from_provider(&principal, state.get_unix_time_s())
     } else if caller.catalog.tokens.values().any(|token| token.principal.user == principal.user) {
         Credential::StoredTokens

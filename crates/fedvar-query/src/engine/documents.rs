@@ -11,6 +11,7 @@ use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::waiting::is_waiting_request;
 use super::{MIN_SERIALIZED_CRASH_COUNT, QueryEngine};
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
 use crate::progress::Progress;
@@ -173,6 +174,9 @@ impl QueryEngine {
     ///
     /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
     async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
+        if is_waiting_request(&record.request) {
+            return Box::pin(self.describe_waiting_query(record)).await;
+        }
         let document = self.find_current_progress(record).await;
         // If planning is what crashes coordinators, a client that polls must not repeat it.
         if document.is_some() || self.count_crashes(record.id) >= MIN_SERIALIZED_CRASH_COUNT {

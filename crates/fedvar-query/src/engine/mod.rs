@@ -12,6 +12,7 @@ mod running;
 mod submit;
 mod takeover;
 mod unstored;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ use self::running::RunningQuery;
 pub use self::submit::ProvisionalSubmission;
 use self::takeover::AdoptQueries;
 pub use self::unstored::ResolvedRequest;
+use self::waiting::Schedule;
 use crate::admission::{Admission, PlanningQueues};
 use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;
@@ -51,7 +53,7 @@ use crate::hot::HotBlocks;
 use crate::metrics::QueryMetrics;
 use crate::plan::ScopeCache;
 use crate::request::resolve_limit;
-use crate::{ErrorKind, QueryConfig, QueryError};
+use crate::{ErrorKind, QueryConfig, QueryError, SiteOutages};
 
 /// The pages of over 10,000 rows that are decoded at one time. The largest takes 25 MB.
 const MAX_LARGE_PAGE_COUNT: usize = 4;
@@ -87,6 +89,8 @@ struct EngineState {
     /// The queries that this node runs and that are, or are being, committed as running.
     running_queries: Mutex<BTreeMap<QueryId, Arc<RunningQuery>>>,
     attempts: Attempts,
+    schedule: Schedule,
+    outages: SiteOutages,
     is_isolated: watch::Sender<bool>,
     /// Cancelled at shutdown, to end every wait of a client.
     draining: CancellationToken,
@@ -130,6 +134,8 @@ impl QueryEngine {
             directory,
             running_queries: Mutex::default(),
             attempts: Attempts::default(),
+            schedule: Schedule::default(),
+            outages: SiteOutages::default(),
             is_isolated: watch::Sender::default(),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
@@ -172,8 +178,12 @@ impl QueryEngine {
             self.monitor_isolation(),
             self.0.directory.monitor_workers(),
         );
-        shutdown.run_until_cancelled(background_work).await;
+        shutdown.run_until_cancelled(futures::future::join(background_work, self.run_waiting_queries())).await;
         self.hand_over_queries().await;
+    }
+
+    pub fn get_outages(&self) -> &SiteOutages {
+        &self.0.outages
     }
 
     /// Returns a document whose ID is committed.

@@ -26,6 +26,7 @@ use crate::fallback::execute_with_fallback;
 use crate::plan::{Plan, Planner};
 use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, encode_versioned, validate_request};
+use crate::round::{AWAITED_SITES_CODE, Round};
 use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
@@ -57,6 +58,8 @@ pub(super) struct RunningQuery {
     pub adopted: CancellationToken,
     /// Set if the outcome is a failure because the result exceeds a limit.
     pub size_error: OnceLock<QueryError>,
+    /// Set for a query with `wait_for_sites`.
+    pub round: OnceLock<Round>,
 }
 
 impl RunningQuery {
@@ -215,6 +218,7 @@ impl QueryEngine {
             row_reservation,
             adopted: CancellationToken::new(),
             size_error: OnceLock::new(),
+            round: OnceLock::new(),
         }))
     }
 
@@ -238,7 +242,7 @@ impl QueryEngine {
             Ok::<_, QueryError>(answer)
         };
         let answer = match answer.await {
-            Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
+            Err(error) if matches!(error.code, "no_quorum" | "busy" | AWAITED_SITES_CODE) => return Err(error),
             Err(error) if error.kind == ErrorKind::TooLarge => {
                 Err(query.size_error.get_or_init(|| error).clone().into())
             }
@@ -260,14 +264,15 @@ impl QueryEngine {
 
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
         let mut progress = query.get_progress();
-        let timeout = progress.plan.timeout;
+        let round = query.round.get();
+        let timeout = round.map_or(progress.plan.timeout, |round| round.timeout);
         let max_duration = timeout - (timeout / 20).min(MAX_COMMIT_RESERVE);
         let context = CallContext {
             query_id: query.id.to_u128(),
             user: UserKey(hash_text(&query.stored_request.principal.user)),
             deadline: query.start_time + max_duration,
             task_class: query.permit.task_class,
-            max_site_silence: match query.stored_request.request.timeout_s {
+            max_site_silence: match query.stored_request.request.timeout_s.filter(|_| round.is_none()) {
                 Some(_) => Duration::MAX,
                 None if timeout > MAX_SITE_SILENCE => MAX_SITE_SILENCE,
                 None => Duration::ZERO,
@@ -276,7 +281,16 @@ impl QueryEngine {
         query.permit.wait_for_turn().await;
         let (directory, mut earlier_results) = (&self.0.directory, None);
         loop {
-            match execute_with_fallback(&progress, directory, &context, &query.permit, sink, &mut earlier_results).await
+            match execute_with_fallback(
+                &progress,
+                directory,
+                &context,
+                &query.permit,
+                sink,
+                &mut earlier_results,
+                round,
+            )
+            .await
             {
                 Ok(answer) => return Ok(answer),
                 Err(ExecutionError::Failed(error)) => return Err(error),
@@ -338,7 +352,9 @@ impl QueryEngine {
             () = registration.adopted.cancelled() => return None,
             result = run_and_commit => result.err()?,
         };
-        tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
+        if error.code != AWAITED_SITES_CODE {
+            tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
+        }
         Some(error)
     }
 }

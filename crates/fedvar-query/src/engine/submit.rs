@@ -152,6 +152,18 @@ impl QueryEngine {
                 format!("user {user} was removed"),
             ));
         }
+        if stored_request.request.wait_for_sites {
+            let sites = self.0.ledger.number_sites(plan.list_queried_sites());
+            let submission =
+                Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request: encoded_request, sites };
+            if let Some(confirmation) = confirmation {
+                confirmation.cancelled().await;
+            }
+            let record = Box::pin(self.commit_waiting_query(submission, plan)).await?;
+            self.0.variant_budget.charge_amount(&record.owner, locus_count);
+            check_repeated_request(&record.request, &stored_request.request)?;
+            return self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await;
+        }
         let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
         if let Some(provisional) = provisional {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::QueryEngine;
 use super::attempts::{AttemptHistory, CRASH_BACKOFF, MIN_DELAYED_CRASH_COUNT};
+use super::waiting::is_waiting_request;
 use crate::QueryError;
 use crate::dispatch::mix_hash;
 use crate::request::{StoredRequest, decode_versioned};
@@ -75,6 +76,9 @@ impl QueryEngine {
                 if !is_own && live_executors.contains(&query.executor) {
                     continue;
                 }
+                if is_own && self.0.schedule.contains_query(query.id) {
+                    continue;
+                }
                 let previous = previous_queries.remove(&query.id);
                 let mut lost = previous.unwrap_or(LostQuery { detection_time: Instant::now(), takeover: None });
                 let lost_duration = lost.detection_time.elapsed();
@@ -124,6 +128,13 @@ impl QueryEngine {
         let Some(mut history) = self.0.attempts.lock_history(id) else { return Ok(()) };
         let record = self.0.results.get_query(id).await?;
         if record.state != (QueryState::Running { executor }) {
+            return Ok(());
+        }
+        // Its rounds are short and its parts are stored, so no number of takeovers ends it.
+        if is_waiting_request(&record.request) {
+            if self.0.results.claim_query(id, executor).await? {
+                self.0.schedule.report_submission(id);
+            }
             return Ok(());
         }
         let crash_count = self.count_crashes(id);

@@ -8,25 +8,28 @@ use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::combination::Combination;
 use crate::plan::Locus;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct GroupCounts {
     pub sample_count: u64,
     pub carrier_count: u64,
     pub allele_count: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 enum StoredResults {
     Single(LookupResult),
     /// The encoding of [`LookupResults`], which has a quarter of their size.
     Encoded(Box<[u8]>),
 }
 
-#[derive(Default)]
+/// A waiting query stores it once the dataset is finished, so a field with sets of people must be skipped.
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DatasetTotals {
     /// For regions, it is set when the dataset is finished. For variants, it holds the decision of each.
     pub(super) evidence: Evidence,
@@ -45,6 +48,7 @@ pub(crate) struct DatasetTotals {
     /// By contig index, for [`crate::plan::Plan::lists_possible_intervals`]. A count can lack some carriers.
     pub(super) possible_intervals: BTreeMap<(u32, PossibleInterval), u32>,
     /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.
+    #[serde(skip)]
     region: Option<Box<RegionAnswer>>,
     /// The age of the oldest confirmation by the site on which a result rests.
     pub data_age_ms: u64,
@@ -62,6 +66,7 @@ pub(crate) struct DatasetTotals {
     /// With `combine: all`: see [`Combination::is_genotyped`].
     pub(super) can_show_combination: bool,
     /// It is dropped when the dataset is finished.
+    #[serde(skip)]
     combination: Option<Box<Combination>>,
 }
 

@@ -7,6 +7,7 @@ mod combination;
 mod dataset;
 mod early_rows;
 mod lookups;
+mod parts;
 mod possible_intervals;
 mod reuse;
 mod rows;
@@ -19,19 +20,22 @@ use std::collections::BTreeMap;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{Baseline, LookupResult, RegionCounts, RowBatch, SummedRows};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dataset::DatasetTotals;
 pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
 pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups, sum_site_counts};
+pub(crate) use self::parts::compute_site_fingerprints;
 pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
 use crate::plan::{Plan, Work};
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct TaskRows {
     rows: RowBatch,
     baseline: Baseline,
+    #[serde(skip)]
     summed: Option<SummedShare>,
 }
 
@@ -43,6 +47,7 @@ struct SummedShare {
     site_counts: std::vec::IntoIter<u32>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct DatasetMerge {
     missing_task_count: usize,
     /// The missing tasks that tell who is covered. An existence test needs them even after a hit.

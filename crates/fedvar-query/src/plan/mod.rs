@@ -46,10 +46,10 @@ pub(crate) use self::target::{Locus, Target, TargetForm, format_variant, matches
 pub(crate) use self::task::TaskBuilder;
 use crate::QueryError;
 
-const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Added for each entry of a list, whose cost on the coordinator and the workers does not depend on the bytes read.
 const LIST_ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
-const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
+pub(crate) const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
 const TASK_MEMORY_SIZE: u64 = 160;
 /// The memory for the totals and the result of one variant, and for one dataset's encoded answer to it.
 const VARIANT_MEMORY_SIZE: u64 = 1500;

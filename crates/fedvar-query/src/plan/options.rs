@@ -37,6 +37,7 @@ pub(crate) fn select_hot_totals(request: &QueryRequest) -> Result<TotalsKey, Uns
         timeout_s: _,
         include_datasets: _,
         site_detail: _,
+        wait_for_sites: _,
     } = request;
     let needs_people = people.is_some() || group_by.is_some() || combine.is_some();
     if needs_people || filter.is_some() || dataset_limit.is_some() {
@@ -77,6 +78,7 @@ pub(super) fn build_frequency_request(request: &QueryRequest) -> Option<(QueryRe
         include_datasets: _,
         dataset_limit: _,
         site_detail: _,
+        wait_for_sites: _,
     } = request;
     let max_frequency = filter.as_ref()?.max_carrier_frequency?;
     let request = QueryRequest {

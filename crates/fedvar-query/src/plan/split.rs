@@ -17,7 +17,7 @@ use super::Locus;
 const MAX_ROW_TASK_COUNT: u64 = 1024;
 const ROWS_PER_TASK: u64 = 16 * 1024;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 pub(crate) enum Work {
     /// Indexes of loci.
     Lookups(Range<u32>),

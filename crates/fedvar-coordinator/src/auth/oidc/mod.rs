@@ -26,9 +26,6 @@ use super::refuse_token;
 use crate::error::{ApiError, ApiResult};
 use crate::validation::parse_label;
 
-/// Keeps the provider's users apart from those of stored tokens, who cannot have this prefix.
-pub const USER_PREFIX: &str = "oidc:";
-
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_secs(300);
 
 /// The least time between two loads, however many tokens name an unknown key.
@@ -262,7 +259,7 @@ impl OidcVerifier {
         };
         let groups = list_strings(find_claim(claims, oidc_groups_claim)).map(Into::into).collect();
         Ok(Token {
-            principal: Principal { user: format!("{USER_PREFIX}{user}").into(), role, groups },
+            principal: Principal { user: format!("{}{user}", Principal::PROVIDER_PREFIX).into(), role, groups },
             expires_at_unix_s: claims["exp"].as_f64().unwrap_or_default() as u64,
         })
     }

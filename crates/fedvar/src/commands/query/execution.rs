@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use fedvar_api::query::{QueryDocument, QueryRequest, SiteState};
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, SiteState};
 use fedvar_client::{Client, generate_idempotency_key};
 use fedvar_lists::{PartLimits, PartSchedule, split_list};
 
@@ -45,7 +45,11 @@ pub async fn fetch_answer(client: &Client, id: &str) -> Result<QueryDocument> {
 }
 
 async fn run_query(client: &Client, request: &QueryRequest) -> Result<QueryDocument> {
-    wait_with_progress(client, client.submit_query(request, &generate_idempotency_key(), PROGRESS_DELAY).await?).await
+    let document = client.submit_query(request, &generate_idempotency_key(), PROGRESS_DELAY).await?;
+    if request.wait_for_sites && document.state == QueryState::Running {
+        eprintln!("The query goes on if you stop this command; `fedvar query --id {}` gets its answer.", document.id);
+    }
+    wait_with_progress(client, document).await
 }
 
 /// Returns a complete or partial document.

@@ -144,9 +144,10 @@ fn find_warning(document: &QueryDocument) -> Option<(ExitCode, String)> {
         Some((ExitCode::FAILURE, "error: every entry of the list has an error".into()))
     } else if document.state == QueryState::Partial {
         let sites = document.incomplete_sites.join(" ");
+        let remedy = if document.query.wait_for_sites { "" } else { "\nTo wait for them, add --wait-for-sites." };
         Some((
             PARTIAL_EXIT_CODE.into(),
-            format!("warning: the answer is partial; these sites are not counted: {sites}"),
+            format!("warning: the answer is partial; these sites are not counted: {sites}{remedy}"),
         ))
     } else if result.verdict == Verdict::Inconclusive && document.query.has_single_verdict() {
         let reasons: Vec<_> = result.verdict_reasons.iter().map(ToString::to_string).collect();

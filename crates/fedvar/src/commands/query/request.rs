@@ -77,6 +77,9 @@ pub struct RequestArguments {
     /// The number of rows in a table [default: 1000] or in JSON [default: all].
     #[arg(long)]
     pub limit: Option<u32>,
+    /// Waits for the sites that are down or paused, by default for a day. --id gets the answer after an interruption.
+    #[arg(long)]
+    wait_for_sites: bool,
     /// After this time, unfinished sites are reported as incomplete [default: by plan size].
     #[arg(long, value_name = "SECONDS")]
     timeout_s: Option<f64>,
@@ -131,6 +134,7 @@ impl RequestArguments {
             combine: self.combine,
             limit: self.limit,
             timeout_s: self.timeout_s,
+            wait_for_sites: self.wait_for_sites,
             ..QueryRequest::default()
         };
         Ok((request, row_numbers.unwrap_or_default()))

@@ -1,0 +1,212 @@
+//! Queries with `wait_for_sites`.
+//!
+//! Such a query is committed as running before its first read, and then runs in rounds. A round plans it on the current
+//! catalog, restores the sites that have a valid part, asks the others, and either ends the query or stores the new
+//! parts. Between rounds it holds only an entry of its executor's schedule. Any coordinator renders it from its parts.
+
+mod schedule;
+mod storage;
+
+use std::collections::BTreeSet;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryDocument, QueryRequest};
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::task::WorkClass;
+use fedvar_results::{QueryRecord, Submission};
+use futures::FutureExt;
+use tokio::time::Instant;
+
+pub(super) use self::schedule::Schedule;
+use super::QueryEngine;
+use super::takeover::compute_age;
+use crate::answer::render_running_document;
+use crate::merge::Merger;
+use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, SMALL_PLAN_TIMEOUT};
+use crate::progress::Progress;
+use crate::request::{StoredRequest, decode_request, decode_versioned};
+use crate::round::{AWAITED_SITES_CODE, Round, RoundState};
+use crate::{ErrorKind, QueryError};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const MAX_USER_QUERY_COUNT: usize = 1000;
+
+fn get_timeout(request: &QueryRequest) -> Duration {
+    request.timeout_s.map_or(DEFAULT_TIMEOUT, Duration::from_secs_f64)
+}
+
+pub(super) fn is_waiting_request(encoded_request: &[u8]) -> bool {
+    decode_request(encoded_request).is_ok_and(|request| request.wait_for_sites)
+}
+
+/// Rows that exceed the buffer are merged while they arrive, so a site's own are never whole in memory.
+fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
+    let size =
+        plan.frequency_plan.as_deref().into_iter().chain([plan]).map(Plan::estimate_row_bytes).max().unwrap_or(0);
+    if size <= plan.row_buffer_size {
+        return Ok(());
+    }
+    Err(QueryError::too_large(format!(
+        "with wait_for_sites, the rows of all sites can take {} bytes, and these take about {size}; query smaller regions",
+        plan.row_buffer_size
+    )))
+}
+
+/// Removes the groups that the owner has lost since the submission.
+fn narrow_access(stored_request: &mut StoredRequest, catalog: &Catalog) -> Result<(), QueryError> {
+    let principal = &mut stored_request.principal;
+    if principal.has_external_token() {
+        return Ok(());
+    }
+    let tokens = catalog.tokens.values().map(|token| &token.principal).filter(|holder| holder.user == principal.user);
+    let holders: Vec<_> = tokens.collect();
+    principal.groups.retain(|group| holders.iter().any(|holder| holder.groups.contains(group)));
+    match holders.is_empty() {
+        true => Err(QueryError::new(
+            ErrorKind::Unauthenticated,
+            "access_ended",
+            "every token of the query's owner was revoked",
+        )),
+        false => Ok(()),
+    }
+}
+
+/// How a round left a query that has not ended.
+#[derive(Default)]
+struct RoundEnd {
+    awaited_sites: BTreeSet<Name>,
+    has_timed_out: bool,
+}
+
+impl QueryEngine {
+    /// Commits a planned query as running.
+    pub(super) async fn commit_waiting_query(
+        &self,
+        submission: Submission,
+        plan: Plan,
+    ) -> Result<QueryRecord, QueryError> {
+        check_row_size(&plan)?;
+        drop(plan);
+        self.check_waiting_count(&submission.owner)?;
+        let record = self.0.results.submit_query(submission, None).await?;
+        self.0.schedule.report_submission(record.id);
+        Ok(record)
+    }
+
+    fn check_waiting_count(&self, owner: &Name) -> Result<(), QueryError> {
+        if self.0.schedule.count_submission(owner) < MAX_USER_QUERY_COUNT * 9 / 10 {
+            return Ok(());
+        }
+        let manifest = self.0.ledger.read_manifest();
+        let queries: Vec<_> =
+            manifest.running_queries.values().filter(|query| query.owner == *owner).cloned().collect();
+        drop(manifest);
+        if queries.len() < MAX_USER_QUERY_COUNT
+            || queries.iter().filter(|query| is_waiting_request(&query.request)).count() < MAX_USER_QUERY_COUNT
+        {
+            return Ok(());
+        }
+        let message =
+            format!("the user has {MAX_USER_QUERY_COUNT} queries that wait for sites, which is the limit; cancel some");
+        Err(QueryError::busy("too_many_waiting_queries", Duration::from_secs(60), message))
+    }
+
+    async fn plan_waiting_query(
+        &self,
+        record: &QueryRecord,
+        catalog: &Catalog,
+    ) -> Result<(StoredRequest, Plan), QueryError> {
+        let mut stored_request = decode_versioned(&record.request)?;
+        narrow_access(&mut stored_request, catalog)?;
+        let plan = self.plan_query(&stored_request, catalog).await?;
+        check_row_size(&plan)?;
+        Ok((stored_request, plan))
+    }
+
+    async fn load_round(&self, record: &QueryRecord) -> Result<Round, QueryError> {
+        let state = RoundState { parts: self.load_parts(&record.owner, record.id).await?, ..RoundState::default() };
+        let time_unix_ms = self.0.ledger.get_unix_time_ms();
+        Ok(Round {
+            timeout: Duration::ZERO,
+            time_unix_ms,
+            is_final: false,
+            blocked_sites: BTreeSet::new(),
+            state: state.into(),
+        })
+    }
+
+    /// Returns the running document, or `None` after failing a query that can no longer be planned.
+    pub(super) async fn describe_waiting_query(
+        &self,
+        record: &QueryRecord,
+    ) -> Result<Option<QueryDocument>, QueryError> {
+        let plan = match self.plan_waiting_query(record, &self.0.ledger.get_local_catalog()).await {
+            Ok((_, plan)) => plan,
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => return self.fail_query(record, error).await.map(|_| None),
+        };
+        let (progress, round) = (Progress::new(Arc::new(plan)), self.load_round(record).await?);
+        let mut merger = Merger::new(&progress.plan);
+        round.restore_sites(&progress.plan, &mut merger);
+        (0..progress.plan.sites.len()).for_each(|site_index| progress.update_site(&merger, site_index));
+        progress.publish_snapshot(&merger);
+        Ok(Some(render_running_document(record.id.to_string(), &progress).await))
+    }
+
+    /// Runs one round, with `timeout_factor` times the default timeout, and without asking `blocked_sites`.
+    async fn run_round(
+        &self,
+        record: &QueryRecord,
+        timeout_factor: u32,
+        blocked_sites: BTreeSet<Name>,
+    ) -> Result<RoundEnd, QueryError> {
+        let result =
+            AssertUnwindSafe(self.run_planned_round(record, timeout_factor, blocked_sites)).catch_unwind().await;
+        match result.unwrap_or_else(|_| Err(QueryError::internal("a round of the query has panicked"))) {
+            Err(error) if !error.is_transient() => self.fail_query(record, error).await.map(|_| RoundEnd::default()),
+            result => result,
+        }
+    }
+
+    async fn run_planned_round(
+        &self,
+        record: &QueryRecord,
+        timeout_factor: u32,
+        blocked_sites: BTreeSet<Name>,
+    ) -> Result<RoundEnd, QueryError> {
+        let (results, catalog, start_time) = (&self.0.results, self.0.ledger.read_catalog().await?, Instant::now());
+        results.check_not_erased(&record.sites)?;
+        let (stored_request, plan) = self.plan_waiting_query(record, &catalog).await?;
+        let age = compute_age(&self.0.ledger, record);
+        let remaining_time = get_timeout(&stored_request.request).saturating_sub(age);
+        let timeout =
+            timeout_factor * if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
+        let is_final = remaining_time.is_zero();
+        let timeout = if is_final { timeout } else { timeout.min(remaining_time) };
+        let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
+        let query = self.admit_query(record.id, stored_request, plan, age)?;
+        let round = query.round.get_or_init(|| round);
+        let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };
+        if query.get_sites().iter().any(|number| !record.sites.contains(number)) {
+            results.add_query_sites(record.id, query.get_sites(), catalog.version).await?;
+        }
+        let error = self.finish_query(registration, self.clone().compute_outcome(query.clone())).await;
+        let state = std::mem::take(&mut *round.state.lock());
+        // The admission permit is not held during the commit.
+        drop(query);
+        state.answered_sites.iter().for_each(|site| self.0.outages.record_answer(site));
+        state.failed_sites.iter().for_each(|site| self.0.outages.record_failure(site));
+        let has_timed_out = start_time.elapsed() >= timeout * 9 / 10;
+        let Some(error) = error else { return Ok(RoundEnd::default()) };
+        if state.has_changed_parts {
+            self.store_parts(&record.owner, record.id, state.parts).await?;
+        }
+        match error.code {
+            AWAITED_SITES_CODE => Ok(RoundEnd { awaited_sites: state.awaited_sites, has_timed_out }),
+            _ => Err(error),
+        }
+    }
+}

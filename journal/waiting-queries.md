@@ -1,0 +1,37 @@
+# Queries that wait for sites
+
+**Problem.** With 300 sites that are each up 99% of the time, all are up for 5% of it, so a final "absent" would hardly exist. A query must collect
+sites over days, survive every takeover, and cost nothing meanwhile: 100,000 of them in 200 MB.
+
+## What is stored for a site
+
+| Option | Outcome |
+| --- | --- |
+| Its task outputs, replayed into a later merge | Rejected. Those of a region's count hold sets of people, which must not reach a disk. |
+| One answer for each attempt, and a merge of answers | Rejected. It is a second implementation of verdicts, groups and `combine`. Rows cannot be merged that way at all, because a variant of one site needs the denominators of all others. One withdrawal would also discard every site of that attempt. |
+| The merger's finished datasets, with their row batches | Chosen. The sets are already dropped there, and the final answer comes from the ordinary merge. |
+
+A part is valid under a hash of its site's tasks, which name each dataset's version. That one test covers withdrawals, removals, narrowed access and a changed set
+of common variants. It also discards a part after a harmless registration, which the contract allows; that site has just been read, so it is probably up.
+The hash includes the release, so parts need no stored format.
+
+## Where
+
+| Option | Outcome |
+| --- | --- |
+| The executor's disk | Rejected. After a takeover, sites that are never up together would have to be up again. |
+| Row segments | Rejected. They belong to one executor's attempt, and a successor discards them. |
+| The ledger's records, as one compressed frame for each query | Chosen. A record for each site would be 30 million for the target, and the sites of one query compress well together. |
+
+## When a query runs
+
+Polling each query would send 100,000 attempts at a site that is down. Each executor instead has a queue for each site. After three consecutive failures only one
+query asks the site every 3 s, and its success releases the rest. Watches share that table. A round has the default timeout, which doubles whenever it is
+used up, so a site that is only slow completes too.
+
+A takeover of such a query is only a claim. The crash counter of ordinary queries would fail it after ten takeovers; a panic in a round fails it instead.
+
+## Not done
+
+The design meant this to replace row leases and the fallback run, by spilling each site's rows. A part is built in memory, so a waiting `records` query is
+limited to the row buffer, and larger ordinary ones still stream and still need the fallback. outage-2 and outage-19 are therefore unchanged.

@@ -1,0 +1,182 @@
+"""A query with `wait_for_sites` joins the answers of sites that are never up together."""
+
+from contextlib import ExitStack
+
+import fedvar
+import pytest
+from playwright.sync_api import expect
+from support.browser import search_target, sign_in
+from support.cluster import kill_node, restart_node
+from support.federation import format_snv, start_federation
+from support.polling import wait_until
+
+VARIANT = "chr1:100:A:G"
+BLOCK_HEADER = ['##ALT=<ID=NON_REF,Description="any">']
+
+
+class Network:
+    """Site `a` has a joint file with a sample sheet, and site `b` a gVCF whose block holds a's deletion."""
+
+    def __init__(self, federation):
+        self.federation, self.service = federation, federation.service
+        records = [format_snv(100, "0/1 1/1 0/0"), "chr1 190 . ACCCCCCCCCCCCCCC A . PASS . GT 0/0 0/0 0/1"]
+        federation.write_vcf("a", "a1 a2 a3", [*records, format_snv(300, "0/1 0/0 0/0")])
+        lines = ["chr1 1 . A <NON_REF> . . END=99 GT 0/0", "chr1 100 . A G,<NON_REF> . PASS . GT 0/1"]
+        lines += ["chr1 101 . A <NON_REF> . . END=195 GT 0/0", "chr1 199 . A <NON_REF> . . END=1000 GT 0/0"]
+        federation.write_vcf("b", "b1", lines, BLOCK_HEADER)
+        self.register_dataset("a", "a1 case no", "a2 control no", "a3 case no")
+        self.register_dataset("b", "b1 case no")
+
+    def register_dataset(self, site, *rows, **fields):
+        sheet = self.federation.write_table(f"{site}{len(''.join(rows))}.tsv", "sample status withdrawn", *rows)
+        body = {"site": site, "assembly": "GRCh38", "files": [{"path": f"{site}.vcf.gz"}], "whole_genome": True}
+        body |= {"samples_path": sheet.name, "queryable_columns": ["status"], "min_cohort_size": 1, **fields}
+        self.service.register_resource(f"datasets/{site}", body)
+
+    def keep_up(self, *sites):
+        for site in "ab":
+            self.federation.inject_fault(None if site in sites else "unavailable", site)
+
+    def submit_query(self, token=None, **request):
+        body = {"kind": "count", "assembly": "GRCh38", "wait_for_sites": True} | (request or {"variant": VARIANT})
+        response = self.service.send_request("POST", "/v1/queries?wait=0", body, token)
+        assert response.status in (200, 202), response.data
+        return response.json()["id"]
+
+    def get_document(self, query_id, wait_s=0):
+        client = fedvar.Client(self.service.urls, self.service.admin_token, retry_timeout_s=120)
+        return client._transport.request_json("GET", f"/v1/queries/{query_id}?wait={wait_s}")
+
+    def wait_for_part(self, query_id, site):
+        def list_complete_sites():
+            return [entry["id"] for entry in self.get_document(query_id)["sites"] if entry["state"] == "complete"]
+
+        wait_until(lambda: list_complete_sites() == [site], timeout_s=120)
+
+    def wait_for_end(self, query_id):
+        wait_until(lambda: self.get_document(query_id, 1)["state"] != "running", timeout_s=180)
+        return self.get_document(query_id)
+
+
+@pytest.fixture
+def network(federation):
+    with federation.start_site("b"):
+        yield Network(federation)
+
+
+def test_sites_that_are_never_up_together_give_the_answers_of_healthy_ones(network):
+    requests = [
+        {"variant": VARIANT, "group_by": ["status"]},
+        {"kind": "exists", "variant": "chr1:500:A:G"},
+        {"kind": "exists", "region": "chr1:400-500"},
+        {"variants": [VARIANT, "chr1:300:A:G", "chr1:x"]},
+        {"variants": [VARIANT, "chr1:300:A:G"], "combine": "all"},
+        {"region": "chr1", "people": {"status": ["case"]}, "include_datasets": True},
+        {"kind": "records", "region": "chr1"},
+        {"kind": "records", "region": "chr1:200-400"},
+        {"kind": "records", "region": "chr1", "filter": {"max_carrier_frequency": 0.5}},
+        {"region": "chr1", "filter": {"max_carrier_frequency": 0.5}},
+    ]
+    expected = [network.federation.get_result(**request) for request in requests]
+    network.keep_up("b")
+    query_ids = [network.submit_query(**request) for request in requests]
+    for query_id in query_ids[:-2]:
+        network.wait_for_part(query_id, "b")
+    document = network.get_document(query_ids[0])
+    assert (document["state"], document["interim"]["carrier_count"]) == ("running", 1)
+
+    network.keep_up("a")
+    for query_id in query_ids[:-3]:
+        network.wait_for_end(query_id)
+    # Rows that start before their region, and a frequency filter, read a site a second time.
+    sites = iter("ba" * 20)
+    while any(network.get_document(query_id, 3)["state"] == "running" for query_id in query_ids):
+        network.keep_up(next(sites))
+    documents = [network.get_document(query_id) for query_id in query_ids]
+    assert {document["state"] for document in documents} == {"complete"}
+    assert [document["result"] for document in documents] == expected
+
+
+def test_paused_site_is_awaited_and_keeps_its_part(network):
+    network.service.administer("PATCH", "/v1/sites/b", {"paused": True})
+    query_id = network.submit_query()
+    network.wait_for_part(query_id, "a")
+    for site, is_paused in (("a", True), ("b", False)):
+        network.service.administer("PATCH", f"/v1/sites/{site}", {"paused": is_paused})
+    assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+
+
+@pytest.mark.parametrize("change", ["withdrawal", "removal", "dataset groups", "user groups"])
+def test_part_is_discarded(network, change):
+    rows = ["a1 case no", "a2 control no", "a3 case no"]
+    network.register_dataset("a", *rows, groups=["g"])
+    token = network.service.administer("POST", "/v1/tokens", {"user": "member", "groups": ["g"]})
+    network.keep_up("a")
+    query_id = network.submit_query(token["token"])
+    network.wait_for_part(query_id, "a")
+    if change == "withdrawal":
+        network.register_dataset("a", "a1 case yes", *rows[1:], groups=["g"])
+    elif change == "dataset groups":
+        network.register_dataset("a", *rows, groups=["other"])
+    else:
+        network.service.administer("POST", "/v1/tokens", {"user": "member"})
+        path = "datasets/a" if change == "removal" else f"tokens/{token['id']}"
+        assert network.service.send_request("DELETE", f"/v1/{path}", None, network.service.admin_token).status == 204
+    assert network.get_document(query_id)["interim"]["carrier_count"] < 2
+    network.keep_up("a", "b")
+    assert network.wait_for_end(query_id)["result"]["carrier_count"] == (2 if change == "withdrawal" else 1)
+
+
+def test_timeout_gives_a_partial_answer_of_the_stored_parts(network):
+    network.keep_up("a")
+    query_id = network.submit_query(variant=VARIANT, timeout_s=30)
+    network.wait_for_part(query_id, "a")
+    network.keep_up()
+    document = network.wait_for_end(query_id)
+    assert (document["incomplete_sites"], document["result"]["carrier_count"]) == (["b"], 2)
+    assert document["duration_ms"] >= 30_000
+
+
+def test_user_can_have_1000_waiting_queries_and_cancel_one(network):
+    network.keep_up("a")
+    query_ids = [network.submit_query() for _ in range(1000)]
+    body = {"kind": "count", "assembly": "GRCh38", "variant": VARIANT, "wait_for_sites": True}
+    assert network.service.send_request("POST", "/v1/queries?wait=0", body).status == 429
+    assert network.service.send_request("DELETE", f"/v1/queries/{query_ids[0]}").json()["error"]["code"] == "cancelled"
+    query_ids[0] = network.submit_query()
+    network.keep_up("a", "b")
+    for query_id in query_ids[::100]:
+        assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+
+
+def test_parts_survive_the_loss_of_each_coordinator(tmp_path):
+    with ExitStack() as stack:
+        federation = stack.enter_context(start_federation(tmp_path, "--coordinators", 3))
+        stack.enter_context(federation.start_site("b"))
+        network = Network(federation)
+        network.keep_up("a")
+        query_id = network.submit_query()
+        network.wait_for_part(query_id, "a")
+        network.keep_up()
+        for node in federation.get_nodes("coordinator"):
+            kill_node(node)
+            network.wait_for_part(query_id, "a")
+            stack.enter_context(restart_node(node))
+            wait_until(lambda: all(entry["is_ready"] for entry in federation.get_status()["coordinators"]))
+        network.keep_up("b")
+        assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+
+
+def test_command_line_and_page_offer_to_wait(network, browser):
+    network.keep_up("a")
+    process = network.service.run_command("count", VARIANT)
+    assert (process.returncode, "--wait-for-sites" in process.stderr) == (3, True)
+    with browser.new_page() as page:
+        page.goto(network.service.url)
+        sign_in(page, network.service.token)
+        verdict = search_target(page, VARIANT)
+        page.get_by_role("button", name="Wait for these sites").click()
+        expect(verdict).to_contain_text("So far: 2 carriers")
+        network.keep_up("a", "b")
+        assert network.service.run_command("count", VARIANT, "--wait-for-sites").returncode == 0
+        expect(verdict.locator(".finding")).to_contain_text("3 carriers", timeout=120_000)
