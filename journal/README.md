@@ -89,6 +89,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [verify-7-bytes-of-a-repeated-task](verify-7-bytes-of-a-repeated-task.md): A test counted the bytes of a repeated task
 - [verify-8-query-ended-before-its-cancellation](verify-8-query-ended-before-its-cancellation.md): A page test's query ended before its cancellation
 - [verify-9-exports-of-a-partial-query](verify-9-exports-of-a-partial-query.md): A test of the export limit depended on the machine's load
+- [waiting-queries](waiting-queries.md): Queries that wait for sites
 - [watches](watches.md): Watches
 - [whole-file-scan](whole-file-scan.md): Reading every file once
 - [wide-files](wide-files.md): Wide files, and many files

@@ -8,6 +8,14 @@ const numberFormat = new Intl.NumberFormat("en-US");
 
 export const FEATURE_LABELS: Record<string, string> = { gene: "Whole span", exon: "Exons", cds: "Coding sequence" };
 
+const OPERATOR_LABELS: Record<string, string> = {
+  min: "at least",
+  max: "at most",
+  any: "any of",
+  all: "all of",
+  none: "none of",
+};
+
 export const formatCount = (count?: number | null) => (count == null ? "unknown" : numberFormat.format(count));
 
 export function formatQuantity(count: number | null | undefined, singular: string, plural = `${singular}s`): string {
@@ -68,6 +76,12 @@ export function formatTarget(query: QueryRequest): string {
   return `${abbreviateBases(query.variant ?? query.gene ?? query.region ?? query.target ?? list)} on ${query.assembly}`;
 }
 
+function formatCondition(condition: unknown): string {
+  if (typeof condition !== "object" || Array.isArray(condition)) return [condition].flat().join(" or ");
+  const operators = Object.entries(condition ?? {}).filter(([, value]) => value != null);
+  return operators.map(([name, value]) => `${OPERATOR_LABELS[name]} ${[value].flat().join(", ")}`).join(" and ");
+}
+
 // Lists everything besides the target that changes what an answer means.
 export function listScope(query: QueryRequest): string[] {
   const conditions = [
@@ -77,7 +91,7 @@ export function listScope(query: QueryRequest): string[] {
   ]
     .flatMap((fields) => Object.entries(fields ?? {}))
     .filter(([, value]) => value != null)
-    .map(([name, value]) => `${name.replaceAll("_", " ")}: ${[value].flat().join(" or ")}`);
+    .map(([name, value]) => `${name.replaceAll("_", " ")}: ${formatCondition(value)}`);
   const options = [
     query.feature && FEATURE_LABELS[query.feature],
     query.pass_only && "PASS only",

@@ -1,6 +1,13 @@
 // The bodies of the HTTP API. `generate-types.mjs` writes `schema.d.ts` from the OpenAPI document.
 
-import type { AssemblyDocument, DatasetDocument, QueryResult, SiteDocument, VariantResult } from "./schema";
+import type {
+  AssemblyDocument,
+  ColumnDocument,
+  DatasetDocument,
+  QueryResult,
+  SiteDocument,
+  VariantResult,
+} from "./schema";
 
 export type * from "./schema";
 
@@ -17,5 +24,6 @@ export type ListEntry = Partial<QueryResult> & Pick<VariantResult, "input" | "va
 export interface Catalog {
   assemblies: AssemblyDocument[];
   sites: SiteDocument[];
+  columns: ColumnDocument[];
   datasets: DatasetDocument[];
 }

@@ -33,6 +33,7 @@ const CARRIER_LABELS = [
   ["homozygous_count", "Homozygous"],
   ["hemizygous_count", "Hemizygous"],
   ["filtered_carrier_count", "Carriers failing FILTER"],
+  ["unknown_value_carrier_count", "Carriers with unknown values"],
   ["off_target_carrier_count", "Off target, in no frequency"],
 ] as const;
 

@@ -1,13 +1,15 @@
 // The search form. Its state is a request.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import { CONSEQUENCE_FILTERS } from "../answer/consequences";
 import { FEATURE_LABELS, formatTarget, listScope } from "../format";
 import { useFocusIfLost } from "../hooks";
 import type { Catalog, Combine, GeneFeature, QueryKind, QueryRequest } from "../types";
 import { Select } from "../widgets";
+import { ColumnFields } from "./people";
 import { DEFAULT_PADDING } from "./submit";
 import { createPastedFile } from "./upload";
+import { omitEmptyFields, splitValues } from "./values";
 
 const KINDS = [
   ["records", "Carriers and variants"],
@@ -44,69 +46,9 @@ interface FieldProps {
   onChange: (fields: Partial<QueryRequest>) => void;
 }
 
-// Returns the fields that have a value, or nothing if there are none.
-export function omitEmptyFields<Fields extends object>(fields: Fields): Fields | undefined {
-  const entries = Object.entries(fields).filter(([, value]) => value != null && value.length !== 0);
-  return entries.length > 0 ? (Object.fromEntries(entries) as Fields) : undefined;
-}
-
-// Values are separated and quoted as in CSV.
-const splitValues = (text: string) =>
-  [...text.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)]
-    .map(([value, quotedValue]) => (quotedValue?.replaceAll('""', '"') ?? value).trim())
-    .filter(Boolean);
-
-const joinValues = (values: string[]) =>
-  values.map((value) => (/[,"]/.test(value) ? `"${value.replaceAll('"', '""')}"` : value)).join(",");
-
-// Without quotation marks, a comma before a space can be a part of one value.
-const UNAMBIGUOUS_VALUES = '.*".*|(?!.*,\\s+\\S).*';
-
-function openDetails({ currentTarget }: { currentTarget: HTMLElement }) {
-  currentTarget.closest("details")?.setAttribute("open", "");
-}
-
-function ColumnFields({ column, form, onChange }: FieldProps & { column: string }) {
-  const otherColumns = form.group_by?.filter((name) => name !== column) ?? [];
-  // The text as typed, with any unfinished separator.
-  const [text, setText] = useState("");
-  const values = joinValues(form.people?.[column] ?? []);
-  const changeValues = (typedText: string) => {
-    setText(typedText);
-    onChange({ people: omitEmptyFields({ ...form.people, [column]: splitValues(typedText) }) });
-  };
-  const changeGrouping = (isGrouped: boolean) => {
-    const columns = isGrouped ? [...otherColumns, column] : otherColumns;
-    onChange({ group_by: columns.length > 0 ? columns : undefined });
-  };
-  return (
-    <div class="row options">
-      <label>
-        <input
-          type="checkbox"
-          checked={form.group_by?.includes(column) ?? false}
-          onChange={(event) => changeGrouping(event.currentTarget.checked)}
-        />{" "}
-        Group by {column}
-      </label>
-      <label>
-        Only people whose {column} is{" "}
-        <input
-          placeholder="anything"
-          pattern={UNAMBIGUOUS_VALUES}
-          title='Write A,B without a space for two values, or "A, B" in quotation marks for one.'
-          value={joinValues(splitValues(text)) === values ? text : values}
-          onInvalid={openDetails}
-          onInput={(event) => changeValues(event.currentTarget.value)}
-        />
-      </label>
-    </div>
-  );
-}
-
 function FilterFields(props: FieldProps) {
   const { form, catalog, onChange } = props;
-  const columns = [...new Set(catalog.datasets.flatMap((dataset) => dataset.queryable_columns ?? []))];
+  const columns = catalog.columns.filter((column) => column.dataset_count > 0);
   const changeFilter = (fields: QueryRequest["filter"]) =>
     onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
   const conditions = listScope({ ...form, feature: undefined, pass_only: false });
@@ -172,7 +114,7 @@ function FilterFields(props: FieldProps) {
         )}
       </div>
       {columns.map((column) => (
-        <ColumnFields key={column} column={column} {...props} />
+        <ColumnFields key={column.name} column={column} {...props} />
       ))}
     </details>
   );

@@ -37,7 +37,7 @@ export async function submitSearch(
   };
   // Only the service can tell whether the text is a gene.
   const first = await submitQuery(request, signal).catch((error: Error) => {
-    if (!/^(feature|padding) requires /.test(error.message)) throw error;
+    if (error.message !== "feature and padding require gene") throw error;
     [request.feature, request.padding] = [undefined, undefined];
     return submitQuery(request, signal);
   });

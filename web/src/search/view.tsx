@@ -8,7 +8,7 @@ import { buildQueryLink, navigate, pickSearchOptions } from "../route";
 import type { Catalog, QueryDocument, QueryRequest, QuerySummary } from "../types";
 import { ErrorMessage } from "../widgets";
 import { ColumnPreview } from "./columns";
-import { omitEmptyFields, SearchForm } from "./form";
+import { SearchForm } from "./form";
 import { Introduction } from "./introduction";
 import { submitSearch } from "./submit";
 import {
@@ -24,6 +24,7 @@ import {
   type Upload,
   type UploadNotes,
 } from "./upload";
+import { omitEmptyFields } from "./values";
 
 // Bounds the rate of requests to a coordinator that answers without waiting.
 const POLL_DELAY_MS = 100;
@@ -238,10 +239,15 @@ export function SearchView({ route }: { route: string }) {
   const assemblies = useResource<Pick<Catalog, "assemblies">>("/v1/assemblies");
   const sites = useResource<Pick<Catalog, "sites">>("/v1/sites");
   const datasets = useResource<Pick<Catalog, "datasets">>("/v1/datasets");
+  const columns = useResource<Pick<Catalog, "columns">>("/v1/columns");
   const catalog = useMemo(
-    () => assemblies.body && sites.body && datasets.body && { ...assemblies.body, ...sites.body, ...datasets.body },
-    [assemblies.body, sites.body, datasets.body],
+    () =>
+      assemblies.body &&
+      sites.body &&
+      datasets.body &&
+      columns.body && { ...assemblies.body, ...sites.body, ...datasets.body, ...columns.body },
+    [assemblies.body, sites.body, datasets.body, columns.body],
   );
-  if (!catalog) return <ErrorMessage error={assemblies.error ?? sites.error ?? datasets.error} />;
+  if (!catalog) return <ErrorMessage error={assemblies.error ?? sites.error ?? datasets.error ?? columns.error} />;
   return <Search route={route} catalog={catalog} />;
 }

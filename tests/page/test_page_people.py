@@ -1,0 +1,44 @@
+"""The pickers of declared columns."""
+
+from playwright.sync_api import expect
+from support.browser import search_target, sign_in
+from support.federation import format_snv
+
+ONTOLOGY = "\n".join(
+    f"[Term]\nid: {term}\n"
+    for term in ("HP:1\nname: Seizure", "HP:2\nname: Focal onset\nis_a: HP:1", "HP:3\nname: Ataxia")
+)
+
+
+def test_pickers_select_by_a_category_a_number_and_a_term(federation, browser):
+    (federation.directory / "hp.obo").write_text(ONTOLOGY)
+    columns = {
+        "status": {"type": "category", "values": ["affected", "unaffected"]},
+        "age": {"type": "number"},
+        "phenotypes": {"type": "terms", "ontology_url": (federation.directory / "hp.obo").as_uri()},
+    }
+    for name, body in columns.items():
+        federation.service.administer("PUT", f"/v1/columns/{name}", body)
+    rows = ["p1 affected 60 HP:2", "p2 affected 60 HP:3", "p3 affected 20 HP:2", "p4 unaffected 60 HP:2"]
+    federation.write_table("sheet.tsv", "sample status age phenotypes", *rows)
+    path = federation.write_vcf("cohort", "p1 p2 p3 p4", [format_snv(100, "0/1 0/1 0/1 0/1")])
+    federation.add_dataset(
+        path, "--samples", "sheet.tsv", "--queryable-columns", ",".join(columns), "--min-cohort-size", 1
+    )
+    with browser.new_page() as page:
+        page.goto(federation.service.url)
+        sign_in(page, federation.service.token)
+        page.get_by_text("Filters and groups").click()
+        page.get_by_role("button", name="affected", exact=True).click()
+        expect(search_target(page, "chr1:100:A:G")).to_contain_text("3 carriers")
+        page.get_by_label("age at least").fill("50")
+        page.keyboard.press("Tab")
+        expect(search_target(page, "chr1:100:A:G")).to_contain_text("2 carriers")
+        page.get_by_label("Only people whose phenotypes is").fill("seiz")
+        page.get_by_role("button", name="Seizure (HP:1)").click()
+        verdict = search_target(page, "chr1:100:A:G")
+        expect(verdict).to_contain_text("1 carrier")
+        expect(verdict).to_contain_text("age: at least 50")
+        page.get_by_label("Only people whose status is").fill("afected")
+        search_target(page, "chr1:100:A:G")
+        expect(page.get_by_role("alert")).to_contain_text("afected")
