@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from support.federation import format_snv
-from support.known_bugs import check_promise
 from support.paths import FIXTURE_DIRECTORY
 from support.sample_data import write_reference
 
@@ -179,18 +178,18 @@ def test_spellings_of_a_structural_allele_are_one_variant(federation, contigs):
         assert federation.get_result(region="chr1:29000-31000")["allele_count"] == 4, source
 
 
-@pytest.mark.known_bug("count-16", "a structural row of a summary of 0.2 is counted under its own spelling")
 def test_rows_of_a_summary_of_version_3_merge_with_those_of_files(federation):
     """The summary was written by fedvar 0.2 from `write_structural_calls(federation, "P1", "P1", "1", "G")`."""
     shutil.copytree(FIXTURE_DIRECTORY / "breakend-summary-0.2", federation.directory / "summary")
     federation.add_dataset("--summary", "summary")
     federation.add_dataset(write_structural_calls(federation, "other", "P2", "1", "G"), dataset_id="cohort")
     assert federation.get_result(region="chr1:29000-31000")["carrier_count"] == 2
-    check_promise(list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)], list_rows(federation))
+    assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)]
+    for variant in ("chr1:30000:A:A[chr1:90000[", "chr1:30100:G:<DUP>"):
+        assert federation.get_result(variant=variant)["carrier_count"] == 2, variant
 
 
-@pytest.mark.known_bug("count-14", "the count of an unverified dataset misses a record that its index hides")
-def test_count_of_unverified_dataset(federation):
+def test_trusted_index_counts_only_the_carriers_of_a_variant(federation):
     sequence = "".join(random.Random(1).choices("ACGT", k=100_000))
     reference_url = write_reference(federation.directory / "reference.fa", "chr1", sequence)
     federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
@@ -198,5 +197,7 @@ def test_count_of_unverified_dataset(federation):
     duplication = f"chr1 23000 . {sequence[22_999]} {sequence[22_999]}{sequence[20_000:23_000]} . PASS . GT 0/0 0/1"
     records = [format_snv(sequence.index("A", 19_950) + 1, "0/1 0/0"), duplication]
     federation.add_dataset(federation.write_vcf("cohort", "P1 P2", records), "--trust-index")
-    carrier_count = federation.get_result(region="chr1:19950-20050")["carrier_count"]
-    check_promise(carrier_count in (None, 2), carrier_count)
+    result = federation.get_result(region="chr1:19950-20050")
+    assert (result["verdict"], result["carrier_count"], result["uncounted_datasets"]) == ("present", None, ["lab"])
+    result = federation.get_result(variant=f"chr1:{sequence.index('A', 19_950) + 1}:A:G")
+    assert (result["carrier_count"], result["sample_count"], result["carrier_frequency"]) == (1, 2, None)

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from support.federation import start_federation
-from support.known_bugs import check_promise
 from support.paths import FIXTURE_DIRECTORY
 
 SUMMARY_SOURCE = ["--summary", "summary"]
@@ -98,8 +97,13 @@ def test_summary_of_one_file_is_ignored(federation):
     assert result["verdict_reasons"] == ["related_variants"] and "unverified_datasets" not in result
 
 
-@pytest.mark.known_bug("count-16", "a summary of 0.2 counts a call without reads in a frequency")
-def test_call_without_reads_is_in_no_frequency(federation):
+def test_summary_is_in_no_frequency(federation):
     register_summary(federation, "call-without-reads")
-    frequency = federation.get_result(variant="chr1:100:A:G")["carrier_frequency"]
-    check_promise(frequency is None, frequency)
+    result = federation.get_result(variant="chr1:100:A:G")
+    assert (result["carrier_count"], result["carrier_frequency"], result["allele_frequency"]) == (1, None, None)
+    name = federation.write_vcf("other", "A B C D", ["chr1 100 . A G . PASS . GT 0/1 0/0 0/0 0/0"])
+    federation.add_dataset(name, dataset_id="other")
+    row = federation.get_result(kind="records", region="chr1:1-200")["records"][0]
+    for result in (row, federation.get_result(variant="chr1:100:A:G")):
+        assert (result["carrier_count"], result["carrier_frequency"], result["allele_frequency"]) == (2, 1 / 4, 1 / 8)
+    federation.run_command("dataset", "remove", "other")

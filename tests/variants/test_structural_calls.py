@@ -337,3 +337,14 @@ def test_many_mates_of_a_withdrawn_person_among_carried_breakends(federation):
     federation.add_dataset(name, "--samples", "samples.tsv")
     result = federation.get_result(region="chr2:1-5000", filter={"variant_types": ["BND"]})
     assert result["verdict"] == "absent"
+
+
+@pytest.mark.parametrize("end", [2_700_500, 2_900_000])
+def test_deletion_that_starts_in_a_pseudoautosomal_region_of_y_has_its_carriers(federation, end):
+    """PAR1 ends at 2,781,479."""
+    records = ["chrX 100 . A <DEL> . PASS END=900 GT 0/0 0/1", f"chrY 2700000 . A <DEL> . PASS END={end} GT 1 0"]
+    federation.add_dataset(federation.write_vcf("cohort", "A B", records))
+    for target in ({"variant": "chrY:2700000:A:<DEL>"}, {"region": "chrY:2600000-3000000"}):
+        result = federation.get_result(**target)
+        assert (result["carrier_count"], result["allele_count"], result["uncounted_datasets"]) == (1, 1, []), target
+    assert federation.get_result(variant="chrY:2700000:A:<DUP>")["verdict"] != "present"

@@ -194,6 +194,9 @@ impl BaselineView<'_> {
         has_witness: &mut bool,
         has_missing_base: &mut bool,
     ) -> Result<ControlFlow<()>, EvaluateError> {
+        if self.coverage.has_only_carriers {
+            return Ok(ControlFlow::Break(()));
+        }
         let can_be_missing = self.coverage.has_blocks() || self.tracks.iter().any(|tracks| !tracks.bytes.is_empty());
         let break_if = |is_done| if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
         // No record has a base at position 0.
@@ -257,7 +260,9 @@ impl Baseline {
 
     /// Returns whether it lacks the callability for a variant of `types` that starts at `position`.
     pub fn lacks_variant(&self, position: u64, types: TypeSet) -> bool {
-        !self.tracks.is_empty() && self.coverage.needs_tracks(types) && self.as_view().find_tracks(position).is_none()
+        // Summaries 3 and 4 lack an indel whose repeat extends from there, unless that position is read.
+        let needs_position = self.coverage.needs_tracks(types) || self.coverage.has_version_4_blocks;
+        !self.tracks.is_empty() && needs_position && self.as_view().find_tracks(position).is_none()
     }
 
     pub fn byte_count(&self) -> usize {
@@ -281,6 +286,9 @@ impl BaselineCursor {
     /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
     /// of every variant that starts in `positions`. Returns whether they are.
     pub fn list_uniform_counts(&self, positions: Interval, output: &mut Vec<(TypeSet, u32)>) -> bool {
+        if self.baseline.coverage.has_only_carriers {
+            return false;
+        }
         let (old_length, has_empty_tracks) = (output.len(), self.baseline.has_empty_tracks(positions));
         for (stratum, &person_count) in (0..).zip(&self.baseline.person_counts) {
             match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| has_empty_tracks) {

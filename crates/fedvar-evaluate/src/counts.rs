@@ -89,10 +89,13 @@ impl VariantCounts {
         let called_count =
             if genotype.called_count > 0 || is_filtered { genotype.called_count } else { reference_ploidy };
         let has_missing_call = is_listed && (coverage.has_missing_calls || coverage.covers_listed_people);
-        if called_count > 0 {
+        let is_missing = has_missing_call || is_base_missing || (is_filtered && coverage.is_covered);
+        if coverage.has_only_carriers && genotype.copy_count == 0 {
+            add(&mut self.missing_sample_count, (called_count > 0 || is_missing || coverage.is_covered).into());
+        } else if called_count > 0 {
             add(&mut self.called_sample_count, 1);
             add(&mut self.allele_number, called_count);
-        } else if has_missing_call || is_base_missing || (is_filtered && coverage.is_covered) {
+        } else if is_missing {
             add(&mut self.missing_sample_count, 1);
         } else {
             add(&mut self.unlisted_sample_count, coverage.is_covered.into());
@@ -107,7 +110,8 @@ impl VariantCounts {
         add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
         add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
         // A reference call of the base is never off target.
-        if call.get_called_profiles(pass_only) & coverage.on_target_profiles == 0 && reference_ploidy == 0 {
+        let is_on_target = call.get_called_profiles(pass_only) & coverage.on_target_profiles != 0 || reference_ploidy > 0;
+        if !is_on_target || coverage.has_only_carriers {
             add(&mut self.off_target_carrier_count, 1);
             add(&mut self.off_target_allele_count, genotype.copy_count);
             add(&mut self.off_target_allele_number, called_count);

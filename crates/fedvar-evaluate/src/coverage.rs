@@ -37,6 +37,8 @@ pub struct Declarations<'a> {
     pub call_sets: &'a [CallSet],
     /// The sorted intervals that a file without targets does not cover.
     pub gaps: &'a [Interval],
+    /// See [`VariantCoverage::has_only_carriers`].
+    pub has_only_carriers: bool,
 }
 
 /// What the files with one profile cover.
@@ -88,6 +90,8 @@ pub(crate) struct VariantCoverage {
     pub on_target_profiles: u8,
     /// Those of `on_target_profiles` whose files were split by type, and cover only the other small type.
     pub other_type_profiles: u8,
+    /// Only the dataset's carriers are reliable, so it is in no frequency: they are off target, and all others missing.
+    pub has_only_carriers: bool,
 }
 
 /// What each stratum of a dataset covers on one contig.
@@ -100,6 +104,8 @@ pub struct ContigCoverage {
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
+    /// See [`VariantCoverage::has_only_carriers`].
+    pub(crate) has_only_carriers: bool,
     /// See [`Strata::has_version_4_blocks`].
     pub(crate) has_version_4_blocks: bool,
     /// The union of the gaps of the files that cover structural variants. A baseline does not have it.
@@ -182,6 +188,7 @@ impl ContigCoverage {
             strata: stratum_files,
             sites_only_files,
             has_declared_types,
+            has_only_carriers: declarations.has_only_carriers,
             has_version_4_blocks: strata.has_version_4_blocks,
             structural_gaps,
         }
@@ -222,7 +229,7 @@ impl ContigCoverage {
         types: TypeSet,
         is_selected: impl Fn(usize) -> bool,
     ) -> VariantCoverage {
-        let mut coverage = VariantCoverage::default();
+        let mut coverage = VariantCoverage { has_only_carriers: self.has_only_carriers, ..VariantCoverage::default() };
         let (files, small_types) = (self.get_files(stratum), types.intersect(TypeSet::SMALL));
         let sections = files.split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
         for (index, &file) in sections.flat_map(|files| files.iter().enumerate()).filter(|entry| is_selected(entry.0)) {
@@ -317,6 +324,7 @@ impl ContigCoverage {
             strata: self.strata.clone(),
             sites_only_files: self.sites_only_files.clone(),
             has_declared_types: self.has_declared_types,
+            has_only_carriers: self.has_only_carriers,
             has_version_4_blocks: self.has_version_4_blocks,
             structural_gaps: Vec::new(),
         }

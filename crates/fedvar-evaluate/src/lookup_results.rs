@@ -61,7 +61,7 @@ impl LookupResults {
     }
 
     /// Returns the result of the lookup at `index`. Each result then has its own run.
-    pub(crate) fn isolate_result(&mut self, index: usize) -> &mut LookupResult {
+    pub fn isolate_result(&mut self, index: usize) -> &mut LookupResult {
         if self.0.len() < self.count_results() {
             self.0 = std::mem::take(self).into_vec().into_iter().map(|result| (1, result)).collect();
         }

@@ -113,9 +113,11 @@ pub struct Strata {
     pub refinement: Option<Arc<StrataRefinement>>,
     /// These are the strata of a [`StrataRefinement`], so stored blocks need [`crate::Block::refine_strata`].
     pub is_refined: bool,
-    /// Stored blocks need [`crate::Block::convert_version_4`], and count a deletion at its anchor base. Not a part
-    /// of the stored form.
+    /// Stored blocks need [`crate::Block::convert_version_4_keys`] and [`crate::Block::convert_version_4_rows`], and
+    /// count a deletion at its anchor base. Not a part of the stored form.
     pub has_version_4_blocks: bool,
+    /// They can also have several rows for one structural ALT, so stored totals can count a call twice.
+    pub has_version_3_blocks: bool,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -151,6 +153,7 @@ impl TryFrom<StrataDefinition> for Strata {
             refinement: None,
             is_refined: false,
             has_version_4_blocks: false,
+            has_version_3_blocks: false,
             person_counts,
             number_count,
             strata_by_person: OnceLock::new(),
@@ -320,6 +323,7 @@ impl Strata {
                 gaps: StrataGaps { strata: parts.concat(), sites_only },
                 is_refined: true,
                 has_version_4_blocks: self.has_version_4_blocks,
+                has_version_3_blocks: self.has_version_3_blocks,
                 ..definition.try_into().expect("both strata have the same people")
             };
             self.refinement = Some(StrataRefinement { strata: strata.into(), intervals }.into());

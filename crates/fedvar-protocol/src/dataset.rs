@@ -163,6 +163,16 @@ impl Dataset {
         (lacks_owners && self.excluded_count > 0) || self.has_withdrawn_owner
     }
 
+    /// Returns whether the dataset has `trust_index`. Its index can hide a record from a region.
+    pub fn trusts_index(&self) -> bool {
+        !self.is_verified && self.summary_path.is_none()
+    }
+
+    /// Returns whether the people who carry no variant are unknown, so that the dataset is in no frequency.
+    pub fn has_only_carriers(&self) -> bool {
+        self.trusts_index() || self.evidence_version == EvidenceVersion::BEFORE_0_3
+    }
+
     /// Returns whether the dataset is unverified for some type.
     pub fn is_unverified(&self) -> bool {
         self.get_unverified_types() != TypeSet::NONE

@@ -134,7 +134,10 @@ impl Evaluator<'_> {
     ///
     /// For [`crate::EvaluationOptions::is_existence_test`], the counts of a listed variant are at most 1.
     pub fn look_up_in_keys(&self, lookup: &Lookup, keys: &[ListedKey]) -> Option<LookupResult> {
-        if lookup.breakend_contig.is_some() {
+        // The keys of summaries 3 and 4 are not converted.
+        let needs_conversion =
+            self.strata.has_version_4_blocks && classify_allele(&lookup.variant.alternate) != AlleleKind::Sequence;
+        if lookup.breakend_contig.is_some() || needs_conversion {
             return None;
         }
         if let Some(region) = lookup.composite_region {

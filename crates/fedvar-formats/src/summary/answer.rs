@@ -121,13 +121,17 @@ impl<'a> LoadedPlan<'a> {
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
         let blocks = (plan.pages.iter())
             .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
-        // The carriers of a region do not depend on tracks, and a miss in an outdated summary proves nothing.
-        if !strata.has_version_4_blocks || matches!(operation, Operation::Exists(_) | Operation::Count(_)) {
+        if !strata.has_version_4_blocks {
             return Ok(blocks.collect());
+        }
+        let blocks = blocks.map(|block| block.convert_version_4_keys(self.evaluator.sequence));
+        // The carriers of a region do not depend on tracks, and a miss in an outdated summary proves nothing.
+        if matches!(operation, Operation::Exists(_) | Operation::Count(_)) && !strata.has_version_3_blocks {
+            return blocks.collect();
         }
         let intervals =
             merge_intervals(plan.selections.iter().map(|selection| selection.interval.extend_right(1)).collect());
-        blocks.map(|block| block.convert_version_4(strata, &intervals)).collect()
+        blocks.map(|block| block?.convert_version_4_rows(strata, &intervals)).collect()
     }
 
     /// Merges the selected rows of all files into one block.

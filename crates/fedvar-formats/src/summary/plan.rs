@@ -19,7 +19,8 @@ pub struct Precision {
 impl Precision {
     pub fn predict(evaluator: &Evaluator<'_>, operation: &Operation) -> Self {
         let has_totals = matches!(operation, Operation::Exists(_) | Operation::Count(_));
-        if evaluator.strata.is_refined {
+        let merges_rows = evaluator.strata.has_version_3_blocks && matches!(operation, Operation::Count(_));
+        if evaluator.strata.is_refined || merges_rows {
             return Self { detail: Detail::Calls, uses_totals: false };
         }
         let uses_totals = has_totals && evaluator.options.select_totals().is_ok();

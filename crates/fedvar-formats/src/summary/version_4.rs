@@ -157,6 +157,7 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
     for (key, contig) in head.contigs {
         let mut strata = convert_strata(&contig.strata, extension.gaps.remove(&key).unwrap_or_default())?;
         Arc::make_mut(&mut strata).has_version_4_blocks = true;
+        Arc::make_mut(&mut strata).has_version_3_blocks = evidence_version == EvidenceVersion::BEFORE_0_3;
         let (extent, index) = (convert(&contig.extent)?, convert_index(&contig)?);
         let files_page = extension.files_pages.remove(&key);
         contigs.insert(key, PagedContig { extent, index, files_page, ..PagedContig::new(strata) });

@@ -14,7 +14,7 @@ use super::dataset_handle::{DatasetHandle, DatasetList};
 use super::scope::Scope;
 use super::split::TaskSplitter;
 use super::target::Target;
-use super::{Locus, Plan};
+use super::{Locus, Plan, TargetForm};
 use crate::QueryError;
 
 const MAX_TASK_COUNT: usize = 2_000_000;
@@ -35,7 +35,7 @@ pub(crate) struct PlannedDataset {
     pub site_index: usize,
     /// How many of the target's contigs the dataset has.
     pub coverage: Coverage,
-    /// False if its `max_detail` is below the query's kind. It then decides only the verdict.
+    /// False if its `max_detail` is below the query's kind, or for a region if it has `trust_index`. It then decides only the verdict.
     pub adds_counts: bool,
     /// For a dataset of another assembly, an index into [`Target::lifts`].
     pub lift_index: Option<usize>,
@@ -98,11 +98,13 @@ impl<'a> DatasetPlanner<'a> {
             plan.unconsulted_datasets.push_dataset(dataset, (UnconsultedReason::OtherAssembly, detail));
             return Ok(());
         }
+        let is_region_count = matches!(self.target.form, TargetForm::Regions) && plan.echo.kind != QueryKind::Exists;
+        let can_hide_carriers = is_region_count && dataset.trusts_index();
         let mut planned = PlannedDataset {
             dataset: self.datasets.create_handle(scope_index),
             site_index: plan.sites.len(),
             coverage: Coverage::None,
-            adds_counts: dataset.max_detail >= plan.get_required_detail(),
+            adds_counts: dataset.max_detail >= plan.get_required_detail() && !can_hide_carriers,
             lift_index,
             tasks: plan.tasks.len()..plan.tasks.len(),
             cost: DatasetCost::default(),

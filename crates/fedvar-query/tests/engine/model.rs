@@ -132,6 +132,7 @@ impl ModelDataset {
         }
         let declarations = Declarations {
             call_sets: &[],
+            has_only_carriers: false,
             targets: self
                 .dataset
                 .targets

@@ -136,6 +136,7 @@ fn create_coverage(
         variant_types: dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
         call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,
+        has_only_carriers: dataset.has_only_carriers(),
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
     ContigCoverage::new(strata, declarations, |digest| find_targets(digest).map_or(&[], Vec::as_slice))

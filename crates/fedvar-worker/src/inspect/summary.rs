@@ -167,13 +167,20 @@ fn select_hashed_content<'a>(
         Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs().cast_signed())
     };
     let has_same_name = data.path.rsplit('/').next() == Some(&content.file_name);
+    let is_newer = parse_time(summary).is_some_and(|summary_time| parse_time(data) > Some(summary_time));
     if modification_time_s.is_some() && !options.trusts_index {
-        return Ok((!has_same_name || parse_time(data) != modification_time_s).then_some(content));
+        if has_same_name && parse_time(data) == modification_time_s {
+            return Ok(None);
+        }
+        // A copy, as to a bucket, has a new time. A file that was touched since is refused without a read.
+        if !is_newer {
+            return Ok(Some(content));
+        }
     }
-    let discrepancy = if !has_same_name {
-        format!("it was made from a file named {:?}", content.file_name)
-    } else if parse_time(summary).is_some_and(|summary_time| parse_time(data) > Some(summary_time)) {
+    let discrepancy = if is_newer {
         "it is older than its file".to_owned()
+    } else if !has_same_name {
+        format!("it was made from a file named {:?}", content.file_name)
     } else {
         return Ok(None);
     };
@@ -216,7 +223,7 @@ mod tests {
         for (path, second, content, time_s, expected) in [
             ("d/a", 4, Some(&content), time_s, [compared, sampled, sampled, compared]),
             ("d/a", 3, Some(&content), time_s, [compared, compared, sampled, compared]),
-            ("d/a", 6, Some(&content), time_s, [compared, compared, None, compared]),
+            ("d/a", 6, Some(&content), time_s, [compared, None, None, compared]),
             ("a/b", 4, Some(&content), time_s, [compared, compared, None, compared]),
             ("d/a", 5, Some(&content), None, [compared, sampled, sampled, compared]),
             ("d/a", 6, Some(&content), None, [compared, None, None, compared]),

@@ -1,10 +1,13 @@
-//! Lists the rows of a dataset with the callability at positions before the selection.
+//! Reads the positions before a selection: for their callability, and for the indels that extend into it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_evaluate::EvaluationOptions;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::possible_interval::READ_MARGIN;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 use futures::future::try_join_all;
 
@@ -14,6 +17,41 @@ use crate::source::file::records::read_position_rows;
 
 /// Positions that span more windows are read past the cache, because the tracks between them would be large.
 const MAX_CACHED_WINDOW_COUNT: u64 = 4;
+
+/// Answers the region `operation`. The pages of summaries 3 and 4 do not repeat an indel along its repeat, so those
+/// before the selection are read too.
+pub(super) async fn answer_with_repeats(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
+    let selection = operation.get_selection().expect("a region has a selection");
+    let (dataset, start) = (&context.access.dataset, selection.interval.start);
+    let has_summaries = context.get_contig().has_summaries || dataset.has_dataset_summary();
+    let lacks_extensions = has_summaries && dataset.definition.evidence_version <= EvidenceVersion::RELEASE_0_3;
+    let sequence = context.create_evaluator().sequence.filter(|_| lacks_extensions && selection.has_earlier_variants());
+    let Some(sequence) = sequence.filter(|_| start > 1) else { return answer_operation(context, operation).await };
+    let first_position = find_repeat_start(sequence, start).max(selection.min_position);
+    let early_selection = Selection { interval: Interval::new(first_position, start - 1), ..selection };
+    let operations = [early_selection, Selection::starting_in(selection.interval)];
+    let [early_operation, main_operation] = operations.map(|selection| operation.with_selection(selection));
+    let options = EvaluationOptions { min_end: start, ..EvaluationOptions::clone(&context.options) };
+    let early_context = TaskContext { options: Arc::new(options), ..context.clone() };
+    let (early_answer, main_answer) = tokio::try_join!(
+        Box::pin(answer_operation(&early_context, &early_operation)),
+        Box::pin(answer_operation(context, &main_operation)),
+    )?;
+    Ok(PartAnswer::combine([early_answer, main_answer]))
+}
+
+/// Returns a lower bound for the start of each indel of up to [`READ_MARGIN`] bases that can be written at `position`.
+fn find_repeat_start(sequence: &dyn ContigSequence, position: u64) -> u64 {
+    let find_start = |period: u64| {
+        let repeats_base = |&position: &u64| {
+            let base = sequence.get_base(position).filter(|&base| base != b'N');
+            base.is_some() && base == sequence.get_base(position + period)
+        };
+        let end = position.saturating_sub(period + 1);
+        end - (1..end).rev().take_while(repeats_base).count() as u64
+    };
+    (1..=READ_MARGIN).map(find_start).min().expect("the range is not empty").saturating_sub(1)
+}
 
 /// Takes each row that starts before `selection` from the block of its position, which has the callability there.
 ///

@@ -17,10 +17,11 @@ use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::composites::add_related_composites;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
-use crate::task::early_rows::list_rows_by_position;
+use crate::task::early_rows::{answer_with_repeats, list_rows_by_position};
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::long_intervals::add_long_intervals;
 use crate::task::preemption::run_preemptible;
+use crate::task::pseudoautosomal::CrossingSearch;
 use crate::task::split::answer_operation;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
 use crate::task::unknown_values::{add_undecided_people, create_carrier_task};
@@ -102,6 +103,12 @@ async fn answer_groups(
             Box::pin(execution.answer_region(selection)).await?
         }
     };
+    if let (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) = (&task.operation, &mut answer) {
+        for search in CrossingSearch::list_searches(&access.dataset.definition.assembly, &task.contig, lookups) {
+            let Some(context) = execution.open_contig(&ContigKey::new("Y")).await? else { break };
+            Box::pin(search.add_hits(&context, results.isolate_result(search.lookup_index))).await?;
+        }
+    }
     if access.has_long_intervals().await?
         && let Some(context) = execution.open_contig(&task.contig).await?
     {
@@ -197,7 +204,7 @@ impl Execution<'_> {
             return Ok(None);
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
-        let answer = Box::pin(answer_operation(&context, operation)).await?;
+        let answer = Box::pin(answer_with_repeats(&context, operation)).await?;
         let is_final = matches!(&answer.value, TaskAnswer::Region(answer) if answer.evidence.counts.has_carrier || answer.evidence.witnesses.has_witness);
         Ok(is_final.then_some(answer))
     }
@@ -266,9 +273,7 @@ impl Execution<'_> {
         let context = self.open_own_contig().await?;
         let mut answer = match self.find_unrefined_hit(&context).await? {
             Some(answer) => answer,
-            None if early_positions.is_empty() || context.people.strata.person_counts().is_empty() => {
-                answer_operation(&context, operation).await?
-            }
+            None if early_positions.is_empty() => answer_with_repeats(&context, operation).await?,
             None => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
         };
         if let TaskAnswer::Region(answer) = &mut answer.value {

@@ -234,22 +234,21 @@ async fn file_change_that_a_worker_finds_removes_the_blocks_of_its_dataset() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn dataset_whose_left_shifts_exceed_its_margin_is_in_no_block() {
-    let ((cluster, [site, _]), mut random) = (start_cluster().await, ChaCha8Rng::seed_from_u64(1));
-    let bases: String = (0..40_000).map(|_| ['A', 'C', 'G', 'T'][random.random_range(0..4)]).collect();
-    cluster.add_assembly("test", Some(&site.write_reference(&bases))).await;
-    // Each insertion repeats the 1,500 bases before it, so the second one moves into the first block.
-    let alternates = [29_000, 34_000].map(|end| (end, format!("{}{}", &bases[end - 1..end], &bases[end - 1_500..end])));
-    let records = alternates
-        .iter()
-        .map(|(position, alternate)| ("chr1", *position as u64, &alternate[..1], &alternate[..], ["0/1", "0/0"]));
-    site.write_file("data", format_vcf(records), "vcf.gz+tbi");
-    register_dataset(&cluster, "first", "a", &["data"], json!({"trust_index": true})).await;
-    let request = json!({"kind": "records", "assembly": "test", "region": "chr1:27000-32700"});
-    for _ in 0..2 {
-        assert_eq!(cluster.fetch_result(request.clone()).await["variant_count"], 2);
-        wait_until("a block is loaded", async || read_metric(&cluster, "hot_block_bytes").await > 0).await;
+async fn trusted_index_is_uncounted_also_in_a_hot_region() {
+    let (cluster, sites) = start_cluster().await;
+    for (site, (name, site_id)) in sites.iter().zip([("trusted", "a"), ("verified", "b")]) {
+        site.write_file(name, format_vcf([("chr1", 100, "A", "G", ["0/1", "0/0"])]), "vcf.gz+tbi");
+        register_dataset(&cluster, name, site_id, &[name], json!({"trust_index": name == "trusted"})).await;
     }
+    let request = json!({"kind": "records", "assembly": "test", "region": "chr1:1-200"});
+    wait_until("a block is loaded", async || {
+        let is_loaded = read_metric(&cluster, "hot_block_bytes").await > 0;
+        let result = cluster.fetch_result(request.clone()).await;
+        assert_eq!(result["uncounted_datasets"], json!(["trusted"]));
+        assert_eq!(result["records"][0]["carrier_count"], 1);
+        is_loaded
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -168,7 +168,10 @@ async fn span_that_a_trusted_index_holds_is_found() {
     // This is the index that htslib 1.24 writes.
     fixture.write_file("data", &text, &text.replace("SVLEN=-30000", "END=49999;XY"));
     fixture.register_file("data", json!({"trust_index": true})).await.unwrap();
-    assert_eq!([fixture.count_carriers(20_000).await, fixture.count_carriers(50_000).await], [1, 1]);
+    for (position, expected) in [(20_000, json!(["dataset"])), (50_000, json!(["dataset"])), (50_001, json!([]))] {
+        let query = json!({"kind": "count", "assembly": "test", "region": format!("chr1:{position}-{position}")});
+        assert_eq!(fixture.cluster.fetch_result(query).await["uncounted_datasets"], expected, "{position}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -232,7 +235,7 @@ async fn scan_requests_no_index_window_before_its_shards() {
 #[tokio::test(flavor = "multi_thread")]
 async fn region_finds_a_long_indel_at_the_far_end_of_its_repeat() {
     let fixture = Fixture::start().await;
-    let mut carrier_counts = Vec::new();
+    let mut verdicts = Vec::new();
     for ((position, unit_length, length), is_deletion) in REPEATS.into_iter().zip([false, true, true]) {
         let last_position = position + length - 1;
         let long_allele = fixture.get_bases(last_position - unit_length, unit_length + 1);
@@ -251,9 +254,9 @@ async fn region_finds_a_long_indel_at_the_far_end_of_its_repeat() {
         fixture.register_file(&name, json!({"trust_index": true})).await.unwrap();
         let query =
             json!({"kind": "count", "assembly": "test", "region": format!("chr1:{}-{position}", position - 50)});
-        carrier_counts.push(fixture.cluster.fetch_result(query).await["carrier_count"].clone());
+        verdicts.push(fixture.cluster.fetch_result(query).await["verdict"].clone());
     }
-    assert_eq!(carrier_counts, [1; 3]);
+    assert_eq!(verdicts, ["present"; 3]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -341,7 +341,15 @@ pub(super) fn check_variant(
         check_field!(result.sample_count, oracle.count_covered_samples(contig_index, variant));
         return Ok(carriers);
     }
-    check_variant_counts(result, &expected, &oracle.model.contigs[contig_index])?;
+    if oracle.is_unverified {
+        check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
+        check_field!(result.allele_count.flatten(), Some(expected.allele_count));
+        check_field!((result.carrier_frequency, result.allele_frequency), (Some(None), Some(None)));
+        check_field!(result.off_target_carrier_count, Some(expected.carrier_count));
+        check_field!(result.sample_count, expected.count_samples());
+    } else {
+        check_variant_counts(result, &expected, &oracle.model.contigs[contig_index])?;
+    }
     if expected.carrier_count == 0 && is_complete {
         let rows = oracle.iter_rows(contig_index, variant.span());
         let overlapping_count = rows.filter(|row| row.end >= variant.position).count() as u64;

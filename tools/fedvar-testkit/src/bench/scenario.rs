@@ -331,7 +331,7 @@ impl Scenario {
 
     /// Returns whether [`Self::configure_sites`] registers every dataset with `trust_index`.
     pub fn trusts_indexes(&self) -> bool {
-        matches!(self.name, ScenarioName::Unsummarized | ScenarioName::Decoding)
+        self.name == ScenarioName::Unsummarized
     }
 
     pub fn affects_leader(&self) -> bool {
@@ -381,9 +381,9 @@ impl Scenario {
                     (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
                 }
                 ScenarioName::SummarizedWithdrawals => site.datasets[0].summary_path = Some(SUMMARY_PATH.into()),
-                ScenarioName::Unsummarized => remove_summaries(site),
+                ScenarioName::Unsummarized => remove_summaries(site, self.trusts_indexes()),
                 ScenarioName::Decoding => {
-                    remove_summaries(site);
+                    remove_summaries(site, self.trusts_indexes());
                     (site.stall_probability, site.cache_ttl_s) = (0.0, 0);
                 }
                 ScenarioName::Uneven => {
@@ -398,9 +398,9 @@ impl Scenario {
     }
 }
 
-fn remove_summaries(site: &mut FederationSite) {
+fn remove_summaries(site: &mut FederationSite, trusts_index: bool) {
     for dataset in &mut site.datasets {
-        (dataset.summary_path, dataset.trust_index) = (None, true);
+        (dataset.summary_path, dataset.trust_index) = (None, trusts_index);
         dataset.files.iter_mut().for_each(|file| file.summary_path = None);
     }
 }
