@@ -2,6 +2,7 @@
 
 mod all_sites;
 mod evaluation;
+mod evidence_version;
 mod fixture;
 mod invalid_input;
 #[allow(dead_code, reason = "the cluster tests use the rest")]
