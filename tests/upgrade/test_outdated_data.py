@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 from create_dataset_fixture import DATASETS, submit_query, write_table
 from deployment import call_api
+from support.polling import wait_until
 from test_upgrade import assert_superset, open_archive
 
 RELEASES = ["0.2", "0.3"]
@@ -131,3 +132,23 @@ def test_refused_targets_do_not_block_a_withdrawal(tmp_path, release):
             assert "BED12" in process.stderr and "are in force" in process.stderr
             result = get_result(dataset, variant="chr1:101:A:G")
             assert (result["carrier_count"], result["homozygous_count"]) == (3, 0)
+
+
+def test_service_reads_outdated_files_again(tmp_path):
+    """Dataset `slow` is one file of `X`. The other datasets of files have a file with its own targets."""
+    with start_upgraded_cluster(tmp_path, "0.3"):
+        wait_until(lambda: not call_api("GET", "/v1/datasets/slow")["active"]["is_outdated"])
+        result = get_result("slow", variants=["chr1:500:A:G", "chr1:501:A:G", "chr1:500001:A:G"])
+        assert [entry["verdict"] for entry in result["variants"]] == ["present", "absent", "inconclusive"]
+        assert "unverified_datasets" not in result
+        assert call_api("GET", "/v1/datasets/files")["active"]["is_outdated"]
+
+
+def test_junction_of_a_summary_of_0_3_is_no_related_variant(tmp_path):
+    """A breakend at 5001 has its mate at 9001."""
+    with start_upgraded_cluster(tmp_path, "0.3"):
+        for dataset in ("summary", "file-summaries"):
+            for variant in ("chr1:5001:A:<DEL>", "chr1:5011:N:<DEL>"):
+                result = get_result(dataset, variant=variant)
+                assert result["verdict"] == "inconclusive"
+                assert not any("_BND" in related["variant"] for related in result["related_variants"]), result

@@ -89,7 +89,7 @@ pub fn list_ownerless_files<'a>(
 }
 
 /// Returns whether `file` has owners and no genotypes, and a withdrawal has removed its records.
-fn is_emptied(file: &FileEntry) -> bool {
+pub fn is_emptied(file: &FileEntry) -> bool {
     let has_owner = file.sample_count > 0 || file.is_one_person;
     has_owner && !file.has_people() && file.contigs.is_empty()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use fedvar_coverage::file_gaps::ResolvedCoverage;
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_formats::description::{describe_listed_file, hash_path};
 use fedvar_genome::contig::ContigKey;
@@ -237,7 +238,7 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
     Ok(withdrawn_file_indexes)
 }
 
-fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: DatasetSurvey) -> ApiResult<()> {
+pub fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: DatasetSurvey) -> ApiResult<()> {
     draft.dataset.contigs = combine_contigs(files, draft.assembly.reference.is_some());
     survey.ignored_contigs.extend(files.iter().flat_map(|file| &file.measurements.survey.ignored_contigs).cloned());
     let unverified_files = files.iter().filter(|file| !file.measurements.is_verified);
@@ -263,7 +264,7 @@ fn iter_links(files: &[InspectedFile]) -> impl Iterator<Item = &IntervalLink> {
 }
 
 /// Leaves about [`MAX_LINK_COUNT`] links at most, or one for each pair of contigs of a file.
-fn limit_links(files: &mut [InspectedFile]) {
+pub fn limit_links(files: &mut [InspectedFile]) {
     let group_size = iter_links(files).count().div_ceil(MAX_LINK_COUNT);
     for contig in files.iter_mut().take_while(|_| group_size > 1).flat_map(|file| &mut file.entry.contigs) {
         contig.interval_links = join_links(std::mem::take(&mut contig.interval_links).into(), group_size).into();
@@ -289,7 +290,7 @@ pub fn update_gaps(
     files: &mut DatasetFiles,
     assembly: &Assembly,
     measurements: &[Option<FileMeasurements>],
-) {
+) -> ResolvedCoverage {
     let (mut survey, mut unverified_keys) = (DatasetSurvey::default(), BTreeSet::new());
     for (file, measurements) in files.files.iter().zip(measurements) {
         let Some(measurements) = measurements else { continue };
@@ -307,7 +308,7 @@ pub fn update_gaps(
     if dataset.targets.is_none() {
         set_gaps(dataset, assembly, &survey, |key| !unverified_keys.contains(key));
     }
-    files.resolve_coverage(dataset, assembly, measurements);
+    files.resolve_coverage(dataset, assembly, measurements)
 }
 
 /// Returns whether the gaps can depend on clusters that the previous record omitted, because the files that made

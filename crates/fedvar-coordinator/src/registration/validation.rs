@@ -86,7 +86,7 @@ impl Validator<'_> {
         Ok((dataset, files, sources))
     }
 
-    async fn create_coverage_checker(&self, is_whole_genome: bool) -> ApiResult<CoverageChecker> {
+    pub async fn create_coverage_checker(&self, is_whole_genome: bool) -> ApiResult<CoverageChecker> {
         let Some(pin) = &self.assembly.annotation else { return Ok(CoverageChecker::new(None, is_whole_genome)) };
         let annotation = self.state.references.open_annotation(pin).await.map_err(fedvar_query::QueryError::from)?;
         Ok(spawn_blocking(move || CoverageChecker::new(Some(&annotation), is_whole_genome)).await?)
