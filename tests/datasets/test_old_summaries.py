@@ -5,6 +5,7 @@ import shutil
 import pytest
 from support.federation import start_federation
 from support.paths import FIXTURE_DIRECTORY
+from support.sample_data import write_reference
 
 SUMMARY_SOURCE = ["--summary", "summary"]
 
@@ -107,3 +108,22 @@ def test_summary_is_in_no_frequency(federation):
     for result in (row, federation.get_result(variant="chr1:100:A:G")):
         assert (result["carrier_count"], result["carrier_frequency"], result["allele_frequency"]) == (2, 1 / 4, 1 / 8)
     federation.run_command("dataset", "remove", "other")
+
+
+def test_summary_of_0_3_has_an_indel_throughout_its_repeat(tmp_path):
+    """Version 0.3 summarized `records` for O1 and O2, with this reference."""
+    records = ["chr1 1009 . TT T . PASS . GT 0/1 0/0", "chr1 5000 . TCA T . PASS . GT 1/1 0/1"]
+    sequence = "ACG" * 330 + "T" * 20 + "ACG" * 1329 + "GGT" + "CA" * 1500 + "GAC" * 300
+    with start_federation(tmp_path) as federation:
+        reference_url = write_reference(tmp_path / "reference.fa", "chr1", sequence)
+        federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
+        shutil.copytree(FIXTURE_DIRECTORY / "repeat-summary-0.3", tmp_path / "summary")
+        federation.add_dataset(*SUMMARY_SOURCE)
+        federation.add_dataset(federation.write_vcf("new", "N1 N2", records), dataset_id="new")
+        for region, expected in {"chr1:1001-1200": (2, 2), "chr1:7900-8100": (4, 6), "chr1:1011-1200": (0, 0)}.items():
+            result = federation.get_result(region=region)
+            assert (result["carrier_count"], result["allele_count"]) == expected, region
+            rows = federation.get_result(kind="records", region=region)["records"]
+            counts = [(row["carrier_count"], row["allele_count"], row["sample_count"]) for row in rows]
+            assert counts == [(*expected, 4)] * (expected[0] > 0), region
+        assert federation.get_result(kind="exists", region="chr1:7900-8100", datasets=["lab"])["exists"]

@@ -37,6 +37,20 @@ def assert_superset(actual, expected, path):
         assert actual == expected, path
 
 
+def remove_from_frequencies(result):
+    """Returns a result of version 0.1 as it is today, when only its carriers are called."""
+    if isinstance(result, list):
+        return list(map(remove_from_frequencies, result))
+    if not isinstance(result, dict):
+        return result
+    result = {name: remove_from_frequencies(value) for name, value in result.items()}
+    if "called_sample_count" in result:
+        count = result["carrier_count"]
+        result |= {"called_sample_count": count, "allele_number": 2 * count, "off_target_carrier_count": count}
+        result |= {"unlisted_sample_count": 0, "carrier_frequency": None, "allele_frequency": None}
+    return result
+
+
 def check_summarized_answers(expected):
     """Repeats the queries that version 0.1 answered from its summary at site s1."""
     for query, query_id in zip(QUERIES, expected["ids"], strict=False):
@@ -50,7 +64,7 @@ def check_summarized_answers(expected):
         for answer in [result, *result.get("variants", [])]:
             if answer.get("exists") is False:
                 answer.update(exists=None, verdict_reasons=["unverified_datasets"])
-        assert_superset(actual, result, str(query))
+        assert_superset(actual, remove_from_frequencies(result), str(query))
 
 
 def kill_during_upgrade(deployment):

@@ -110,7 +110,8 @@ impl VariantCounts {
         add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
         add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
         // A reference call of the base is never off target.
-        let is_on_target = call.get_called_profiles(pass_only) & coverage.on_target_profiles != 0 || reference_ploidy > 0;
+        let is_on_target =
+            call.get_called_profiles(pass_only) & coverage.on_target_profiles != 0 || reference_ploidy > 0;
         if !is_on_target || coverage.has_only_carriers {
             add(&mut self.off_target_carrier_count, 1);
             add(&mut self.off_target_allele_count, genotype.copy_count);

@@ -165,7 +165,9 @@ impl Dataset {
 
     /// Returns whether the dataset has `trust_index`. Its index can hide a record from a region.
     pub fn trusts_index(&self) -> bool {
-        !self.is_verified && self.summary_path.is_none()
+        // Version 0.1 had no such setting, and stored neither `is_verified` nor `point_read_count`.
+        let has_read_counts = || self.contigs.values().any(|contig| contig.point_read_count > 0);
+        !self.is_verified && self.summary_path.is_none() && has_read_counts()
     }
 
     /// Returns whether the people who carry no variant are unknown, so that the dataset is in no frequency.
