@@ -30,6 +30,9 @@ links to the records. Above 250,000 links, neighbors are joined: a query then re
 - `*` stands for a short deletion. Otherwise a joint file would make most searches for structural variants inconclusive.
 - The frequency of a possible interval is a lower bound, over all people, so it can only add inconclusive answers.
 
-## Open
+- A sites-only file covers an indel only at its left-aligned span, because its coverage alone makes a miss absent.
 
-Targets still use the left-aligned span. Rows of summary 4 have no extension, so a region that overlaps only an indel's repeat lacks their carriers.
+## Summary 4
+
+Its rows have no extension, so a region that overlaps only an indel's repeat lacked their carriers. Naming the dataset as uncounted in every region would
+have taken it out of all frequencies. The reader computes the extension instead, and a region also reads the repeat before its start.

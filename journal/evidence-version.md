@@ -32,8 +32,12 @@ the missing classification of a file, tell them apart.
 One repair was no matter of accuracy. It hid a withdrawn person's line without GT in summary 3, so deleting it showed that line again. Workers now remove
 all uncounted evidence from the answers of such a summary once anybody is withdrawn, which also covers its sites-only files.
 
+## Data that is in no frequency
+
+The carriers of 0.2 and of `trust_index` are counted as off target, and everybody else as missing. Every frequency already leaves both out, so no merge
+changed. The structural ALTs of summary 3 are respelled and counted: marking them as uncounted needed the same pass over its rows.
+
 ## Open
 
-- Data before 0.3 is still in frequencies, and `trust_index` still adds counts to regions (count-14, count-16).
-- Stewards register datasets of files again. The catalog stores no `person` or `sample_prefix`, so an automatic scan must keep each entry's numbering.
-- No test pins the decoded test corpus to the evidence version.
+- The service does not read a dataset again that has summaries of single files or targets for each file, or that 0.1 registered.
+- Summary 3 has no file identities, so its files can enter a second dataset.

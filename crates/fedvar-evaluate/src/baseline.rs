@@ -117,11 +117,12 @@ impl BaselineView<'_> {
         key: &RowKey<'_>,
         types: TypeSet,
     ) -> Result<(VariantCounts, u64), EvaluateError> {
-        let (position, mut total) = (key.span.start, VariantCounts::default());
+        let (position, certain_interval) = (key.span.start, key.get_certain_interval());
+        let mut total = VariantCounts::default();
         let last_position =
             if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
         let Some(index) = cursor.index.filter(|_| last_position < u64::MAX) else {
-            self.count_strata(std::iter::empty(), key.span, types).for_each(|counts| total += counts);
+            self.count_strata(std::iter::empty(), certain_interval, types).for_each(|counts| total += counts);
             return Ok((total, last_position));
         };
         let (bases, mut is_malformed) = (find_counted_bases(key, types, self.coverage.has_version_4_blocks), false);
@@ -130,7 +131,7 @@ impl BaselineView<'_> {
             is_malformed |= person_count.is_none();
             (cursor.stratum, cursor.callability, person_count.unwrap_or(0))
         });
-        self.count_strata(people, key.span, types).for_each(|counts| total += counts);
+        self.count_strata(people, certain_interval, types).for_each(|counts| total += counts);
         if is_malformed {
             return Err(EvaluateError::Malformed { position });
         }
@@ -230,7 +231,8 @@ impl Baseline {
     /// Returns the result for a variant that no line lists, or `None` if the tracks lack the start of `key`.
     pub(crate) fn look_up(&self, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
         let (coverage, counts) = (&self.coverage, self.as_view().count_variant(key, types).ok()?);
-        let is_covered = |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.span, types).is_covered;
+        let is_covered =
+            |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.get_certain_interval(), types).is_covered;
         Some(LookupResult {
             counts,
             covered_sample_count: (0..).zip(&self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),

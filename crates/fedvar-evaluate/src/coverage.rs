@@ -210,7 +210,7 @@ impl ContigCoverage {
         self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
     }
 
-    /// A variant is covered if its type is, and any base of its span is. An unknown `stratum` covers nothing.
+    /// A variant is covered if its type is, and any base of `span`, its certain interval. An unknown `stratum` covers nothing.
     #[inline]
     pub(crate) fn cover_variant(&self, stratum: u32, span: Interval, types: TypeSet) -> VariantCoverage {
         self.cover_in_profiles(stratum, span, types, |_| true)

@@ -107,7 +107,11 @@ impl Lookup {
         if classify_allele(key.alternate) != AlleleKind::Symbolic {
             let position = key.span.start;
             let is_unread = last_end == 0 && self.is_spelled_structural() && coverage.is_in_structural_gap(position);
-            return if is_unread { RowKey { span: Interval::new(position, position), ..key } } else { key };
+            return if is_unread {
+                RowKey { span: Interval::new(position, position), attributes: Default::default(), ..key }
+            } else {
+                key
+            };
         }
         let is_unread = last_end <= key.span.end && coverage.is_in_structural_gap(key.span.start);
         let stated_end = find_stated_end(&self.variant, self.other_reading.as_deref()).filter(|_| !is_unread);

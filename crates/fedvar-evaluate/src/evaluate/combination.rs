@@ -27,7 +27,8 @@ impl Evaluator<'_> {
     ) -> Result<LookupPeople, EvaluateError> {
         let (number_count, pass_only) = (self.strata.number_count(), self.options.pass_only);
         let (strata, types) = (0..self.strata.person_counts().len() as u32, key.classify());
-        let coverages: Vec<_> = strata.map(|stratum| self.coverage.cover_variant(stratum, key.span, types)).collect();
+        let coverages: Vec<_> =
+            strata.map(|stratum| self.coverage.cover_variant(stratum, key.get_certain_interval(), types)).collect();
         let is_covered = coverages.iter().map(|coverage| coverage.is_covered).collect();
         let (mut people, decoder) =
             (LookupPeople { is_covered, ..LookupPeople::default() }, &mut SetDecoder::default());

@@ -158,7 +158,7 @@ impl Evaluator<'_> {
     }
 
     pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {
-        let (span, types) = (key.span, key.classify());
+        let (span, types) = (key.get_certain_interval(), key.classify());
         for group in self.list_groups() {
             for (stratum, &person_count) in (0..).zip(self.get_person_counts(group)) {
                 if self.coverage.cover_variant(stratum, span, types).is_covered {
@@ -166,7 +166,7 @@ impl Evaluator<'_> {
                 }
             }
         }
-        result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(span, types);
+        result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(key.span, types);
     }
 
     /// Counts `rows` as the lines of one variant, which is the `key` of `lookup`.
@@ -179,7 +179,7 @@ impl Evaluator<'_> {
         result: &mut LookupResult,
         details: &mut LookupDetails,
     ) -> Result<(), EvaluateError> {
-        let (span, types, decoder) = (key.span, key.classify(), &mut SetDecoder::default());
+        let (span, types, decoder) = (key.get_certain_interval(), key.classify(), &mut SetDecoder::default());
         let counters = self.count_lines(key, rows, decoder)?;
         let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(key, blocks)?);
         for (mut counter, &group_baseline) in counters.into_iter().zip(&group_baselines) {
@@ -220,7 +220,7 @@ impl Evaluator<'_> {
     ) -> Result<Vec<RowCounter<'_>>, EvaluateError> {
         let merged_people = if rows.len() > 1 { self.merge_people(rows, decoder)? } else { Vec::new() };
         let count_group = |group: Option<&Group>| {
-            let mut counter = RowCounter::new(self, key.span, key.classify());
+            let mut counter = RowCounter::new(self, key.get_certain_interval(), key.classify());
             if let [row] = rows {
                 counter.add_classes(row, group, decoder)?;
             }

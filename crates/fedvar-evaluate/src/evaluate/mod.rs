@@ -141,8 +141,9 @@ impl Evaluator<'_> {
             count > withdrawn.map_or(0, |group| group.person_counts[stratum as usize])
         };
         let mut strata = (0..).zip(self.strata.person_counts()).filter(has_people);
-        if strata.any(|(stratum, _)| self.coverage.cover_variant(stratum, row.key.span, row.key.classify()).is_covered)
-        {
+        if strata.any(|(stratum, _)| {
+            self.coverage.cover_variant(stratum, row.key.get_certain_interval(), row.key.classify()).is_covered
+        }) {
             return Ok(false);
         }
         let mut count_noncarriers = |group| {
@@ -161,7 +162,7 @@ impl Evaluator<'_> {
     /// Returns the counts of `row` over all groups, minus their baseline.
     #[inline]
     fn count_row(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<RowCounter<'_>, EvaluateError> {
-        let mut counter = RowCounter::new(self, row.key.span, row.key.classify());
+        let mut counter = RowCounter::new(self, row.key.get_certain_interval(), row.key.classify());
         counter.add_whole_row(row, decoder)?;
         Ok(counter)
     }

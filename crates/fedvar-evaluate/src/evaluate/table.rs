@@ -49,7 +49,7 @@ impl<'a> CallTable<'a> {
     /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if the table lacks a class of `row`.
     #[inline(always)]
     pub fn count_row(&self, row: &Row<'_>) -> Option<(VariantCounts, bool)> {
-        let (span, types) = (row.key.span, row.key.classify());
+        let (span, types) = (row.key.get_certain_interval(), row.key.classify());
         let has_same_coverage = (Some(types) == self.uniform_type && span.start == span.end)
             || self.contig_coverage.cover_variant(0, span, types) == self.coverage;
         if !has_same_coverage

@@ -50,7 +50,7 @@ impl Evaluator<'_> {
         if key.span.base_count() == 1 && bases == key.span && own_rows.is_empty() && deletions.is_empty() {
             return Ok(counts.has_genotypes());
         }
-        let is_missing = |class: &CallClass| !self.has_genotype(class, key.span, types);
+        let is_missing = |class: &CallClass| !self.has_genotype(class, key.get_certain_interval(), types);
         let is_deleted = |class: &CallClass| get_genotype(class).is_exclusive;
         let exclusions = [(own_rows, &is_missing as ClassFilter<'_>), (&deletions, &is_deleted)];
         let mut excluded_count = 0;

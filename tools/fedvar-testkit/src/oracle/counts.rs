@@ -86,7 +86,7 @@ impl Oracle<'_> {
     ) {
         let bases = &bases[..bases.len().min(MAX_COUNTED_BASE_COUNT as usize)];
         let people = &self.get_people(contig_index)[dataset.index];
-        let is_covered = self.is_covered(contig_index, dataset, variant.span(), is_structural(variant));
+        let is_covered = self.covers_variant(contig_index, dataset, variant);
         let is_joint = dataset.file_layout != FileLayout::FilePerPerson;
         let has_blocks = dataset.has_reference_blocks && !is_structural(variant);
         let is_off_target = !(is_joint || is_covered || has_blocks);

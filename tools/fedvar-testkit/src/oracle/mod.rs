@@ -31,7 +31,7 @@ pub use self::sites::AbsenceSupport;
 use crate::model::Model;
 use crate::model::calls::{Call, Record};
 use crate::model::cohort::Dataset;
-use crate::model::loci::{Locus, MAX_ALTERNATE_COUNT};
+use crate::model::loci::{Locus, MAX_ALTERNATE_COUNT, find_certain_end};
 
 /// The totals of each aligned window of this many bases are computed once.
 const WINDOW_LENGTH: u64 = 1 << 15;
@@ -156,7 +156,7 @@ impl<'a> Oracle<'a> {
     /// Returns the number of people whose files cover `variant`.
     pub fn count_covered_samples(&self, contig_index: usize, variant: &Variant) -> u64 {
         (self.iter_datasets())
-            .filter(|dataset| self.is_covered(contig_index, dataset, variant.span(), is_structural(variant)))
+            .filter(|dataset| self.covers_variant(contig_index, dataset, variant))
             .map(|dataset| self.get_people(contig_index)[dataset.index].covered_count)
             .sum()
     }
@@ -407,6 +407,11 @@ impl<'a> Oracle<'a> {
 
     fn iter_included_calls(&self, dataset: &Dataset, record: &Record) -> impl Iterator<Item = Call> {
         record.calls.iter().copied().filter(|call| self.is_included(dataset, call.sample_index))
+    }
+
+    fn covers_variant(&self, contig_index: usize, dataset: &Dataset, variant: &Variant) -> bool {
+        let certain_end = find_certain_end(&self.model.contigs[contig_index], variant);
+        self.is_covered(contig_index, dataset, Interval::new(variant.position, certain_end), is_structural(variant))
     }
 
     fn is_covered(&self, contig_index: usize, dataset: &Dataset, span: Interval, is_structural: bool) -> bool {

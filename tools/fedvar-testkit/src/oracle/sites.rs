@@ -66,8 +66,7 @@ impl Oracle<'_> {
         // The batches of one registered dataset are consecutive, and have its ID.
         for batches in self.iter_datasets().collect::<Vec<_>>().chunk_by(|left, right| left.id == right.id) {
             let is_covered = |batch: &&Dataset| {
-                self.has_people(contig_index, batch)
-                    && self.is_covered(contig_index, batch, variant.span(), is_structural(variant))
+                self.has_people(contig_index, batch) && self.covers_variant(contig_index, batch, variant)
             };
             let is_genotyped =
                 |batch: &&Dataset| listed_genotypes[batch.index].unwrap_or_else(|| has_genotypes(batch, None));
