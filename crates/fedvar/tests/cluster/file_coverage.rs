@@ -468,7 +468,7 @@ async fn summary_with_moved_records_needs_an_assembly_that_moves_them() {
     let expectations = [
         ("chrX:50000:A:G", "present", 1),
         ("chrX:31000000:A:G", "inconclusive", 0),
-        ("chrY:2700000:A:<DEL>", "inconclusive", 1),
+        ("chrY:2700000:A:<DEL>", "present", 1),
     ];
     fixture.check_answers("chrY", json!({}), &expectations).await;
     let mut body = Fixture::build_body(SOURCES[2], &json!({}));
