@@ -48,6 +48,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
+- [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
 - [parallel-ci](parallel-ci.md): CI in parallel
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target

@@ -509,6 +509,9 @@ pub struct DatasetResult {
     /// For `records`: the variants that exist in this dataset.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant_count: Option<u64>,
+    /// In the `count` of a variant that the dataset has, if its `allele_frequency` there is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frequency: Option<DatasetFrequency>,
     /// With `dataset_limit`: the first of these variants.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub records: Vec<DatasetRow>,
@@ -526,6 +529,33 @@ pub struct DatasetRow {
     pub alternate: String,
     pub carrier_count: Option<u64>,
     pub allele_count: Option<u64>,
+    /// `null` if the variant's `allele_frequency` in the dataset is unknown.
+    #[serde(default)]
+    pub frequency: Option<DatasetFrequency>,
+}
+
+/// A variant's allele frequency in one dataset, and the people behind it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetFrequency {
+    pub alleles: AlleleFraction,
+    /// `null` if off-target carriers, who are not in `alleles`, would be among them.
+    pub zygosity: Option<ZygosityCounts>,
+}
+
+/// The carriers of a variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ZygosityCounts {
+    pub homozygous_count: u64,
+    pub hemizygous_count: u64,
+    /// All other carriers, also those with a partial call such as `./1`.
+    pub heterozygous_count: u64,
+}
+
+impl ZygosityCounts {
+    pub fn new(carrier_count: u64, homozygous_count: u64, hemizygous_count: u64) -> Self {
+        let heterozygous_count = carrier_count.saturating_sub(homozygous_count + hemizygous_count);
+        Self { homozygous_count, hemizygous_count, heterozygous_count }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -92,6 +92,9 @@ pub struct Beacon {
     /// The name of the organization that runs the Beacon.
     #[arg(long, default_value = "fedvar")]
     pub beacon_organization: String,
+    /// The email address that Variant Level Matching gives as the contact for a match.
+    #[arg(long, value_name = "ADDRESS")]
+    pub beacon_email: Option<String>,
     /// The origin that clients use, if a proxy changes the scheme or the Host header.
     #[arg(long)]
     pub public_url: Option<url::Url>,
@@ -107,9 +110,12 @@ fn parse_origin(text: &str) -> Result<String, &'static str> {
 }
 
 impl Beacon {
-    /// `request_origin` is the scheme and the host of the request.
-    pub fn build_informational_response(&self, route: InformationalRoute, request_origin: &str) -> Value {
-        let origin = self.public_url.as_ref().map_or(request_origin, |url| url.as_str().trim_end_matches('/'));
+    /// Returns the origin that clients use. `request_origin` is the scheme and the host of a request.
+    pub fn select_origin(&self, request_origin: String) -> String {
+        self.public_url.as_ref().map_or(request_origin, |url| url.as_str().trim_end_matches('/').to_owned())
+    }
+
+    pub fn build_informational_response(&self, route: InformationalRoute, origin: &str) -> Value {
         let description = "Exact variant queries over the files that member sites keep in their own storage.";
         let response = match route {
             InformationalRoute::ServiceInfo => {

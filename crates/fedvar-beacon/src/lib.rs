@@ -4,11 +4,13 @@
 
 mod filters;
 mod framework;
+mod matching;
 mod request;
 mod response;
 mod translate;
 
 pub use framework::{Beacon, InformationalRoute};
+pub use matching::translate_match_request;
 pub use request::{BeaconRequest, Granularity};
 pub use response::{VariantAnswer, build_dataset_entry};
 pub use translate::VariantQueries;

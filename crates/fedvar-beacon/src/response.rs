@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fedvar_api::query::{DatasetResult, DatasetRow, QueryDocument, QueryResult, QueryState, Verdict};
+use fedvar_api::query::{DatasetFrequency, DatasetResult, DatasetRow, QueryDocument, QueryResult, QueryState, Verdict};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -22,6 +22,8 @@ use crate::{Beacon, BeaconError, BeaconRequest, Granularity};
 pub struct VariantAnswer {
     /// The assembly of `main`, if it is still registered.
     pub assembly: Option<Arc<Assembly>>,
+    /// That of the page.
+    pub url: String,
     pub main: QueryDocument,
     pub carriers: Option<QueryDocument>,
 }
@@ -73,47 +75,14 @@ impl Beacon {
         request: &BeaconRequest,
         answer: &VariantAnswer,
     ) -> Result<Value, BeaconError> {
-        let documents = || [&answer.main].into_iter().chain(&answer.carriers);
-        let failure = documents().find_map(|document| document.error.as_ref());
-        let (Some(result), None) = (&answer.main.result, failure) else {
-            let cause = failure.map_or("it has no result", |failure| &failure.message);
-            let status = if failure.is_some_and(|failure| failure.code == "unknown_value") { 422 } else { 503 };
-            return Err(BeaconError { status, message: format!("the query failed: {cause}") });
-        };
-        let sites = documents().flat_map(|document| &document.sites);
-        let incomplete_sites: BTreeMap<_, _> =
-            sites.filter_map(|site| Some((&site.id, site.reason.as_ref()?))).collect();
-        let is_complete = documents().all(|document| document.state == QueryState::Complete);
+        let ConclusiveAnswer { result, is_complete, info } =
+            ConclusiveAnswer::new(&answer.main, answer.carriers.as_ref())?;
         let exists = result.exists == Some(true);
-        if !is_complete && !exists {
-            let reasons: Vec<_> = incomplete_sites.iter().map(|(site, reason)| format!("{site} ({reason})")).collect();
-            let message = format!("the answer is unknown, because these sites are incomplete: {}", reasons.join("; "));
-            return Err(BeaconError { status: 503, message });
-        }
-        if result.verdict == Verdict::Inconclusive {
-            return Err(BeaconError { status: 422, message: describe_inconclusive_result(result) });
-        }
-
         let granularity = request.granularity.filter(|_| is_complete).unwrap_or_default();
         let mut response = json!({
             "meta": self.build_meta(request, granularity, Some(&GENOMIC_VARIANT)),
             "responseSummary": {"exists": exists},
-            "info": {
-                "queryId": answer.main.id,
-                "state": if is_complete { "complete" } else { "partial" },
-                "verdict": result.verdict,
-                "target": answer.main.query.get_target_name(),
-                "scope": BTreeMap::from_iter(answer.main.query.list_scope()),
-                "incompleteSites": incomplete_sites.keys().collect::<Vec<_>>(),
-                "matching": answer.main.matching,
-                "sampleCount": result.sample_count,
-                "uncoveredDatasets": result.uncovered_datasets,
-                "partlyCoveredDatasets": result.partly_covered_datasets,
-                "uncountedDatasets": result.uncounted_datasets,
-                "unconsultedDatasets": result.unconsulted_datasets,
-                "unverifiedDatasets": result.unverified_datasets,
-                "liftedDatasets": result.lifted_datasets,
-            },
+            "info": info,
         });
         if granularity != Granularity::Boolean {
             response["responseSummary"]["numTotalResults"] = json!(result.variant_count.unwrap_or(exists.into()));
@@ -137,6 +106,59 @@ impl Beacon {
                 datasets.map(|dataset| build_result_set(request, answer, dataset)).collect::<Result<_, _>>()?;
         }
         Ok(response)
+    }
+}
+
+/// A hit, or a complete answer without one.
+pub(crate) struct ConclusiveAnswer<'a> {
+    pub result: &'a QueryResult,
+    pub is_complete: bool,
+    /// What the answer covers, and which sites it lacks.
+    pub info: Value,
+}
+
+impl<'a> ConclusiveAnswer<'a> {
+    /// Fails for any other answer, which a client would take for "no".
+    pub fn new(main: &'a QueryDocument, carriers: Option<&QueryDocument>) -> Result<Self, BeaconError> {
+        let documents = || [main].into_iter().chain(carriers);
+        let failure = documents().find_map(|document| document.error.as_ref());
+        let (Some(result), None) = (&main.result, failure) else {
+            let cause = failure.map_or("it has no result", |failure| &failure.message);
+            let status = if failure.is_some_and(|failure| failure.code == "unknown_value") { 422 } else { 503 };
+            return Err(BeaconError { status, message: format!("the query failed: {cause}") });
+        };
+        let sites = documents().flat_map(|document| &document.sites);
+        let incomplete_sites: BTreeMap<_, _> =
+            sites.filter_map(|site| Some((&site.id, site.reason.as_ref()?))).collect();
+        let is_complete = documents().all(|document| document.state == QueryState::Complete);
+        if !is_complete && result.exists != Some(true) {
+            let reasons: Vec<_> = incomplete_sites.iter().map(|(site, reason)| format!("{site} ({reason})")).collect();
+            let message = format!("the answer is unknown, because these sites are incomplete: {}", reasons.join("; "));
+            return Err(BeaconError { status: 503, message });
+        }
+        if result.verdict == Verdict::Inconclusive {
+            return Err(BeaconError { status: 422, message: describe_inconclusive_result(result) });
+        }
+        Ok(Self {
+            result,
+            is_complete,
+            info: json!({
+                "queryId": main.id,
+                "state": if is_complete { "complete" } else { "partial" },
+                "verdict": result.verdict,
+                "target": main.query.get_target_name(),
+                "scope": BTreeMap::from_iter(main.query.list_scope()),
+                "incompleteSites": incomplete_sites.keys().collect::<Vec<_>>(),
+                "matching": main.matching,
+                "sampleCount": result.sample_count,
+                "uncoveredDatasets": result.uncovered_datasets,
+                "partlyCoveredDatasets": result.partly_covered_datasets,
+                "uncountedDatasets": result.uncounted_datasets,
+                "unconsultedDatasets": result.unconsulted_datasets,
+                "unverifiedDatasets": result.unverified_datasets,
+                "liftedDatasets": result.lifted_datasets,
+            }),
+        })
     }
 }
 
@@ -189,7 +211,8 @@ fn build_result_set(
     let variant = answer.main.query.variant.as_deref().filter(|_| dataset.exists && request.get_row_limit().is_some());
     let variant_row = variant.and_then(|text| build_variant_row(text, dataset));
     let rows = if variant.is_some() { variant_row.as_slice() } else { &dataset.records };
-    let records = rows.iter().skip(request.pagination.compute_range().0).map(|row| build_record(answer, row));
+    let records =
+        rows.iter().skip(request.pagination.compute_range().0).map(|row| build_record(answer, &dataset.id, row));
     let mut info = json!({"site": dataset.site, "sampleCount": dataset.sample_count});
     if let Some(carrier_count) = dataset.carrier_count {
         info["carrierCount"] = json!(carrier_count);
@@ -215,6 +238,7 @@ fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<DatasetRow> 
         alternate: alternate.into(),
         carrier_count: dataset.carrier_count.flatten(),
         allele_count: dataset.allele_count.flatten(),
+        frequency: dataset.frequency,
     })
 }
 
@@ -227,7 +251,7 @@ fn find_accession(assembly: &Assembly, contig: &ContigKey) -> Option<String> {
 }
 
 /// Builds a `LegacyVariation` whose location is the span, anchor base included.
-fn build_record(answer: &VariantAnswer, row: &DatasetRow) -> Value {
+fn build_record(answer: &VariantAnswer, dataset_id: &str, row: &DatasetRow) -> Value {
     use VariantType::*;
     let DatasetRow { contig, position, end, reference, alternate, .. } = row;
     let variant = Variant { position: *position, reference: reference.into(), alternate: alternate.into(), end: *end };
@@ -238,7 +262,7 @@ fn build_record(answer: &VariantAnswer, row: &DatasetRow) -> Value {
     let assembly = &answer.main.query.assembly;
     let accession = answer.assembly.as_ref().and_then(|assembly| find_accession(assembly, &ContigKey::new(contig)));
     let is_sequence = classify_allele(alternate) == AlleleKind::Sequence;
-    json!({
+    let mut record = json!({
         "variantInternalId": format!("{assembly}:{contig}:{position}-{end}:{reference}:{alternate}"),
         "variation": {
             "variantType": variant_type,
@@ -255,7 +279,28 @@ fn build_record(answer: &VariantAnswer, row: &DatasetRow) -> Value {
             },
         },
         "info": {"alt": alternate, "carrierCount": row.carrier_count, "alleleCount": row.allele_count},
-    })
+    });
+    if let Some(frequency) = row.frequency {
+        let entry = json!({"source": dataset_id, "sourceReference": answer.url, "frequencies": [describe_frequency(frequency)]});
+        record["frequencyInPopulations"] = json!([entry]);
+    }
+    record
+}
+
+/// The fields beyond the first two are those of the GDI portal, whose counts by zygosity are of people.
+fn describe_frequency(DatasetFrequency { alleles, zygosity }: DatasetFrequency) -> Value {
+    let mut entry = json!({
+        "population": "Total",
+        "alleleFrequency": alleles.numerator as f64 / alleles.denominator as f64,
+        "alleleCount": alleles.numerator,
+        "alleleNumber": alleles.denominator,
+    });
+    if let Some(counts) = zygosity {
+        entry["alleleCountHomozygous"] = counts.homozygous_count.into();
+        entry["alleleCountHeterozygous"] = counts.heterozygous_count.into();
+        entry["alleleCountHemizygous"] = counts.hemizygous_count.into();
+    }
+    entry
 }
 
 /// The entry has no `info`, because v2.1.1 defines that property by a reference that does not resolve.
@@ -292,7 +337,7 @@ mod tests {
         let request = BeaconRequest { granularity: Some(Granularity::Count), ..BeaconRequest::default() };
         for (catalog_version, expected) in [(1, json!(7)), (2, Value::Null)] {
             let carriers = Some(create_document(catalog_version, Some(7)));
-            let answer = VariantAnswer { assembly: None, main: create_document(1, None), carriers };
+            let answer = VariantAnswer { assembly: None, url: String::new(), main: create_document(1, None), carriers };
             assert_eq!(beacon.build_variants_response(&request, &answer).unwrap()["info"]["carrierCount"], expected);
         }
     }

@@ -281,6 +281,11 @@ pub struct BaselineCursor {
 }
 
 impl BaselineCursor {
+    /// As [`Self::count_variant`], for a variant at any position. It does not move the cursor.
+    pub fn peek_variant(&self, key: &RowKey<'_>) -> Result<VariantCounts, EvaluateError> {
+        self.baseline.as_view().count_variant(key, key.classify())
+    }
+
     pub fn new(baseline: Baseline) -> Self {
         Self { baseline, cursor: TracksCursor::default(), cached_counts: None }
     }

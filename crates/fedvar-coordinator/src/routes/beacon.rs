@@ -1,4 +1,4 @@
-//! `/beacon/v2`. The Beacon specification describes these routes, so the OpenAPI document omits them.
+//! `/beacon/v2` and `/vlm/match`. Their own specifications describe these routes, so the OpenAPI document omits them.
 
 use std::time::Duration;
 
@@ -6,9 +6,11 @@ use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodFilter, on};
+use axum::routing::{MethodFilter, get, on};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
-use fedvar_beacon::{Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry};
+use fedvar_beacon::{
+    Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry, translate_match_request,
+};
 use fedvar_query::QuerySubmission;
 use futures::future::OptionFuture;
 use serde_json::Value;
@@ -38,9 +40,7 @@ pub fn build_routes(beacon: &Beacon) -> ApiRouter {
         .route("/beacon/v2/g_variants", on(METHODS, query_variants));
     let router = InformationalRoute::PATHS.into_iter().fold(router, |router, (path, route)| {
         let describe_beacon = move |State(state): State<SharedState>, headers: HeaderMap| async move {
-            let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or("localhost");
-            let scheme = if state.serves_tls { "https" } else { "http" };
-            Json(state.beacon.build_informational_response(route, &format!("{scheme}://{host}")))
+            Json(state.beacon.build_informational_response(route, &get_origin(&state, &headers)))
         };
         router.route(&format!("/beacon/v2{path}"), on(METHODS, describe_beacon))
     });
@@ -50,7 +50,12 @@ pub fn build_routes(beacon: &Beacon) -> ApiRouter {
         .allow_methods([Method::GET, Method::POST])
         .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
         .expose_headers([header::RETRY_AFTER]);
-    router.layer(cors)
+    router.layer(cors).route("/vlm/match", get(match_variant))
+}
+
+fn get_origin(state: &SharedState, headers: &HeaderMap) -> String {
+    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or("localhost");
+    state.beacon.select_origin(format!("{}://{host}", if state.serves_tls { "https" } else { "http" }))
 }
 
 impl From<BeaconError> for ApiError {
@@ -116,13 +121,34 @@ async fn list_filtering_terms(State(state): State<SharedState>, uri: Uri) -> Res
     outcome.unwrap_or_else(|error| build_response(&state, request, Err(error)))
 }
 
+async fn match_variant(
+    State(state): State<SharedState>,
+    caller: ApiResult<Caller>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Response {
+    let answer_request = async {
+        let (caller, query) = (caller?, translate_match_request(uri.query().unwrap_or_default())?);
+        Ok(state
+            .beacon
+            .build_match_response(&run_query(&state, &caller, query).await?, &get_origin(&state, &headers))?)
+    };
+    build_response(&state, Ok(BeaconRequest::default()), answer_request.await)
+}
+
 async fn query_variants(State(state): State<SharedState>, request: Request) -> Response {
+    let url = get_origin(&state, request.headers()) + "/";
     let (caller, request) = read_request(&state, request).await;
-    let result = async { answer_request(&state, &caller?, &request.clone()?).await }.await;
+    let result = async { answer_request(&state, &caller?, &request.clone()?, url).await }.await;
     build_response(&state, request, result)
 }
 
-async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRequest) -> ApiResult<Value> {
+async fn answer_request(
+    state: &SharedState,
+    caller: &Caller,
+    request: &BeaconRequest,
+    url: String,
+) -> ApiResult<Value> {
     let assemblies: Vec<_> = caller.catalog.assemblies.keys().map(|name| name.as_str()).collect();
     let declarations = caller.catalog.select_columns(|_| request.has_filters());
     let column_types = state.references.open_columns(&declarations).await.map_err(fedvar_query::QueryError::from)?;
@@ -132,7 +158,7 @@ async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRe
     let main = main?;
     // The carriers are additional information, so a refusal to count them does not fail the request.
     let assembly = caller.catalog.assemblies.get(main.query.assembly.as_str()).cloned();
-    let answer = VariantAnswer { assembly, main, carriers: carriers.and_then(Result::ok) };
+    let answer = VariantAnswer { assembly, url, main, carriers: carriers.and_then(Result::ok) };
     Ok(state.beacon.build_variants_response(request, &answer)?)
 }
 

@@ -1,6 +1,8 @@
 //! The public count fields and the frequencies of one variant.
 
-use fedvar_api::query::{AlleleFraction, GroupResult, Nullable, QueryResult, Row, SiteResult};
+use fedvar_api::query::{
+    AlleleFraction, DatasetFrequency, GroupResult, Nullable, QueryResult, Row, SiteResult, ZygosityCounts,
+};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::variant_type::is_tandem_repeat;
 
@@ -45,13 +47,28 @@ impl VariantTotals {
         )
     }
 
-    fn compute_people_fields(&self) -> PeopleFields {
-        let Some(missing_sample_count) = self.missing_sample_count else { return PeopleFields::default() };
-        let alleles = AlleleFraction {
+    fn count_on_target_alleles(&self) -> AlleleFraction {
+        AlleleFraction {
             numerator: self.allele_count.saturating_sub(self.off_target_allele_count),
             denominator: (self.allele_number + 2 * self.unlisted_sample_count)
                 .saturating_sub(self.off_target_allele_number),
-        };
+        }
+    }
+
+    /// Returns `None` unless these totals of one dataset have a carrier and an `allele_frequency` of `variant_text`.
+    pub fn to_dataset_frequency(self, variant_text: &str) -> Option<DatasetFrequency> {
+        let has_frequency = self.carrier_count > 0 && !self.lacks_denominator(variant_text);
+        self.compute_people_fields().mask_frequencies(has_frequency).allele_frequency??;
+        let zygosity = ZygosityCounts::new(self.carrier_count, self.homozygous_count, self.hemizygous_count);
+        Some(DatasetFrequency {
+            alleles: self.count_on_target_alleles(),
+            zygosity: (self.off_target_carrier_count == 0).then_some(zygosity),
+        })
+    }
+
+    fn compute_people_fields(&self) -> PeopleFields {
+        let Some(missing_sample_count) = self.missing_sample_count else { return PeopleFields::default() };
+        let alleles = self.count_on_target_alleles();
         let is_known = !self.has_unknown_ploidy || self.unlisted_sample_count == 0;
         PeopleFields {
             sample_count: Some(self.called_sample_count + missing_sample_count + self.unlisted_sample_count),

@@ -18,7 +18,8 @@ mod row_store;
 use std::sync::Arc;
 
 use fedvar_api::query::{
-    DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason, VariantConsequence,
+    DatasetFrequency, DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason,
+    VariantConsequence,
 };
 use fedvar_evaluate::{Coverage, Decision, HitCounts};
 use fedvar_protocol::Name;
@@ -30,7 +31,7 @@ use smallvec::SmallVec;
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
-use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals, sum_site_counts};
+use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals, sum_dataset_counts};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Timing;
 use crate::request::as_json;
@@ -97,10 +98,12 @@ pub(crate) struct DatasetAnswer {
     pub lift_index: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DatasetHits {
     pub counts: HitCounts,
     pub variant_count: u64,
+    #[serde(default)]
+    pub frequency: Option<Box<DatasetFrequency>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -181,6 +184,7 @@ impl Answer {
                 TargetAnswer::VariantList { entries: entries.collect(), variants }
             }
         };
+        let has_dataset_counts = plan.echo.include_datasets && plan.echo.kind == QueryKind::Count;
         let mut sites = list_sites(plan);
         for (site_index, (site, planned)) in sites.iter_mut().zip(&plan.sites).enumerate() {
             if !merger.is_complete(site_index) {
@@ -188,19 +192,23 @@ impl Answer {
                     Some(merger.get_failure(site_index).unwrap_or("the site is still being read").to_owned());
                 continue;
             }
-            if let TargetAnswer::Variant(variant) = &target
-                && plan.echo.include_datasets
-                && plan.echo.kind == QueryKind::Count
-                && !variant.is_excluded
-            {
-                let counts = sum_site_counts(merger, site_index);
-                site.totals = Some(VariantTotals::new(&counts, 0, variant.totals.has_unknown_ploidy).into());
-            }
+            let sum_totals = |dataset_indexes| match &target {
+                TargetAnswer::Variant(variant) if has_dataset_counts && !variant.is_excluded => {
+                    let counts = sum_dataset_counts(merger, dataset_indexes);
+                    Some(VariantTotals::new(&counts, 0, variant.totals.has_unknown_ploidy))
+                }
+                _ => None,
+            };
+            site.totals = sum_totals(planned.datasets.clone()).map(Into::into);
             for (dataset, dataset_index) in site.datasets.iter_mut().zip(planned.datasets.clone()) {
                 let totals = merger.get_totals(dataset_index);
                 let (counts, variant_count) = (merger.get_hit_counts(dataset_index), totals.variant_count);
                 let variant_count = if plan.datasets[dataset_index].adds_counts { variant_count } else { 0 };
-                dataset.hits = counts.has_hit().then_some(DatasetHits { counts, variant_count });
+                dataset.hits = counts.has_hit().then(|| {
+                    let (totals, text) = (sum_totals(dataset_index..dataset_index + 1), plan.echo.variant.as_deref());
+                    let frequency = totals.zip(text).and_then(|(totals, text)| totals.to_dataset_frequency(text));
+                    DatasetHits { counts, variant_count, frequency: frequency.map(Box::new) }
+                });
                 dataset.decision = merger.decide_dataset(dataset_index, has_invalid_entry);
                 dataset.coverage = merger.get_coverage(dataset_index);
                 dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };

@@ -144,7 +144,7 @@ fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
 /// Datasets hold different people, so their counts add.
 fn sum_hits<'a>(datasets: impl IntoIterator<Item = &'a DatasetAnswer>) -> HitCounts {
     let mut sum = HitCounts::default();
-    datasets.into_iter().filter_map(|dataset| dataset.hits).for_each(|hits| sum += hits.counts);
+    datasets.into_iter().filter_map(|dataset| dataset.hits.as_ref()).for_each(|hits| sum += hits.counts);
     sum
 }
 
@@ -186,7 +186,7 @@ fn render_coverage(
         sites.iter().flat_map(|site| &site.datasets).filter(move |dataset| is_selected(dataset))
     };
     let [uncounted, uncovered, partly_covered, lifted, unverified] = [
-        select_datasets(|dataset| dataset.hits.is_some_and(|hits| hits.counts.has_uncounted_evidence)),
+        select_datasets(|dataset| dataset.hits.as_ref().is_some_and(|hits| hits.counts.has_uncounted_evidence)),
         select_datasets(|dataset| dataset.coverage == Coverage::None),
         select_datasets(|dataset| dataset.coverage == Coverage::Part),
         select_datasets(|dataset| dataset.lift_index.is_some()),
@@ -356,7 +356,7 @@ impl<'a> Renderer<'a> {
         let has_verdict = |dataset: &DatasetAnswer| dataset.decision.and_then(Decision::to_exists).is_some();
         let datasets = datasets.enumerate().filter(|(_, (_, dataset))| has_verdict(dataset));
         let results = datasets.map(|(index, (site, dataset))| {
-            let hits = dataset.hits.unwrap_or_default();
+            let hits = dataset.hits.clone().unwrap_or_default();
             let (carrier_count, allele_count) = render_counts(hits.counts, self.has_counts);
             DatasetResult {
                 id: dataset.id.to_string(),
@@ -366,6 +366,7 @@ impl<'a> Renderer<'a> {
                 carrier_count,
                 allele_count,
                 variant_count: (self.request.kind == QueryKind::Records).then_some(hits.variant_count),
+                frequency: hits.frequency.as_deref().copied(),
                 records: self.answer.dataset_rows.get(index).cloned().unwrap_or_default(),
             }
         });

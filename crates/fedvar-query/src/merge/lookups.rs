@@ -140,9 +140,9 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
 }
 
 /// Returns the counts of the query's only variant at one complete site.
-pub(crate) fn sum_site_counts(merger: &Merger, site_index: usize) -> VariantCounts {
+pub(crate) fn sum_dataset_counts(merger: &Merger, dataset_indexes: std::ops::Range<usize>) -> VariantCounts {
     let (plan, mut counts) = (merger.plan, VariantCounts::default());
-    for dataset_index in plan.sites[site_index].datasets.clone().filter(|&index| plan.datasets[index].adds_counts) {
+    for dataset_index in dataset_indexes.filter(|&index| plan.datasets[index].adds_counts) {
         merger.get_totals(dataset_index).visit_lookups(|_, _, result| counts += result.counts);
     }
     counts

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::dataset::DatasetTotals;
 pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
-pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups, sum_site_counts};
+pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups, sum_dataset_counts};
 pub(crate) use self::parts::compute_site_fingerprints;
 pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};

@@ -221,7 +221,18 @@ fn partition_baselines(cursors: &mut [Cursor], positions: Interval) -> (Vec<(Typ
 }
 
 #[cold]
-fn build_dataset_row(contig: &str, key: &RowKey, counts: VariantCounts) -> DatasetRow {
+fn build_dataset_row(
+    plan: &Plan,
+    contig_index: u32,
+    (key, counts): (&RowKey, VariantCounts),
+    baseline: Option<&BaselineCursor>,
+) -> DatasetRow {
+    let contig = plan.target.contigs[contig_index as usize].name.as_str();
+    let compute_frequency = |mut totals: VariantCounts| {
+        totals += counts;
+        let has_unknown_ploidy = plan.get_ploidy(contig_index).is_unknown(key.span.start);
+        VariantTotals::new(&totals, 0, has_unknown_ploidy).to_dataset_frequency(key.alternate)
+    };
     let convert_count = |count: i32| (counts.carrier_count > 0).then_some(count.cast_unsigned().into());
     DatasetRow {
         contig: contig.into(),
@@ -231,6 +242,7 @@ fn build_dataset_row(contig: &str, key: &RowKey, counts: VariantCounts) -> Datas
         alternate: format_alternate(contig, key.alternate).into(),
         carrier_count: convert_count(counts.carrier_count),
         allele_count: convert_count(counts.allele_count),
+        frequency: baseline.and_then(|baseline| baseline.peek_variant(key).ok()).and_then(compute_frequency),
     }
 }
 
@@ -261,8 +273,8 @@ impl Cursor {
                     return totals.add_whole_sites(counts, site_count);
                 }
                 if self.variant_count < dataset_limit && *dataset_row_budget > 0 && counts.exists() {
-                    let contig = &plan.target.contigs[contig_index.unwrap_or(0) as usize];
-                    self.first_rows.push(build_dataset_row(&contig.name, key, counts));
+                    let baseline = self.baselines.back().map(|(_, baseline)| baseline);
+                    self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (key, counts), baseline));
                     *dataset_row_budget -= 1;
                 }
                 self.variant_count += u64::from(counts.exists());

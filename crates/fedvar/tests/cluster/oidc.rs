@@ -92,6 +92,14 @@ async fn jwt_is_accepted_only_with_a_published_key_and_valid_claims() {
             "{changes}"
         );
     }
+    for marker in
+        [json!({"groups": null, "_claim_names": {"groups": "src1"}}), json!({"groups": null, "hasgroups": true})]
+    {
+        create_session(&key, marker).assert_refusal("GET /v1/identity", NO_BODY, 401, "above 200 groups").await;
+    }
+    create_session(&key, json!({"groups": null, "_claim_names": {"address": "src1"}}))
+        .fetch_document("GET /v1/identity", NO_BODY)
+        .await;
     let unpublished_key = SigningKey::generate("first");
     create_session(&unpublished_key, json!({})).assert_refusal("GET /v1/sites", NO_BODY, 401, "invalid_token").await;
     let symmetric_key = SigningKey { id: "first", key: EncodingKey::from_secret(&[7; 32]).unwrap() };

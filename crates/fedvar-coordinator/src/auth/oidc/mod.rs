@@ -133,6 +133,13 @@ fn find_claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
     claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |parent, key| &parent[key]))
 }
 
+/// Returns whether claim `name` is distributed (OpenID Connect Core 5.6.2), or replaced by Entra ID's `hasgroups`.
+fn has_omitted_claim(claims: &Value, name: &str) -> bool {
+    let has_marker = claims["_claim_names"].get(name).is_some()
+        || (name == "groups" && claims.get("hasgroups").is_some_and(|value| value != false));
+    has_marker && find_claim(claims, name).is_null()
+}
+
 /// Returns the strings of a claim that is one string or a list.
 fn list_strings(claim: &Value) -> impl Iterator<Item = &str> {
     claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice).iter().filter_map(Value::as_str)
@@ -257,6 +264,13 @@ impl OidcVerifier {
             Some(site) => Role::Steward { site: site.into() },
             None => Role::Researcher,
         };
+        if has_omitted_claim(claims, oidc_groups_claim) {
+            let message = format!(
+                "the provider has left the claim {oidc_groups_claim} out of the JWT, as Entra ID does above 200 groups; \
+                 its admin must limit that claim to the groups that are assigned to the application"
+            );
+            return Err(refuse_token("too_many_groups", message));
+        }
         let groups = list_strings(find_claim(claims, oidc_groups_claim)).map(Into::into).collect();
         Ok(Token {
             principal: Principal { user: format!("{}{user}", Principal::PROVIDER_PREFIX).into(), role, groups },

@@ -1,0 +1,109 @@
+"""Variant Level Matching and the frequencies of Beacon's records."""
+
+from urllib.parse import parse_qs, urlencode, urlsplit
+
+import pytest
+import urllib3
+from support.beacon import query_variants
+from support.federation import format_snv, start_federation
+
+ZYGOSITIES = ["Homozygous", "Heterozygous", "Hemizygous", "Unknown"]
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    with start_federation(tmp_path_factory.mktemp("networks")) as federation:
+        records = [
+            format_snv(100, "1/1 0/1 0/1 ./."),
+            format_snv(200, "./. ./. ./. ./."),
+            format_snv(100, "1 0/1 0 0/0", "chrX"),
+        ]
+        blocks = ["chr1 1 . A <NON_REF> . . END=150 GT:DP 0/0:30", format_snv(3_000_000, "0/1", "chrX")]
+        files = [federation.write_vcf("cohort", "A B C D", [*records, format_snv(4_000_000, "1 0/1 0 0/0", "chrX")])]
+        federation.add_dataset(*files, federation.write_vcf("genome", "G", blocks))
+        sites = federation.write_vcf("sites", "", ["chr2 300 . A G . PASS AC=2"])
+        federation.add_dataset(sites, federation.write_vcf("single", "S", [format_snv(100)]), dataset_id="other")
+        yield federation
+
+
+def match_variant(federation, contig, position, **changes):
+    parameters = {"assemblyId": "GRCh38", "referenceName": contig, "start": position, "referenceBases": "A"}
+    parameters = {name: value for name, value in (parameters | {"alternateBases": "G"} | changes).items() if value}
+    return federation.service.send_request("GET", f"/vlm/match?{urlencode(parameters)}")
+
+
+@pytest.mark.parametrize(
+    ("contig", "position", "expected"),
+    [("1", 100, [1, 3, 0, 0]), ("chrX", 4_000_000, [0, 1, 1, 0]), ("1", 101, [0, 0, 0, 0]), ("2", 300, [0, 0, 0, 1])],
+)
+def test_match_counts_people_by_zygosity(federation, contig, position, expected):
+    document = match_variant(federation, contig, position).json()
+    assert document["responseSummary"] == {"exists": any(expected), "total": sum(expected)}
+    (handover,) = document["beaconHandovers"]
+    assert document["response"]["resultSets"] == [
+        {
+            "id": f"{handover['handoverType']['id']} {name}",
+            "exists": count > 0,
+            "resultsCount": count,
+            "results": [],
+            "setType": "genomicVariant",
+        }
+        for name, count in zip(ZYGOSITIES, expected, strict=True)
+    ]
+    assert parse_qs(urlsplit(handover["url"]).fragment)["search"][0].endswith(f":{position}:A:G")
+
+
+def test_match_is_an_error_unless_it_is_conclusive(federation):
+    assert match_variant(federation, "1", 200, alternateBases=None).status == 400
+    assert match_variant(federation, "1", 200, alternateBases="G,T").status == 400
+    assert match_variant(federation, "1", 200, datasets="lab").status == 400
+    assert urllib3.request("GET", f"{federation.service.url}/vlm/match").status == 401
+    response = match_variant(federation, "3", 100)
+    assert response.status == 422 and "responseSummary" not in response.json()
+    with federation.start_site("b"):
+        federation.add_dataset(federation.write_vcf("late", "L", [format_snv(100)]), dataset_id="late", site_id="b")
+        try:
+            federation.run_command("admin", "site", "pause", "b")
+            assert match_variant(federation, "1", 101).status == 503
+            document = match_variant(federation, "1", 100).json()
+            assert (document["responseSummary"]["total"], document["info"]["incompleteSites"]) == (4, ["b"])
+        finally:
+            federation.run_command("dataset", "remove", "late")
+
+
+def list_frequencies(federation, **parameters):
+    result_sets = query_variants(federation.service, requestedGranularity="record", **parameters)["response"][
+        "resultSets"
+    ]
+    return {entry["id"]: [record.get("frequencyInPopulations") for record in entry["results"]] for entry in result_sets}
+
+
+@pytest.mark.parametrize("target", [{"end": 100}, {"referenceBases": "A", "alternateBases": "G"}])
+def test_record_has_the_frequency_of_its_dataset(federation, target):
+    """The gVCF of G adds two reference alleles, and D is missing."""
+    frequencies = list_frequencies(federation, referenceName="1", start=99, **target)
+    for dataset, (allele_count, allele_number, homozygous_count, heterozygous_count) in {
+        "lab": (4, 8, 1, 2),
+        "other": (1, 2, 0, 1),
+    }.items():
+        expected = {
+            "population": "Total",
+            "alleleFrequency": 0.5,
+            "alleleCount": allele_count,
+            "alleleNumber": allele_number,
+        }
+        expected |= {
+            "alleleCountHomozygous": homozygous_count,
+            "alleleCountHeterozygous": heterozygous_count,
+            "alleleCountHemizygous": 0,
+        }
+        assert frequencies[dataset] == [
+            [{"source": dataset, "sourceReference": f"{federation.service.url}/", "frequencies": [expected]}]
+        ]
+
+
+@pytest.mark.parametrize(("contig", "position", "dataset"), [("2", 300, "other"), ("X", 3_000_000, "lab")])
+def test_record_without_a_frequency_has_no_entry(federation, contig, position, dataset):
+    """One has no genotypes, and the other has unlisted people of an unknown ploidy."""
+    for target in ({"end": position}, {"referenceBases": "A", "alternateBases": "G"}):
+        assert list_frequencies(federation, referenceName=contig, start=position - 1, **target) == {dataset: [None]}
