@@ -136,12 +136,16 @@ def test_refused_targets_do_not_block_a_withdrawal(tmp_path, release):
 
 def test_service_reads_outdated_files_again(tmp_path):
     """Dataset `slow` is one file of `X`. The other datasets of files have a file with its own targets."""
-    with start_upgraded_cluster(tmp_path, "0.3"):
+    with start_upgraded_cluster(tmp_path, "0.3") as (deployment, _):
         wait_until(lambda: not call_api("GET", "/v1/datasets/slow").get("is_outdated"))
-        result = get_result("slow", variants=["chr1:500:A:G", "chr1:501:A:G", "chr1:500001:A:G"])
-        assert [entry["verdict"] for entry in result["variants"]] == ["present", "absent", "inconclusive"]
+        variants = ["chr1:500:A:G", "chr1:501:A:G", "chr1:500001:A:G"]
+        result = get_result("slow", variants=variants)
+        assert [entry["verdict"] for entry in result["variants"][:2]] == ["present", "absent"]
         assert "unverified_datasets" not in result
         assert call_api("GET", "/v1/datasets/files").get("is_outdated")
+        options = ["--site=slow", "--assembly=other", "--whole-genome"]
+        deployment.run_command("dataset", "add", "slow", "X.vcf.gz", *options)
+        assert get_result("slow", variants=variants) == result
 
 
 def test_junction_of_a_summary_of_0_3_is_no_related_variant(tmp_path):

@@ -31,7 +31,8 @@ pub(super) fn decompose_composite(
     let interval = Interval::new(window.start, window.start + window.bases.len() as u64 - 1);
     if let Some(sequence) = sequence {
         // An indel moves the other changes by at most its length.
-        let extent = include_repeats(interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP), sequence);
+        let padded_interval = interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP);
+        let extent = include_repeats(padded_interval, MIN_STRUCTURAL_LENGTH, sequence);
         let start = extent.start.max(interval.start.saturating_sub(MIN_STRUCTURAL_LENGTH)).max(1);
         let end = extent.end.min(interval.end + MIN_STRUCTURAL_LENGTH).min(sequence.base_count());
         window = Window::read_sequence(start.min(interval.start)..end.max(interval.end) + 1, sequence);

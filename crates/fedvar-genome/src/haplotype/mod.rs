@@ -30,7 +30,7 @@ const MAX_REPEAT_LENGTH: u64 = 1000;
 pub fn compute_neighborhood(affected_bases: Interval, sequence: Option<&dyn ContigSequence>) -> Interval {
     let add_gaps = |interval: Interval| interval.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP);
     let inner = add_gaps(affected_bases);
-    add_gaps(sequence.map_or(inner, |sequence| include_repeats(inner, sequence)))
+    add_gaps(sequence.map_or(inner, |sequence| include_repeats(inner, MAX_REPEAT_LENGTH, sequence)))
 }
 
 /// Returns an interval that the left-aligned span of each variant of `neighborhood` overlaps. A duplication is
@@ -40,20 +40,20 @@ pub fn compute_row_interval(neighborhood: Interval, sequence: Option<&dyn Contig
     Interval::new(neighborhood.start.saturating_sub(margin).max(1), neighborhood.end)
 }
 
-/// Extends `interval` by the tandem repeats that are adjacent to it.
-fn include_repeats(interval: Interval, sequence: &dyn ContigSequence) -> Interval {
-    let left_length = measure_repeat(|distance| sequence.get_base(interval.start.checked_sub(distance)?));
-    let right_length = measure_repeat(|distance| sequence.get_base(interval.end + distance));
+/// Extends `interval` by the tandem repeats that are adjacent to it, each by one unit and up to `max_length` bases.
+fn include_repeats(interval: Interval, max_length: u64, sequence: &dyn ContigSequence) -> Interval {
+    let left_length = measure_repeat(max_length, |distance| sequence.get_base(interval.start.checked_sub(distance)?));
+    let right_length = measure_repeat(max_length, |distance| sequence.get_base(interval.end + distance));
     interval.extend_left(left_length).extend_right(right_length)
 }
 
 /// Returns the length of the longest repeat of a short unit in the bases at the distances from 1 on, or 0.
-fn measure_repeat(get_base: impl Fn(u64) -> Option<u8>) -> u64 {
+fn measure_repeat(max_length: u64, get_base: impl Fn(u64) -> Option<u8>) -> u64 {
     let Some(first_base) = get_base(1).filter(|&base| is_base(base)) else { return 0 };
     let measure_period = |period: u64| {
         let is_repeated =
             |&distance: &u64| get_base(distance).is_some_and(|base| get_base(distance + period) == Some(base));
-        let repeated_count = (1..=MAX_REPEAT_LENGTH).take_while(is_repeated).count() as u64;
+        let repeated_count = (1..=max_length).take_while(is_repeated).count() as u64;
         (repeated_count >= MIN_REPEATED_BASE_COUNT).then_some(period + repeated_count)
     };
     let periods = (1..MIN_STRUCTURAL_LENGTH).filter(|period| get_base(1 + period) == Some(first_base));
