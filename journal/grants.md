@@ -115,3 +115,19 @@ third of the cap, so a burst starts without a commit.
 
 Readers are spread over failure domains, by default their hosts. With 12 workers and groups of three chosen at random, a
 given three workers are all readers of a site with probability 1/220, so one of 200 sites loses all readers more often than not.
+
+## A worker in a crash loop
+
+Each restart got new permits, and each crash put them into quarantine for 73 s. With a crash every 6 s, caps of 2 and 4 were gone after two to four crashes, and 51% of all answers were partial.
+
+| Option | Verdict |
+| --- | --- |
+| Give the successor its predecessor's permits | The site may still work on the old reads. |
+| No permits while the predecessor holds any | The first version of the rule. A successor that never got a permit leaves nothing in quarantine, so every 73 s the loop would get permits again. |
+| **No permits until the worker's own uptime reaches the quarantine** | Built. The table counts the crashes at an address, and the worker reports its uptime, so a new leader needs no history. |
+| Exclude it wherever *any* live reader has a permit | After a power loss, the first worker to return would serve every site for 73 s. So only workers without a recent crash count, and for caps above 16 they must be at least half of all. |
+
+Where restarted workers must read, the first restart gets what it got before, because a power loss is far more common than a loop. Each further crash halves the share, down to a sixteenth, and the group shrinks
+with it. A sole worker at a cap of 300 then still has a permit after 12 crashes within one quarantine.
+
+The price: after one crash in a cluster of three, two workers carry the load for 73 s.

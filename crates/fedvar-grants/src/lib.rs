@@ -16,6 +16,7 @@ mod placement;
 mod planner;
 #[cfg(test)]
 mod planner_tests;
+mod restarts;
 mod service;
 
 pub use ledger::GrantLedger;

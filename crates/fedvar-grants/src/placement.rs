@@ -13,13 +13,15 @@ const MIN_GROUP_SIZE: usize = 3;
 const SITES_PER_WORKER: usize = 8;
 
 /// A group grows past the minimum only while each reader keeps this many permits.
-const MIN_PERMITS_PER_READER: usize = 16;
+pub(crate) const MIN_PERMITS_PER_READER: usize = 16;
 
 pub(crate) struct Group {
     pub size: usize,
     pub members: BTreeSet<WorkerId>,
     /// Some worker does not reach the site, so no member is exchanged for a better balance.
     pub is_pinned: bool,
+    /// The workers that may not be members.
+    pub excluded_workers: BTreeSet<WorkerId>,
 }
 
 pub(crate) fn compute_group_size(permit_count: usize, worker_count: usize, site_count: usize) -> usize {
@@ -34,6 +36,10 @@ pub(crate) type Domains = BTreeMap<WorkerId, Name>;
 type Loads = BTreeMap<WorkerId, usize>;
 
 impl Group {
+    fn can_add(&self, worker: WorkerId) -> bool {
+        !self.members.contains(&worker) && !self.excluded_workers.contains(&worker)
+    }
+
     /// Counts the members other than `worker` that share its domain.
     fn count_neighbors(&self, worker: WorkerId, domains: &Domains) -> usize {
         self.members.iter().filter(|&&member| member != worker && domains[&member] == domains[&worker]).count()
@@ -53,7 +59,7 @@ impl Group {
 
     /// Ties are broken differently for each `seed`, so that a failed worker's load is spread widely.
     fn select_best_candidate(&self, seed: usize, domains: &Domains, loads: &Loads) -> Option<WorkerId> {
-        let candidates = domains.keys().copied().filter(|worker| !self.members.contains(worker));
+        let candidates = domains.keys().copied().filter(|&worker| self.can_add(worker));
         candidates.min_by_key(|&worker| {
             (self.count_neighbors(worker, domains), loads[&worker], mix_hash(seed as u64, worker))
         })
@@ -75,6 +81,7 @@ impl Group {
 pub(crate) fn balance_groups(groups: &mut [Group], domains: &Domains) {
     let mut loads: Loads = domains.keys().map(|&worker| (worker, 0)).collect();
     for group in groups.iter_mut() {
+        group.members.retain(|member| !group.excluded_workers.contains(member));
         group.members.retain(|member| loads.get_mut(member).map(|load| *load += 1).is_some());
     }
     for (index, group) in groups.iter_mut().enumerate() {
@@ -108,7 +115,7 @@ fn find_balancing_move(groups: &[Group], domains: &Domains, loads: &Loads) -> Op
             let can_move = |group: &Group| {
                 !group.is_pinned
                     && group.members.contains(&source)
-                    && !group.members.contains(&target)
+                    && group.can_add(target)
                     && group.compute_spread_gain(source, target, domains) >= 0
             };
             if let Some(index) = groups.iter().position(can_move) {

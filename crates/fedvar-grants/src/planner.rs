@@ -15,6 +15,7 @@ use crate::candidates::Contacts;
 use crate::daily_budget::{build_allowance, update_daily_budgets};
 use crate::demand::{Demand, compute_shares};
 use crate::placement::{Domains, Group, balance_groups, compute_group_size};
+use crate::restarts::{RestartedWorkers, count_crashes, reset_crash_counts};
 use fedvar_lease::protocol::WorkerReport;
 use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
 
@@ -54,6 +55,7 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
     let mut table = current.clone();
     update_pools(&mut table, observations);
     update_workers(&mut table, observations);
+    reset_crash_counts(&mut table, observations);
     release_reported_permits(&mut table, observations);
     end_quarantines(&mut table, observations);
     assign_permits(&mut table, observations);
@@ -102,15 +104,16 @@ fn update_pools(table: &mut GrantTable, observations: &Observations) {
 fn update_workers(table: &mut GrantTable, observations: &Observations) {
     let next_revision = table.revision + 1;
     for (&worker, report) in &observations.reports {
-        if !report.is_leaving && !report.is_unreachable {
+        if !report.is_leaving && !report.is_unreachable && !table.workers.contains_key(&worker) {
             let expired_entry = table.expired_workers.remove(&worker);
-            let create_entry = || WorkerEntry {
+            let entry = WorkerEntry {
                 rpc_address: report.rpc_address.clone(),
                 failure_domain: report.failure_domain.clone(),
                 is_draining: expired_entry.map_or(report.is_draining, |entry| entry.is_draining),
+                crash_count: count_crashes(table, &report.rpc_address),
                 ..WorkerEntry::default()
             };
-            table.workers.entry(worker).or_insert_with(create_entry);
+            table.workers.insert(worker, entry);
         }
     }
     for entry in table.workers.values_mut().chain(table.expired_workers.values_mut()) {
@@ -197,6 +200,8 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let eligible_workers = table.workers.iter().filter(|(_, entry)| entry.is_eligible());
     let workers: BTreeMap<_, _> =
         eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
+    let crash_counts = workers.keys().map(|worker| (*worker, table.workers[worker].crash_count));
+    let crash_counts: Vec<_> = crash_counts.filter(|&(_, crash_count)| crash_count > 0).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
     let available_counts: Vec<_> =
@@ -210,12 +215,17 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
         let is_pinned = Contacts { key, observations, workers: &workers }.is_lost_anywhere();
-        groups.push(Group { size: size.min(workers.len()).min(budget as usize), members, is_pinned });
-        budgets.push((key.clone(), budget));
+        let restarted_workers = RestartedWorkers::new(pool, &crash_counts, workers.len(), observations);
+        // A restarted worker stays a reader of a site that others do not reach.
+        let mut excluded_workers = restarted_workers.list_excluded_workers(budget);
+        excluded_workers.retain(|worker| !(is_pinned && pool.grants.get(worker).is_some_and(|grant| grant.is_member)));
+        let size = size.min(workers.len() - excluded_workers.len()).min(restarted_workers.limit_group_size(budget));
+        groups.push(Group { size, members, is_pinned, excluded_workers });
+        budgets.push((key.clone(), budget, restarted_workers));
     }
     balance_groups(&mut groups, &workers);
 
-    for (Group { members, .. }, (key, budget)) in groups.into_iter().zip(budgets) {
+    for (Group { members, .. }, (key, budget, restarted_workers)) in groups.into_iter().zip(budgets) {
         let held_count = table.count_held_permits(&key);
         let Some(pool) = table.pools.get_mut(&key) else { continue };
         let mut free_count = pool.cap.saturating_sub(held_count);
@@ -235,7 +245,9 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let demands: Vec<_> = members.iter().map(get_demand).collect();
         let site = find_pool_site(observations.catalog, &key);
         let has_byte_rate = site.is_some_and(|site| site.max_bytes_per_second.is_some());
+        let equal_share = budget / members.len().max(1) as u32;
         for (worker, share) in members.into_iter().zip(compute_shares(pool.cap, budget, &demands, has_byte_rate)) {
+            let share = restarted_workers.limit_share(worker, share, equal_share);
             let grant = pool.grants.entry(worker).or_default();
             let added_count = share.saturating_sub(grant.held_count).min(free_count);
             free_count -= added_count;

@@ -171,6 +171,70 @@ fn restart_at_the_same_address_needs_no_reserve() {
     assert_eq!(fixture.count_usable_permits(), 2);
 }
 
+impl Fixture {
+    /// Replaces the process of `worker` with one that has the next ID at the same address.
+    fn crash_worker(&mut self, worker: WorkerId) -> WorkerId {
+        let WorkerReport { rpc_address, .. } = self.reports.remove(&worker).unwrap();
+        self.reports.insert(worker + 100, WorkerReport { rpc_address, ..Default::default() });
+        self.run_planner();
+        worker + 100
+    }
+
+    fn set_uptime(&mut self, worker: WorkerId, uptime_s: u64) {
+        self.reports.get_mut(&worker).unwrap().uptime = Duration::from_secs(uptime_s);
+        self.run_planner();
+    }
+}
+
+#[test]
+fn worker_in_a_crash_loop_gets_no_permit_until_it_stays_up() {
+    for cap in [2, 4, 300] {
+        let mut fixture = Fixture::new(1, cap, 3);
+        let mut worker = fixture.crash_worker(fixture.list_readers()[0]);
+        let quarantined_count = fixture.table.count_quarantined_permits("s0");
+        for crash_index in 0..30 {
+            // The first predecessor's quarantine ends meanwhile.
+            fixture.suspension_age = Duration::from_secs(6 * crash_index);
+            fixture.set_uptime(worker, 6);
+            assert!(!fixture.list_readers().contains(&worker) && fixture.count_usable_permits() > 0, "cap {cap}");
+            worker = fixture.crash_worker(worker);
+            assert!(fixture.table.count_quarantined_permits("s0") <= quarantined_count, "cap {cap}");
+        }
+        fixture.set_uptime(worker, 73);
+        assert_eq!((fixture.table.workers[&worker].crash_count, fixture.list_readers().len()), (0, 3.min(cap as usize)));
+    }
+}
+
+#[test]
+fn sole_worker_starts_at_once_on_a_share_that_halves_with_each_crash_and_doubles_with_its_uptime() {
+    let mut fixture = Fixture { is_idle: true, ..Fixture::default() };
+    fixture.put_site(build_site(0, 300));
+    fixture.start_worker(0, 0);
+    fixture.run_planner();
+    let (mut worker, mut permit_counts) = (0, Vec::new());
+    for _ in 0..12 {
+        worker = fixture.crash_worker(worker);
+        permit_counts.push(fixture.count_usable_permits());
+    }
+    assert!(permit_counts.is_sorted_by(|left, right| left >= right) && permit_counts[11] > 0, "{permit_counts:?}");
+    fixture.suspension_age = compute_quarantine(Duration::from_secs(60));
+    let counts = [0, 10, 20, 40].map(|uptime_s| {
+        fixture.set_uptime(worker, uptime_s);
+        fixture.count_usable_permits()
+    });
+    assert_eq!(counts, [16, 33, 67, 100]);
+}
+
+#[test]
+fn restarted_majority_reads_only_the_large_caps() {
+    for (cap, expected_reader_count) in [(10, 1), (300, 3)] {
+        let mut fixture = Fixture::new(1, cap, 3);
+        fixture.crash_worker(0);
+        fixture.crash_worker(1);
+        assert_eq!(fixture.list_readers().len(), expected_reader_count, "cap {cap}");
+    }
+}
+
 #[test]
 fn changed_url_waits_for_the_reads_at_the_old_one() {
     let mut fixture = Fixture::new(1, 2, 1);

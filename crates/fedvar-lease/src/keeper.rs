@@ -120,6 +120,7 @@ impl LeaseKeeper {
             on_catalog_change: Box::new(on_catalog_change),
             report: WorkerReport { rpc_address, failure_domain, ..WorkerReport::default() },
             allowances: BTreeMap::new(),
+            start_time: Instant::now(),
             change_time: Instant::now(),
             cluster_id: None,
             leader_address: None,
@@ -166,6 +167,7 @@ struct Session {
     on_catalog_change: Box<dyn Fn(&CatalogView) + Send + Sync>,
     report: WorkerReport,
     allowances: BTreeMap<PoolKey, Allowance>,
+    start_time: Instant,
     /// When the allowances last changed.
     change_time: Instant,
     cluster_id: Option<u64>,
@@ -269,6 +271,7 @@ impl Session {
 
     fn build_heartbeat(&mut self) -> Heartbeat {
         self.report.sequence_number += 1;
+        self.report.uptime = self.start_time.elapsed();
         self.report.is_unreachable = !*self.keeper.is_reachable.borrow();
         self.report.usage = self.keeper.storage.get_usage();
         let get_permit_count = |key| self.allowances.get(key).map_or(0, |allowance| allowance.permit_count);

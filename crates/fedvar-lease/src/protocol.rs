@@ -36,6 +36,7 @@ pub struct WorkerReport {
     pub failure_domain: Name,
     /// Increases with every heartbeat.
     pub sequence_number: u64,
+    pub uptime: std::time::Duration,
     pub revision: u64,
     pub catalog_version: u64,
     /// The worker will start no further request, whatever it is granted.

@@ -26,6 +26,13 @@ pub struct WorkerEntry {
     /// No coordinator reaches the worker at `rpc_address`, so it gets no permits.
     #[serde(default)]
     pub is_unreachable: bool,
+    /// The processes that have crashed in succession at `rpc_address`. It is 0 once this one has stayed up.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub crash_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl WorkerEntry {
