@@ -23,10 +23,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Worker {{ $labels.worker }} does not answer."}
       - alert: FedvarSiteFailing
-        expr: min by (site) (fedvar_site_healthy) == 0 unless on (site) fedvar_site_paused == 1
+        expr: >-
+          min by (site) (fedvar_site_healthy) == 0
+          unless on (site) fedvar_site_paused == 1 unless on (site) fedvar_site_stale == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A reader cannot read site {{ $labels.site }}."}
+      - alert: FedvarSiteStale
+        expr: max by (site) (fedvar_site_stale) == 1 unless on (site) fedvar_site_paused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} is down, and answers come from its stale data."}
+      - alert: FedvarSiteSlow
+        expr: max by (site) (fedvar_site_slow) == 1 unless on (site) fedvar_site_paused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} takes far longer than usual to respond."}
       - alert: FedvarIncompleteAnswers
         expr: >-
           sum by (site) (rate(fedvar_query_incomplete_sites_total[5m]))

@@ -41,6 +41,10 @@ class Federation:
         url, headers = f"{self.control_urls[site_id]}/fault", {"Content-Type": "application/json"}
         assert urllib3.request("PUT", url, body=body, headers=headers).status < 300
 
+    def clear_fault(self, site_id="a"):
+        url, headers = f"{self.control_urls[site_id]}/fault", {"Content-Type": "application/json"}
+        assert urllib3.request("PUT", url, body="null", headers=headers).status < 300
+
     def get_counters(self):
         return urllib3.request("GET", f"{self.control_urls['a']}/counters").json()
 

@@ -176,6 +176,13 @@ pub struct QueryFailure {
     pub message: String,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StaleSite {
+    pub id: String,
+    /// The time since the site last confirmed the oldest of its data in the answer.
+    pub data_age_s: u64,
+}
+
 /// The state and the answer of a query. A terminal document never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryDocument {
@@ -199,6 +206,9 @@ pub struct QueryDocument {
     /// Why each of `incomplete_sites` is incomplete.
     #[serde(default)]
     pub incomplete_reasons: BTreeMap<String, String>,
+    /// The sites that were down, and whose data in memory has answered under their `stale_if_error_s`.
+    #[serde(default)]
+    pub stale_sites: Vec<StaleSite>,
     /// False if the workers answered from memory alone.
     #[serde(default)]
     pub has_read_site: bool,

@@ -86,6 +86,10 @@ pub enum SiteHealth {
     Healthy,
     /// The latest reads failed, the site refuses connections, a file has changed, or reads wait for a quarantine.
     Failing,
+    /// The site's own response time has degraded.
+    Slow,
+    /// The site is down, and its data in memory answers under its `stale_if_error_s`.
+    Stale,
     Paused,
     /// No reachable worker holds a permit.
     Unassigned,

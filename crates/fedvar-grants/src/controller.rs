@@ -35,6 +35,8 @@ struct State {
     reports: BTreeMap<WorkerId, (WorkerReport, Instant)>,
     /// When this node first saw each suspension, keyed by worker and `suspended_revision`.
     suspension_times: BTreeMap<(WorkerId, u64), Instant>,
+    /// The latest 401, 403, 404 or changed version of each pool's site. It ends the stale data of all its readers.
+    denial_times: BTreeMap<PoolKey, Instant>,
     /// Whether each address is to be drained or undrained, with the time of the request, which its sender repeats.
     drain_requests: BTreeMap<String, (bool, Instant)>,
 }
@@ -97,6 +99,7 @@ impl<L: GrantLedger> Controller<L> {
         let now = Instant::now();
         let state = &mut *self.state.lock();
         state.reports.retain(|_, (_, time)| now < *time + REPORT_RETENTION);
+        state.denial_times.retain(|key, _| table.pools.contains_key(key));
         state.drain_requests.retain(|_, (_, time)| now < *time + SUSPENSION_TIMEOUT);
         state.suspension_times = (table.workers.iter())
             .filter_map(|(&worker, entry)| Some((worker, entry.suspended_revision?)))
@@ -161,9 +164,16 @@ impl<L: GrantLedger> Controller<L> {
             || table.pools.iter().filter_map(|(key, pool)| Some((key, pool, pool.grants.get(&worker)?)));
         let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
         let allowances = worker_grants().map(|(key, pool, _)| (key.clone(), build_allowance(pool, worker)));
+        let state = self.state.lock();
+        let denials = state.denial_times.iter().filter(|(key, _)| {
+            table.pools.get(key).is_some_and(|pool| pool.grants.contains_key(&worker))
+        });
+        let denial_ages = denials.map(|(key, time)| (key.clone(), time.elapsed())).collect();
+        drop(state);
         Some(HeartbeatReply {
             cluster_id,
             is_rolled_back: false,
+            denial_ages,
             revision: table.revision,
             allowances: is_active.then(|| allowances.collect()),
             catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),
@@ -182,7 +192,12 @@ impl<L: GrantLedger> Controller<L> {
             || report.is_leaving
             || report.usage.values().any(|usage| usage.blocked_byte_count > 0)
             || grants.any(|grant| grant.held_count > grant.permit_count);
-        let reports = &mut self.state.lock().reports;
+        let State { reports, denial_times, .. } = &mut *self.state.lock();
+        for (key, usage) in &report.usage {
+            if let Some(time) = usage.denial_age.and_then(|age| Instant::now().checked_sub(age)) {
+                denial_times.entry(key.clone()).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+            }
+        }
         let has_new_demand = report.usage.iter().any(|(key, usage)| {
             let previous_usage = reports.get(&worker).and_then(|(previous, _)| previous.usage.get(key));
             let grant = table.pools.get(key).and_then(|pool| pool.grants.get(&worker));

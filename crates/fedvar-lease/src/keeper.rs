@@ -348,6 +348,7 @@ impl Session {
                 Some((catalog.sites.get(&key.site).filter(|site| site.url == key.url)?.clone(), allowance))
             });
             self.keeper.storage.apply_grants(allowances, send_time + LEASE_DURATION);
+            self.keeper.storage.record_denials(&reply.denial_ages);
         } else {
             self.keeper.storage.revoke_grants();
         }

@@ -70,6 +70,8 @@ pub struct HeartbeatReply {
     pub allowances: Option<BTreeMap<PoolKey, Allowance>>,
     /// Present if it is newer than the worker's.
     pub catalog: Option<CatalogView>,
+    /// For the worker's pools, the least [`PermitUsage::denial_age`] of all workers.
+    pub denial_ages: BTreeMap<PoolKey, std::time::Duration>,
     /// The sum of the worker's `held_count` over all pools.
     pub held_count: u32,
     /// `None` if the table lacks the worker.

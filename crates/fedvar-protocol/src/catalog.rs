@@ -42,6 +42,9 @@ pub struct Site {
     /// Drawn when the site is added, so that a later site with the same ID has another audit log.
     #[serde(default)]
     pub incarnation: u64,
+    /// During an outage of the site, derived data is used until its last confirmation is this old.
+    #[serde(default)]
+    pub stale_if_error_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

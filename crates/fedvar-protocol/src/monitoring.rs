@@ -24,6 +24,8 @@ pub struct SiteReport {
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
     pub is_slow: bool,
+    /// The site is down, and `stale_if_error_s` covers its latest data.
+    pub is_stale: bool,
     /// The latest failure, unless a read has succeeded since.
     pub error: Option<String>,
 }
@@ -37,6 +39,10 @@ pub struct SiteCondition {
     pub is_open: bool,
     /// The site's own response time has degraded.
     pub is_slow: bool,
+    /// The site is unreachable, times out, or answers 429 or 5xx.
+    pub is_in_outage: bool,
+    /// The time since it last answered a worker with 401, 403, 404 or another version.
+    pub denial_age: Option<std::time::Duration>,
 }
 
 impl Method for FetchWorkerReport {

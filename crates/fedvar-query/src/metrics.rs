@@ -27,6 +27,7 @@ pub(crate) struct QueryMetrics {
     durations: Family<Labels<2>, Histogram, fn() -> Histogram>,
     refusals: Family<Labels<1>, Counter>,
     incomplete_sites: Family<[(&'static str, String); 1], Counter>,
+    stale_sites: Family<[(&'static str, String); 1], Counter>,
     pub takeovers: Counter,
     next_slow_log_time: Mutex<Instant>,
 }
@@ -37,6 +38,7 @@ impl QueryMetrics {
             durations: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 20))),
             refusals: Family::default(),
             incomplete_sites: Family::default(),
+            stale_sites: Family::default(),
             takeovers: Counter::default(),
             next_slow_log_time: Mutex::new(Instant::now()),
         };
@@ -46,6 +48,7 @@ impl QueryMetrics {
         registry.register("query_takeovers", "Queries taken over from another coordinator", metrics.takeovers.clone());
         let help = "Answers in which the site is incomplete";
         registry.register("query_incomplete_sites", help, metrics.incomplete_sites.clone());
+        registry.register("query_stale_sites", "Answers with stale data of the site", metrics.stale_sites.clone());
         registry.register("query_rerouted_tasks", "Tasks sent again after a failure or a delay", rerouted_tasks);
         metrics
     }
@@ -89,6 +92,9 @@ impl QueryMetrics {
         };
         for site in document.answer.iter().flat_map(|answer| &answer.sites).filter(|site| site.failure.is_some()) {
             self.incomplete_sites.get_or_create(&[("site", site.id.to_string())]).inc();
+        }
+        for site in document.answer.iter().flat_map(|answer| &answer.sites).filter(|site| site.is_stale) {
+            self.stale_sites.get_or_create(&[("site", site.id.to_string())]).inc();
         }
         if duration >= SLOW_QUERY_DURATIONS[plan.class as usize] && self.take_slow_log_turn() {
             let sites = document.timing.iter().flat_map(|timing| &timing.slowest_sites);

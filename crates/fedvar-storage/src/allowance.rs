@@ -49,6 +49,8 @@ pub struct PermitUsage {
     /// The time for which the site has left the worker's requests unanswered.
     #[serde(default)]
     pub silence_ms: u32,
+    /// The time since the site last answered this worker with 401, 403, 404 or another version.
+    pub denial_age: Option<std::time::Duration>,
     /// The largest value under which a request may be at the site. `None` from a worker of version 0.2.
     #[serde(default)]
     pub max_read_duration_ms: Option<u64>,

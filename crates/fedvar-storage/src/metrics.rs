@@ -20,6 +20,8 @@ pub(crate) struct Metrics {
     withheld_permits: Family<Labels, Gauge>,
     queued_reads: Family<Labels, Gauge>,
     is_healthy: Family<Labels, Gauge>,
+    is_slow: Family<Labels, Gauge>,
+    is_stale: Family<Labels, Gauge>,
 }
 
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub(crate) struct SiteMetrics {
     pub withheld_permits: Gauge,
     pub queued_reads: Gauge,
     pub is_healthy: Gauge,
+    pub is_slow: Gauge,
+    pub is_stale: Gauge,
 }
 
 impl Metrics {
@@ -68,6 +72,8 @@ impl Metrics {
                 "healthy",
                 "0 if this worker is a reader of the site and has a problem with it",
             ),
+            is_slow: register_family(registry, "slow", "1 if the site's own response time has degraded"),
+            is_stale: register_family(registry, "stale", "1 if the site is down, and stale_if_error_s covers its data"),
             queued_reads: register_family(registry, "queued_reads", "Reads that wait for a permit"),
         }
     }
@@ -85,6 +91,8 @@ impl Metrics {
             active_permits: self.active_permits.get_or_create_owned(&labels),
             withheld_permits: self.withheld_permits.get_or_create_owned(&labels),
             is_healthy: self.is_healthy.get_or_create_owned(&labels),
+            is_slow: self.is_slow.get_or_create_owned(&labels),
+            is_stale: self.is_stale.get_or_create_owned(&labels),
             queued_reads: self.queued_reads.get_or_create_owned(&labels),
         }
     }

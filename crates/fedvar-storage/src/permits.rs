@@ -191,6 +191,8 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
                 metrics.withheld_permits.set(schedule.withholdings.len() as i64);
                 let is_healthy = schedule.permit_count == 0 || schedule.describe_problem(now).is_none();
                 metrics.is_healthy.set(is_healthy.into());
+                metrics.is_slow.set((schedule.is_reader() && schedule.health.get_slow_latency().is_some()).into());
+                metrics.is_stale.set((schedule.is_reader() && schedule.is_stale(now)).into());
                 metrics.queued_reads.set(schedule.count_queued_reads() as i64);
             }
         });

@@ -12,8 +12,8 @@ use crate::endpoint::Target;
 use crate::permits::Permit;
 use crate::round::SiteState;
 use crate::schedule::ObjectRequest;
-use crate::validation::validate_status;
-use crate::{ReadContext, SiteReader};
+use crate::validation::{validate_range, validate_status};
+use crate::{ReadContext, ReadError, SiteReader};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,9 +50,19 @@ async fn send_probe(state: Arc<SiteState>, path: Arc<str>, permit: Permit, progr
     let Ok(endpoint) = reader.get_endpoint().await else { return };
     state.metrics.requests.inc();
     let response = state.dialer.run_attempt(&endpoint, &target, permit, &progress).await;
-    match response.map(|response| if &*path == ABSENT_PATH { Ok(()) } else { validate_status(&response, &path) }) {
-        Err(Failure::Retryable(_, cause)) | Ok(Err(Failure::Retryable(_, cause))) => reader.record_health(Some(cause)),
+    let object = state.permits.lock_schedule().health.failed_objects.get(&*path).cloned();
+    let result = response.and_then(|response| match &object {
+        Some(object) => validate_range(response, object, &(0..1)).map(drop),
+        None if &*path == ABSENT_PATH => Ok(()),
+        None => validate_status(&response, &path),
+    });
+    match result {
+        Err(Failure::Retryable(_, cause)) => reader.record_health(Some(cause)),
+        Err(Failure::Final(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
+            object.inspect(|object| reader.record_object_result(object, Some(&error)));
+            reader.record_health(None);
+        }
         Err(Failure::Final(_)) => {}
-        Ok(_) => reader.record_health(None),
+        Ok(()) => reader.record_health(None),
     }
 }

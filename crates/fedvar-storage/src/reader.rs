@@ -78,6 +78,16 @@ impl SiteReader {
         self.0.permits.lock_schedule().get_unresponsive_duration(Instant::now()) >= duration
     }
 
+    /// Returns whether `stale_if_error_s` covers data that the site confirmed `age` ago, and has not denied since.
+    pub fn can_keep_stale_data(&self, age: Duration) -> bool {
+        self.0.permits.lock_schedule().can_keep_stale_data(age, Instant::now())
+    }
+
+    /// Returns whether the site, or its object at `path`, is unreachable, times out, or answers 429 or 5xx.
+    pub fn is_in_outage(&self, path: &str) -> bool {
+        self.0.permits.lock_schedule().is_in_outage(path, Instant::now())
+    }
+
     /// Reports why the bytes that were read for `dataset` are unusable, or with `None` that they were valid.
     pub fn record_content_error(&self, dataset: &str, error: Option<String>) {
         self.0.permits.lock_schedule().health.record_content_error(dataset, error, Instant::now());
@@ -195,6 +205,7 @@ impl SiteReader {
             queued_read_count: schedule.count_queued_reads() as u64,
             latency_p50_ms,
             latency_p99_ms,
+            is_stale: schedule.is_stale(Instant::now()),
             is_slow: schedule.health.get_slow_latency().is_some(),
             error: schedule.describe_problem(Instant::now()).or(connection_error),
         })
@@ -234,17 +245,21 @@ impl SiteReader {
     ) -> Result<Bytes, ReadError> {
         let target = Target::Range { path: object.path.clone(), range: range.clone() };
         let result = self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await;
-        let health = &mut self.0.permits.lock_schedule().health;
-        match &result {
-            Ok(_) => drop(health.invalid_objects.remove(&object.path)),
-            Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))
-                if self.1 == Purpose::RegisteredObjects =>
-            {
-                health.record_invalid_object(&object.path, error.to_string())
-            }
-            Err(_) => {}
+        if self.1 == Purpose::RegisteredObjects {
+            self.record_object_result(object, result.as_ref().err());
         }
         result
+    }
+
+    pub(crate) fn record_object_result(&self, object: &PinnedObject, error: Option<&ReadError>) {
+        let health = &mut self.0.permits.lock_schedule().health;
+        match error {
+            None => drop((health.invalid_objects.remove(&object.path), health.failed_objects.remove(&object.path))),
+            Some(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. })) => {
+                health.record_invalid_object(&object.path, error.to_string())
+            }
+            Some(_) => health.record_failed_object(object),
+        }
     }
 
     async fn send_with_retries<T>(

@@ -97,6 +97,21 @@ impl Storage {
         self.lease.renew(lease_deadline);
     }
 
+    /// See [`SiteReader::can_keep_stale_data`]. It needs no lease, so that an election loses no data.
+    pub fn can_keep_stale_data(&self, site: &str, age: std::time::Duration) -> bool {
+        let reader = self.readers.read().current.get(site).cloned();
+        reader.is_some_and(|reader| reader.0.permits.lock_schedule().is_reader() && reader.can_keep_stale_data(age))
+    }
+
+    /// Takes the time since any worker last got a 401, 403, 404 or another version from each site.
+    pub fn record_denials(&self, ages: &BTreeMap<PoolKey, std::time::Duration>) {
+        let (readers, now) = (self.readers.read(), Instant::now());
+        for (reader, &age) in ages.iter().filter_map(|(key, age)| readers.all.get(key).zip(Some(age))) {
+            let health = &mut reader.0.permits.lock_schedule().health;
+            health.reported_denial_time = health.reported_denial_time.max(now.checked_sub(age));
+        }
+    }
+
     /// Sets every allowance to zero. Requests in flight run to their end.
     pub fn revoke_grants(&self) {
         for reader in self.readers.read().all.values() {

@@ -202,6 +202,8 @@ class Result(Answer):
 
     def __init__(self, document: dict[str, Any], transport: Transport) -> None:
         status = {name: document[name] for name in ("state", "incomplete_sites")}
+        if document.get("stale_sites"):
+            status["stale_sites"] = document["stale_sites"]
         self.scope: dict[str, Any] = {name: value for name, value in document["query"].items() if name in SCOPE_FIELDS}
         super().__init__(status | document["result"] | {"scope": self.scope})
         self._transport = transport
@@ -213,6 +215,7 @@ class Result(Answer):
         self.sites: list[dict[str, Any]] = document["sites"]
         self.incomplete_sites: list[str] = document["incomplete_sites"]
         self.incomplete_reasons: dict[str, str] = document.get("incomplete_reasons", {})
+        self.stale_sites: list[dict[str, Any]] = document.get("stale_sites", [])
         self.duration_ms: int | None = document.get("duration_ms")
         self.slowest_sites: list[dict[str, Any]] = document.get("slowest_sites", [])
 

@@ -22,6 +22,10 @@ pub struct SiteRequest {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub cache_ttl_s: Nullable<f64>,
+    /// While the site is down, its data in memory is used until its last confirmation is this old. The default is 0.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub stale_if_error_s: Nullable<f64>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub max_bytes_per_second: Nullable<u64>,
@@ -72,6 +76,10 @@ pub struct SiteUpdate {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub cache_ttl_s: Nullable<f64>,
+    /// While the site is down, its data in memory is used until its last confirmation is this old. The default is 0.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub stale_if_error_s: Nullable<f64>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub max_bytes_per_second: Nullable<u64>,
@@ -106,6 +114,8 @@ pub struct SiteDocument {
     pub max_concurrent_reads: u32,
     pub max_read_duration_s: f64,
     pub cache_ttl_s: f64,
+    #[serde(default)]
+    pub stale_if_error_s: f64,
     pub max_bytes_per_second: Option<u64>,
     pub max_bytes_per_day: Option<u64>,
     pub paused: bool,

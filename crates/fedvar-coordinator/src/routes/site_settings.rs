@@ -14,6 +14,7 @@ const MAX_TEXT_LENGTH: usize = 4096;
 const MAX_CAP: u32 = 100_000;
 const MAX_READ_DURATION_S: f64 = 3600.0;
 const MAX_CACHE_TTL_S: f64 = 365.0 * 24.0 * 3600.0;
+const MAX_STALE_IF_ERROR_S: f64 = 7.0 * 24.0 * 3600.0;
 
 /// Takes the omitted limits and descriptions from `previous`.
 pub fn parse_site(id: Name, previous: Option<&Site>, request: &SiteRequest) -> ApiResult<Site> {
@@ -35,6 +36,7 @@ pub fn parse_site(id: Name, previous: Option<&Site>, request: &SiteRequest) -> A
         max_concurrent_reads: Some(request.max_concurrent_reads),
         max_read_duration_s: request.max_read_duration_s,
         cache_ttl_s: request.cache_ttl_s,
+        stale_if_error_s: request.stale_if_error_s,
         max_bytes_per_second: request.max_bytes_per_second,
         max_bytes_per_day: request.max_bytes_per_day,
         paused: request.paused,
@@ -57,6 +59,10 @@ pub fn apply_update(mut site: Site, update: &SiteUpdate) -> ApiResult<Site> {
     if let Some(seconds) = update.cache_ttl_s {
         let duration = seconds.map(|value| parse_seconds("cache_ttl_s", value, 0.0..=MAX_CACHE_TTL_S));
         site.cache_ttl_ms = duration.transpose()?.map_or(DEFAULT_CACHE_TTL_MS, |value| value.as_millis() as u64);
+    }
+    if let Some(seconds) = update.stale_if_error_s {
+        let duration = seconds.map(|value| parse_seconds("stale_if_error_s", value, 0.0..=MAX_STALE_IF_ERROR_S));
+        site.stale_if_error_ms = duration.transpose()?.map_or(0, |value| value.as_millis() as u64);
     }
     for (field, new_text, text) in [
         ("name", &update.name, &mut site.name),

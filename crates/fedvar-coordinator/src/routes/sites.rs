@@ -46,6 +46,7 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
         max_concurrent_reads: site.max_concurrent_reads,
         max_read_duration_s: site.max_read_duration_ms as f64 / 1000.0,
         cache_ttl_s: site.cache_ttl_ms as f64 / 1000.0,
+        stale_if_error_s: site.stale_if_error_ms as f64 / 1000.0,
         max_bytes_per_second: site.max_bytes_per_second,
         max_bytes_per_day: site.max_bytes_per_day,
         paused: site.paused,

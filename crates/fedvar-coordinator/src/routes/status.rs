@@ -86,16 +86,16 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
     };
     // A former reader sends no probe, so its error can be outdated.
     let reader_reports = readers.iter().filter_map(find_report).flat_map(|report| &report.sites);
-    let error = reader_reports
-        .filter(|report| report.site == site.id)
-        .find_map(|report| report.error.clone())
-        .or(lacks_permits.then(describe_quarantine));
+    let reader_reports: Vec<_> = reader_reports.filter(|report| report.site == site.id).collect();
+    let error = reader_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
     SiteStatus {
         id: site.id.to_string(),
         health: match () {
             () if site.paused => SiteHealth::Paused,
             () if readers.iter().all(|reader| find_report(reader).is_none()) => SiteHealth::Unassigned,
+            () if reader_reports.iter().any(|report| report.is_stale) => SiteHealth::Stale,
             () if error.is_some() => SiteHealth::Failing,
+            () if reader_reports.iter().any(|report| report.is_slow) => SiteHealth::Slow,
             () => SiteHealth::Healthy,
         },
         max_concurrent_reads: site.max_concurrent_reads,

@@ -79,6 +79,9 @@ pub(crate) struct SiteAnswer {
     pub failure: Option<String>,
     pub datasets: SmallVec<[DatasetAnswer; 1]>,
     pub data_age_s: u64,
+    /// Some of its data was past `cache_ttl_s`, and used under `stale_if_error_s`.
+    #[serde(default)]
+    pub is_stale: bool,
     /// For a variant's `count` with `include_datasets`, if the site's counts are known.
     #[serde(default)]
     pub totals: Option<Box<VariantTotals>>,
@@ -212,6 +215,7 @@ impl Answer {
                 dataset.decision = merger.decide_dataset(dataset_index, has_invalid_entry);
                 dataset.coverage = merger.get_coverage(dataset_index);
                 dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
+                site.is_stale |= planned.site.stale_if_error_ms > 0 && totals.data_age_ms > planned.site.cache_ttl_ms;
                 site.data_age_s = site.data_age_s.max(totals.data_age_ms / 1000);
             }
         }
@@ -258,6 +262,7 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             failure: None,
             datasets: datasets.collect(),
             data_age_s: 0,
+            is_stale: false,
             totals: None,
         }
     });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::{
     DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage,
-    RelatedVariant, Row, SiteDetail, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+    RelatedVariant, Row, SiteDetail, SiteResult, SiteState, StaleSite, UnconsultedDataset, UnconsultedReason, VariantResult,
 };
 use fedvar_evaluate::{Coverage, Decision, Evidence, HitCounts, Reason, Reasons};
 use fedvar_protocol::Name;
@@ -29,6 +29,7 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
         site_count: None,
         incomplete_sites: Vec::new(),
         incomplete_reasons: BTreeMap::new(),
+        stale_sites: Vec::new(),
         has_read_site: false,
         interim: None,
         duration_ms: stored.timing.as_ref().map(|timing| timing.duration_ms),
@@ -44,6 +45,7 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
                 if document.incomplete_sites.is_empty() { QueryState::Complete } else { QueryState::Partial };
             let failures = answer.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
             document.incomplete_reasons = failures.collect();
+            document.stale_sites = list_stale_sites(&answer);
             let has_hit =
                 |site: &SiteAnswer| site.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present));
             let shown_sites = answer.sites.iter().filter(|site| is_site_shown(renderer.request, || has_hit(site)));
@@ -75,6 +77,11 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
         }
     }
     document
+}
+
+fn list_stale_sites(answer: &Answer) -> Vec<StaleSite> {
+    let sites = answer.sites.iter().filter(|site| site.is_stale);
+    sites.map(|site| StaleSite { id: site.id.to_string(), data_age_s: site.data_age_s }).collect()
 }
 
 fn is_site_shown(request: &QueryRequest, has_hit: impl FnOnce() -> bool) -> bool {
@@ -122,6 +129,7 @@ pub(crate) async fn render_running_document(id: String, progress: &Progress) -> 
         incomplete_reasons: incomplete_sites.filter_map(|site| Some((site.id.clone(), site.reason.clone()?))).collect(),
         site_count: (!plan.echo.names_datasets()).then_some(sites.len() as u32),
         sites: sites.into_iter().filter(|site| is_site_shown(&plan.echo, || site.exists == Some(true))).collect(),
+        stale_sites: list_stale_sites(&snapshot.answer),
         has_read_site: false,
         interim: Some(render_interim(&plan.echo, &snapshot.answer)),
         duration_ms: None,

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_evaluate::SummedRows;
+use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
 use fedvar_protocol::task::{
@@ -35,6 +36,7 @@ pub(crate) use self::placement::{hash_text, mix_hash};
 use self::readers::ReaderTable;
 pub(crate) use self::readers::{ReaderDirectory, UnreachableSites};
 use self::site_health::MIN_CONFIRMING_READER_COUNT;
+pub(crate) use self::site_health::SiteHealth;
 use self::site_load::SiteLoad;
 use crate::plan::{Plan, TaskBuilder};
 
@@ -349,15 +351,14 @@ impl<'a> Dispatcher<'a> {
     }
 
     /// Returns how many readers' failures `error` stands for, or 0 if the query waits for the site in spite of it.
-    fn count_site_failures(&self, error: &TaskError, site: &str) -> u8 {
+    fn count_site_failures(&self, error: &TaskError, site: &Site) -> u8 {
         let TaskError::SiteUnavailable(failure) = error else { return 0 };
+        let is_open_everywhere = self.table.get_group(&site.id).is_some_and(|group| group.health.is_open());
+        // An older task can have avoided the reader that has its data, and stale data stays where it was last read.
+        let may_have_data_elsewhere = site.stale_if_error_ms > 0 || self.start_time.elapsed() > 2 * CHECK_INTERVAL;
         match failure {
             SiteFailure::CircuitOpen { silence, .. } if *silence < self.context.max_site_silence => 0,
-            SiteFailure::CircuitOpen { .. }
-                if self.table.get_group(site).is_some_and(|group| group.health.is_open()) =>
-            {
-                u8::MAX
-            }
+            SiteFailure::CircuitOpen { .. } if is_open_everywhere && !may_have_data_elsewhere => u8::MAX,
             SiteFailure::Slow { .. } => u8::from(
                 self.context.max_site_silence.is_zero() && self.directory.get_queue_delay() < MAX_SLOW_SITE_QUEUE_DELAY,
             ),
@@ -367,9 +368,9 @@ impl<'a> Dispatcher<'a> {
 
     fn handle_failure(&mut self, attempt: Attempt, error: TaskError, events: &mut Vec<Event>) {
         let site_index = self.get_site_index(attempt);
-        let site = &self.plan.sites[site_index].site.id;
+        let site = &self.plan.sites[site_index].site;
         let (reader_count, site_failure_count) =
-            (self.table.list_readers(site).len(), self.count_site_failures(&error, site));
+            (self.table.list_readers(&site.id).len(), self.count_site_failures(&error, site));
         let task = &mut self.tasks[attempt.task_index as usize];
         task.attempt_count -= 1;
         task.failure_count = task.failure_count.saturating_add(1);

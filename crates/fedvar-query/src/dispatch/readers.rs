@@ -206,6 +206,10 @@ impl ReaderDirectory {
         Duration::from_micros(self.link_delay_us.load(Relaxed).into())
     }
 
+    pub fn get_site_health(&self, site: &str) -> Option<Arc<SiteHealth>> {
+        Some(self.get_table().get_group(site)?.health.clone())
+    }
+
     pub fn is_reader_avoided(&self, site: &str, id: WorkerId) -> bool {
         self.get_table().get_group(site).is_some_and(|group| {
             group.health.is_failing(id)

@@ -18,14 +18,21 @@ pub(super) const MIN_CONFIRMING_READER_COUNT: usize = 3;
 /// Repeating a reader's tasks costs reads, so a short stall moves only new tasks and hedges.
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+struct Outage {
+    /// The time since the latest 401, 403, 404 or changed version.
+    denial_age: Option<Duration>,
+}
+
 #[derive(Default)]
-pub(super) struct SiteHealth {
+pub(crate) struct SiteHealth {
     /// Spares the placement of a task the lock of `failing_readers`.
     has_failing_reader: AtomicBool,
     /// With the time since which each fails.
     failing_readers: RwLock<BTreeMap<WorkerId, Instant>>,
     is_open: AtomicBool,
     is_slow: AtomicBool,
+    /// Present while the site is down.
+    outage: RwLock<Option<Outage>>,
 }
 
 impl SiteHealth {
@@ -54,7 +61,12 @@ impl SiteHealth {
         self.is_slow.load(Relaxed) || self.is_open()
     }
 
-    pub fn update_from_readers(&self, site: &str, readers: &[Arc<Worker>]) {
+    /// Returns whether the site is down, and has not denied the data that it confirmed `age` ago.
+    pub fn allows_stale_data(&self, age: Duration) -> bool {
+        self.outage.read().as_ref().is_some_and(|outage| outage.denial_age.is_none_or(|denial_age| denial_age > age))
+    }
+
+    pub(super) fn update_from_readers(&self, site: &str, readers: &[Arc<Worker>]) {
         let reachable_readers = readers.iter().filter(|worker| !worker.is_avoided(WorkClass::Interactive));
         let conditions: Vec<_> = reachable_readers.map(|worker| (worker.id, worker.get_site_condition(site))).collect();
         let mut failing_readers = self.failing_readers.write();
@@ -67,6 +79,9 @@ impl SiteHealth {
         }
         self.has_failing_reader.store(!failing_readers.is_empty(), Relaxed);
         let is_open = !conditions.is_empty() && conditions.iter().all(|(_, condition)| condition.is_open);
+        let denial_age = conditions.iter().filter_map(|(_, condition)| condition.denial_age).min();
+        let is_in_outage = conditions.iter().any(|(_, condition)| condition.is_in_outage);
+        *self.outage.write() = is_in_outage.then_some(Outage { denial_age });
         self.is_open.store(is_open, Relaxed);
         self.is_slow.store(conditions.iter().any(|(_, condition)| condition.is_slow), Relaxed);
     }

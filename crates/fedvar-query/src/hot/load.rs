@@ -75,11 +75,16 @@ pub(crate) async fn load_block(
             dataset: Arc::clone(&planned.dataset),
             site: plan.sites[planned.site_index].site.clone(),
             part: None,
+            stale_health: None,
         };
-        let cache_ttl = Duration::from_millis(source.site.cache_ttl_ms);
+        let mut max_age = Duration::from_millis(source.site.cache_ttl_ms);
+        if answer.as_ref().is_some_and(|&(_, data_age)| data_age > max_age) {
+            source.stale_health = directory.get_site_health(&source.site.id);
+            max_age = Duration::from_millis(source.stale_health.as_ref().map_or(0, |_| source.site.stale_if_error_ms));
+        }
         match answer {
-            Some((answer, data_age)) if data_age + start_time.elapsed() < cache_ttl => {
-                let part_lifetime = MAX_PART_AGE.min(cache_ttl - data_age);
+            Some((answer, data_age)) if data_age + start_time.elapsed() < max_age => {
+                let part_lifetime = MAX_PART_AGE.min(max_age - data_age);
                 let (lifetime_ms, data_age_ms) = (part_lifetime.as_millis() as u32, data_age.as_millis() as u64);
                 source.part = Some(SourcePart { index: parts.len() as u32, lifetime_ms, data_age_ms });
                 lifetime = lifetime.min(part_lifetime);

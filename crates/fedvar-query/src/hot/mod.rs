@@ -1,7 +1,8 @@
 //! Hot blocks: the counts of frequently queried intervals, merged across sites and held by the coordinator.
 //!
 //! A part of a block answers for a dataset only while the query's catalog has the very entries of that dataset and
-//! of its site from which the part was loaded, and while the site's confirmation is within its `cache_ttl_s`. Every
+//! of its site from which the part was loaded, and while the site's confirmation is within its `cache_ttl_s`, or during
+//! an outage within its `stale_if_error_s`. Every
 //! other dataset gets its tasks as usual (journal/hot-blocks.md).
 
 mod cache;
@@ -18,6 +19,8 @@ use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_reference::Reference;
 use tokio::time::Instant;
+
+use crate::dispatch::SiteHealth;
 
 pub(crate) use self::cache::{HotBlocks, LoadRequest};
 pub(crate) use self::load::{build_load_request, load_block};
@@ -45,6 +48,8 @@ struct Source {
     site: Arc<Site>,
     /// `None` if its tasks failed.
     part: Option<SourcePart>,
+    /// Present if the part is stale, and so usable only while this allows it.
+    stale_health: Option<Arc<SiteHealth>>,
 }
 
 /// The times are relative to the block's `load_time`.
@@ -57,6 +62,13 @@ struct SourcePart {
 }
 
 impl Source {
+    /// Returns whether the part is stale, and its site is up again or has denied it. `age_ms` is that of the block.
+    fn is_revoked(&self, age_ms: u64) -> bool {
+        self.stale_health.as_ref().zip(self.part).is_some_and(|(health, part)| {
+            !health.allows_stale_data(std::time::Duration::from_millis(part.data_age_ms + age_ms))
+        })
+    }
+
     fn is_from(&self, dataset: &Arc<Dataset>, site: &Arc<Site>) -> bool {
         Arc::ptr_eq(&self.dataset, dataset) && Arc::ptr_eq(&self.site, site)
     }

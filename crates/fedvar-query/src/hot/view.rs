@@ -113,6 +113,7 @@ impl HotBlocks {
             let (age_ms, mut next_index) = ((now - block.load_time).as_millis() as u64, 0);
             for planned in &plan.datasets {
                 let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site, &mut next_index);
+                let source = source.filter(|source| !source.is_revoked(age_ms));
                 needs_load |= source.is_none() && can_cache_rows(plan, planned);
                 let part = source.and_then(|source| source.part).filter(|part| age_ms < part.lifetime_ms.into());
                 data_ages_ms.push(part.map_or(0, |part| part.data_age_ms + age_ms));

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes};
 use crate::failures::create_many_datasets;
 
-const OPEN: SiteCondition = SiteCondition { is_failing: true, is_open: true, is_slow: false };
+const OPEN: SiteCondition = SiteCondition { is_failing: true, is_open: true, is_slow: false, is_in_outage: true, denial_age: None };
 
 fn fail_as_open(silence_s: u64) -> Reaction {
     Reaction::Fail(SiteFailure::CircuitOpen { silence: Duration::from_secs(silence_s), cause: "hang".into() }.into())
@@ -100,5 +100,5 @@ async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
     report_condition(&cluster, &WORKERS, OPEN).await;
     let (document, duration) = time_query(&cluster, request).await;
     assert_includes(&document, json!({"incomplete_sites": ["s0"]}));
-    assert!((29..32).contains(&duration.as_secs()), "{duration:?}");
+    assert!((30..34).contains(&duration.as_secs()), "{duration:?}");
 }

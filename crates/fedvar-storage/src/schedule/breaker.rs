@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use http::StatusCode;
 use tokio::time::Instant;
 
 use crate::connection::{ArrivalTime, INACTIVITY_TIMEOUT};
@@ -50,12 +51,14 @@ pub(crate) struct RequestFailure {
     pub cause: String,
     /// The site refuses connections or requests, so a retry soon is pointless.
     pub is_refusal: bool,
+    /// The status of the response, if there was one.
+    pub status: Option<StatusCode>,
     pub retry_after: Option<Duration>,
 }
 
 impl RequestFailure {
     pub fn new(cause: &str) -> Self {
-        Self { cause: cause.into(), is_refusal: false, retry_after: None }
+        Self { cause: cause.into(), is_refusal: false, status: None, retry_after: None }
     }
 }
 
@@ -246,6 +249,12 @@ impl Breaker {
             true => self.count_requests_without_data() >= MIN_SUSPECT_COUNT || self.is_at_limit(limits),
             false => self.is_at_limit(limits) && self.has_lost_request(),
         }
+    }
+
+    /// Returns whether the key is unreachable, times out, or answers 408, 429 or 5xx.
+    pub fn is_in_outage(&self, limits: Limits) -> bool {
+        let is_rejected = self.failure.as_ref().is_some_and(|failure| failure.is_refusal && failure.status.is_some());
+        !is_rejected && (self.failure_count >= MIN_SUSPECT_COUNT || self.is_suspect(limits))
     }
 
     pub fn is_open(&self, limits: Limits) -> bool {

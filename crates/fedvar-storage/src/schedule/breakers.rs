@@ -231,7 +231,7 @@ impl Breakers {
     /// Records that the site refuses connections, which a reader can find out without a request.
     pub fn record_refusal(&mut self, cause: String) {
         if self.site.is_silent() {
-            self.site.failure = Some(RequestFailure { cause, is_refusal: true, retry_after: None });
+            self.site.failure = Some(RequestFailure { is_refusal: true, ..RequestFailure::new(&cause) });
         }
     }
 
@@ -448,6 +448,18 @@ impl Breakers {
 
     pub fn is_site_open(&self, state: ReaderState) -> bool {
         self.retry_times.is_some() || self.site.is_open(self.build_site_limits(state))
+    }
+
+    /// Returns whether the site, or else the object at `path`, has an error under which stale data may answer.
+    pub fn is_in_outage(&self, path: Option<&str>, state: ReaderState) -> bool {
+        let object = path.and_then(|path| self.objects.get(path));
+        self.retry_times.is_some()
+            || self.site.is_in_outage(self.build_site_limits(state))
+            || object.is_some_and(|object| object.breaker.is_in_outage(self.build_object_limits(object, state)))
+    }
+
+    pub fn get_data_time(&self) -> Option<Instant> {
+        self.site.data_time
     }
 
     pub fn has_open_request(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use fedvar_protocol::file::PinnedObject;
 use tokio::time::Instant;
 
 use super::breaker::MIN_SUSPECT_COUNT;
@@ -21,6 +22,7 @@ const USUAL_LATENCY_LIFETIME: Duration = Duration::from_secs(86_400);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
 const CONFIRMING_RESPONSE_COUNT: u32 = 5;
 const MAX_INVALID_OBJECT_COUNT: usize = 16;
+const MAX_FAILED_OBJECT_COUNT: usize = 1024;
 /// Probes do not decode content, and this reader may get no further task that shows a repair.
 const CONTENT_ERROR_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -30,6 +32,12 @@ pub(crate) struct SiteHealth {
     pub response_time: Option<Instant>,
     /// No response has arrived since the latest failure without one.
     pub is_unresponsive: bool,
+    /// The latest 401, 403, 404 or changed version that this worker has received.
+    pub own_denial_time: Option<Instant>,
+    /// The latest one that any worker has received.
+    pub reported_denial_time: Option<Instant>,
+    /// By path, the registered objects whose reads have failed. A probe of one checks its version.
+    pub failed_objects: BTreeMap<String, PinnedObject>,
     median_latency: Option<Duration>,
     /// With the time at which it was seen.
     usual_latency: Option<(Duration, Instant)>,
@@ -92,7 +100,18 @@ impl SiteHealth {
         self.failure_count >= MIN_SUSPECT_COUNT
     }
 
+    pub fn get_denial_time(&self) -> Option<Instant> {
+        self.own_denial_time.max(self.reported_denial_time)
+    }
+
+    pub fn record_failed_object(&mut self, object: &PinnedObject) {
+        if self.failed_objects.len() < MAX_FAILED_OBJECT_COUNT && !self.failed_objects.contains_key(&object.path) {
+            self.failed_objects.insert(object.path.clone(), object.clone());
+        }
+    }
+
     pub fn record_invalid_object(&mut self, path: &str, cause: String) {
+        self.own_denial_time = Some(Instant::now());
         if self.invalid_objects.len() < MAX_INVALID_OBJECT_COUNT {
             self.invalid_objects.insert(path.into(), cause);
         }
@@ -107,6 +126,7 @@ impl SiteHealth {
 
     pub fn clear_data_errors(&mut self) {
         self.invalid_objects.clear();
+        self.failed_objects.clear();
         self.content_errors.clear();
     }
 

@@ -19,6 +19,7 @@ use fedvar_protocol::fair_queue::FairQueue;
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::StorageTuning;
+use http::StatusCode;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -52,6 +53,8 @@ const MAX_SLOW_SITE_WAIT: Duration = Duration::from_millis(1500);
 
 /// A longer `Retry-After` is probably a mistake.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// A site with `stale_if_error_s` must be able to end the use of its stale data.
+const MAX_STALE_RETRY_AFTER: Duration = Duration::from_secs(12);
 
 /// Contact is lost after this time without a response, which then counts for [`LOST_CONTACT_LIFETIME`].
 const LOST_CONTACT_SILENCE: Duration = Duration::from_secs(3);
@@ -229,6 +232,7 @@ impl Schedule {
             demand: self.demand.get_peak(),
             is_idle: self.demand.is_idle(now),
             contact: self.get_contact(now),
+            denial_age: self.health.own_denial_time.map(|time| now - time),
             silence_ms: u32::try_from(self.get_unresponsive_duration(now).as_millis()).unwrap_or(u32::MAX),
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
@@ -264,7 +268,25 @@ impl Schedule {
             is_failing: self.breakers.is_site_failing(state) || self.health.has_repeated_failures() || is_withheld,
             is_open: self.breakers.is_site_open(state),
             is_slow: self.health.get_slow_latency().is_some(),
+            is_in_outage: self.breakers.is_in_outage(None, state),
+            denial_age: self.health.get_denial_time().map(|time| now - time),
         }
+    }
+
+    /// Returns whether `stale_if_error_s` covers data that the site confirmed `age` ago, and has not denied since.
+    pub fn can_keep_stale_data(&self, age: Duration, now: Instant) -> bool {
+        age < Duration::from_millis(self.site.stale_if_error_ms)
+            && self.health.get_denial_time().is_none_or(|time| now - time > age)
+    }
+
+    pub fn is_in_outage(&self, path: &str, now: Instant) -> bool {
+        self.breakers.is_in_outage(Some(path), self.get_state(now))
+    }
+
+    /// Returns whether the site is down, and its latest data may still answer.
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.breakers.get_data_time().is_some_and(|time| self.can_keep_stale_data(now - time, now))
+            && self.breakers.is_in_outage(None, self.get_state(now))
     }
 
     /// Returns what is wrong with the site, as far as this worker can tell.
@@ -531,7 +553,11 @@ impl Schedule {
             Observation::Data => self.breakers.record_data(path, start, true, state),
             Observation::Absence => self.breakers.record_data(path, start, false, state),
             Observation::ErrorResponse(mut failure) | Observation::NoResponse(mut failure) => {
-                failure.retry_after = failure.retry_after.map(|delay| delay.min(MAX_RETRY_AFTER));
+                let max_delay = if self.site.stale_if_error_ms > 0 { MAX_STALE_RETRY_AFTER } else { MAX_RETRY_AFTER };
+                failure.retry_after = failure.retry_after.map(|delay| delay.min(max_delay));
+                if matches!(failure.status, Some(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)) {
+                    self.health.own_denial_time = Some(now);
+                }
                 self.breakers.record_failure(path, start, failure, loss_end, state);
             }
         }

@@ -108,6 +108,7 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         ("state", if is_partial { "partial" } else { "complete" }.to_owned()),
         ("warning", if is_partial { warning } else { "" }.to_owned()),
         ("incomplete_sites", document.incomplete_sites.join(" ")),
+        ("stale_sites", document.stale_sites.iter().map(|site| &site.id).join(" ")),
         ("query_id", document.id.clone()),
         ("assembly", query.assembly.clone()),
         ("target", query.get_target_name().to_owned()),

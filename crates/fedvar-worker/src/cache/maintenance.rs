@@ -166,14 +166,15 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
 }
 
 fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl: Duration) -> bool {
-    let is_unconfirmed =
-        |kind: ObjectKind, file_number| dataset.versions.get_age(kind.identify(file_number)) >= cache_ttl;
+    let can_keep = |age| worker.storage.can_keep_stale_data(&dataset.definition.site, age);
+    let is_too_old = |age| age >= cache_ttl && !can_keep(age);
+    let is_unconfirmed = |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet { .. } => worker
             .cache
             .get_value::<SheetColumns>(dataset, key)
-            .is_some_and(|sheet| sheet.read_time.elapsed() >= cache_ttl),
+            .is_some_and(|sheet| is_too_old(sheet.read_time.elapsed())),
         CacheKey::KeysPage { .. } | CacheKey::SliceTotals { .. } => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {

@@ -4,5 +4,6 @@ pub(crate) mod file;
 pub(crate) mod indexes;
 pub(crate) mod sheet;
 pub(crate) mod site_access;
+mod stale;
 pub(crate) mod summary;
 pub(crate) mod versions;

@@ -1,6 +1,7 @@
 //! Reads the queryable columns of a dataset's sample sheet, and generalizes them before any task sees them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use fedvar_evaluate::SampleSet;
@@ -53,7 +54,7 @@ impl SheetColumns {
     }
 }
 
-pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery) -> Result<Arc<SheetColumns>, TaskError> {
+pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery, max_age_ms: &AtomicU64) -> Result<Arc<SheetColumns>, TaskError> {
     let (worker, dataset) = (&access.site.worker, &access.dataset);
     let mut declarations = query.declarations.clone();
     declarations.retain(|name, _| dataset.definition.queryable_columns.contains(name));
@@ -62,8 +63,8 @@ pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery) -> Re
     let min_cohort_size = dataset.definition.get_min_cohort_size(&query.user_groups);
     let key = CacheKey::Sheet { min_cohort_size, declarations_hash };
     let sheet = worker.cache.get_value::<SheetColumns>(dataset, key);
-    if let Some(sheet) = sheet.filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {
-        return Ok(sheet);
+    if let Some(sheet) = sheet.as_ref().filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {
+        return Ok(sheet.clone());
     }
     let load_sheet = |access: DatasetAccess| async move {
         let (DatasetAccess { site, dataset }, read_time) = (&access, Instant::now());
@@ -74,7 +75,10 @@ pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery) -> Re
         }
         Ok(sheet)
     };
-    access.join_load(key, load_sheet).await
+    let load = async { access.join_load(key, load_sheet).await };
+    let (Some(sheet), Some(pin)) = (sheet, &dataset.files.sheet) else { return load.await };
+    let use_stale_data = || access.site.use_stale_data(&pin.object.path, sheet.read_time.elapsed(), max_age_ms);
+    Ok(access.site.refresh_unless_stale(load, use_stale_data).await?.unwrap_or(sheet))
 }
 
 /// Returns the people who are in answers. A number that a summary has retired must not fill a class.

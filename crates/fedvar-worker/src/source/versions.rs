@@ -11,7 +11,8 @@ use fedvar_formats::summary::TRAILER_SIZE;
 use fedvar_protocol::file::PinnedObject;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::single_flight::{Flight, SingleFlight};
@@ -142,14 +143,23 @@ impl DatasetAccess {
         worker.shared_requests.reads.join_load(key, create_read).await
     }
 
-    /// Returns `None` if the site confirmed `id` within its `cache_ttl`, and otherwise a check to wait for.
-    /// In the first case it raises `max_age_ms` to the age of that confirmation.
+    /// Returns `None` if the site confirmed `id` within its `cache_ttl`, or its stale data may answer, and otherwise a
+    /// check to wait for. It raises `max_age_ms` to the age of the confirmation that it relies on.
     ///
     /// Late in the TTL it starts a check in the background, so that hot data never waits for one.
-    pub fn confirm_version(&self, id: ObjectId, max_age_ms: &AtomicU64) -> Option<Flight<Result<(), TaskError>>> {
+    pub fn confirm_version<'a>(
+        &'a self,
+        id: ObjectId,
+        max_age_ms: &'a AtomicU64,
+    ) -> Option<BoxFuture<'a, Result<(), TaskError>>> {
         let (age, cache_ttl) = (self.dataset.versions.get_age(id), self.get_cache_ttl());
         if age >= cache_ttl {
-            return Some(self.check_version(id));
+            let use_stale_data =
+                move || self.site.use_stale_data(&self.get_object(id).path, self.dataset.versions.get_age(id), max_age_ms);
+            if use_stale_data() {
+                return None;
+            }
+            return Some(self.site.refresh_unless_stale(self.check_version(id), use_stale_data).map_ok(drop).boxed());
         }
         max_age_ms.fetch_max(age.as_millis() as u64 + 1, Ordering::Relaxed);
         if age >= cache_ttl / 4 * 3 {

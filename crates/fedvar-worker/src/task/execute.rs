@@ -65,7 +65,7 @@ async fn answer_task(
     query_id: u128,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
-    let mut groups = divide_people(access, task).await?;
+    let mut groups = divide_people(access, task, &usage.data_age_ms).await?;
     if groups.as_ref().is_some_and(|groups| groups.memory.is_some()) {
         usage.group_memory_time.get_or_init(tokio::time::Instant::now);
     }

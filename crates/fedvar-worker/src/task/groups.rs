@@ -1,5 +1,7 @@
 //! Divides a dataset's people into the groups of a task, within a memory budget.
 
+use std::sync::atomic::AtomicU64;
+
 use fedvar_evaluate::SampleSet;
 use fedvar_people::Truth;
 use fedvar_protocol::task::{
@@ -34,12 +36,12 @@ pub(super) struct PeopleGroups {
 /// Returns `None` if `task` is about everybody.
 ///
 /// The groups are sorted by their values, because a coordinator adds up those of different workers by their index.
-pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result<Option<PeopleGroups>, TaskError> {
+pub(super) async fn divide_people(access: &DatasetAccess, task: &Task, data_age_ms: &AtomicU64) -> Result<Option<PeopleGroups>, TaskError> {
     let query = &task.people;
     if query.conditions.is_empty() && query.group_by.is_empty() {
         return Ok(None);
     }
-    let sheet = Box::pin(get_sheet(access, query)).await?;
+    let sheet = Box::pin(get_sheet(access, query, data_age_ms)).await?;
     let (mut groups, mut conditions, table) = (PeopleGroups::default(), Vec::new(), &sheet.table);
     for ((name, condition), values) in query.conditions.iter().zip(query.list_unchecked_values()) {
         let index = table.find_column(name).ok_or_else(|| DataFailure::UnknownColumn { name: name.clone() })?;

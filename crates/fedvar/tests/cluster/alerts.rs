@@ -6,7 +6,7 @@ use std::process::Command;
 
 use fedvar_api::admin::SiteUpdate;
 use fedvar_cluster::{ClusterOptions, Role, Signal};
-use fedvar_site::Behavior;
+use fedvar_site::{Behavior, FaultKind};
 use serde_json::{Value, json};
 use tempfile::{NamedTempFile, TempDir};
 
@@ -141,7 +141,12 @@ async fn each_alert_fires_for_its_fault() {
     let behavior = sites[0].server.get_behavior();
     sites[0].server.set_behavior(Behavior { latency_median_ms: 1200.0, ..behavior }).unwrap();
     expect_alert("SlowQueries").await;
+    expect_alert("SiteSlow").await;
     sites[0].server.set_behavior(behavior).unwrap();
+    test.client.update_site("s1", &SiteUpdate { stale_if_error_s: Some(Some(3600.0)), ..update.clone() }).await.unwrap();
+    sites[0].server.set_fault(Some(FaultKind::Unavailable.into())).await;
+    expect_alert("SiteStale").await;
+    sites[0].server.set_fault(None).await;
     fs::remove_file(sites[0].directory.join("one.vcf.gz")).unwrap();
     expect_alert("SiteFailing").await;
     expect_alert("IncompleteAnswers").await;

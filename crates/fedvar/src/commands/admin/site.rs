@@ -63,6 +63,9 @@ pub struct Settings {
     /// How long derived data is used without a version check [a new site, or `none`: 300].
     #[arg(long, value_name = "SECONDS", value_parser = parse_resettable::<f64>)]
     cache_ttl_s: Option<Resettable<f64>>,
+    /// While the site is down, use its data in memory until it is this old [a new site, or `none`: 0].
+    #[arg(long, value_name = "SECONDS", value_parser = parse_resettable::<f64>)]
+    stale_if_error_s: Option<Resettable<f64>>,
     /// A number, or `none`.
     #[arg(long, value_name = "BYTES", value_parser = parse_resettable::<u64>)]
     max_bytes_per_second: Option<Resettable<u64>>,
@@ -94,13 +97,14 @@ fn format_sites(sites: Vec<SiteDocument>) -> String {
             if site.paused { "paused" } else { "active" }.into(),
             site.max_concurrent_reads.to_string(),
             site.cache_ttl_s.to_string(),
+            site.stale_if_error_s.to_string(),
             format_optional(site.max_bytes_per_second),
             format_optional(site.max_bytes_per_day),
             site.datasets.len().to_string(),
             format_optional(site.url),
         ]
     });
-    format_table(&["SITE", "STATE", "CAP", "CACHE S", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"], rows)
+    format_table(&["SITE", "STATE", "CAP", "CACHE S", "STALE S", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"], rows)
 }
 
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
@@ -112,6 +116,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 max_concurrent_reads,
                 max_read_duration_s: settings.max_read_duration_s,
                 cache_ttl_s: settings.cache_ttl_s,
+                stale_if_error_s: settings.stale_if_error_s,
                 max_bytes_per_second: settings.max_bytes_per_second,
                 max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,
@@ -128,6 +133,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 max_concurrent_reads,
                 max_read_duration_s: settings.max_read_duration_s,
                 cache_ttl_s: settings.cache_ttl_s,
+                stale_if_error_s: settings.stale_if_error_s,
                 max_bytes_per_second: settings.max_bytes_per_second,
                 max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,

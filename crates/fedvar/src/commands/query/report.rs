@@ -106,6 +106,9 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
             0 => ("Sites", format!("{site_count}, all complete")),
             _ => ("Sites", format!("PARTIAL: {incomplete_count} of {site_count} are incomplete and not counted")),
         });
+        lines.extend(document.stale_sites.iter().map(|site| {
+            ("Stale", format!("{} is down; its data was last confirmed {} s ago", site.id, site.data_age_s))
+        }));
         lines.extend(list_dataset_notes(result));
     }
     if document.matching == Matching::Trimmed {

@@ -1,0 +1,140 @@
+"""`stale_if_error_s`: answers from memory while a site is down."""
+
+import time
+
+import pytest
+import urllib3
+from support.federation import format_snv, start_federation
+from support.polling import wait_until
+
+VARIANT = "chr1:100:A:G"
+TTL_S = 2
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with start_federation(tmp_path, "--workers", 3) as federation:
+        yield federation
+
+
+def run_query(federation, **request):
+    return federation.service.run_query(**{"kind": "count", "variant": VARIANT} | request)
+
+
+def update_site(federation, **settings):
+    return federation.service.administer("PATCH", "/v1/sites/a", settings)
+
+
+def get_health(federation):
+    return federation.get_status()["sites"][0]["health"]
+
+
+def start_outage(federation, fault="unavailable", stale_if_error_s=3600):
+    """Returns the first stale answer, and a time after the last confirmation."""
+    update_site(federation, cache_ttl_s=TTL_S, max_read_duration_s=1)
+    federation.run_command("admin", "site", "set", "a", "--stale-if-error-s", stale_if_error_s)
+    sheet = federation.write_table("sheet.tsv", "sample sex", *(f"P{index} f" for index in range(6)))
+    path = federation.write_vcf("lab", "P0 P1 P2 P3 P4 P5", [format_snv(100, "0/1 0/0 0/0 0/0 0/0 0/1")])
+    federation.add_dataset(path, "--samples", sheet.name, "--queryable-columns", "sex")
+    for request in [{}, {"people": {"sex": ["f"]}}]:
+        document = run_query(federation, **request)
+        assert (document["state"], document["stale_sites"]) == ("complete", [])
+    federation.inject_fault(fault)
+    fault_time = time.monotonic()
+    time.sleep(TTL_S)
+    return run_query(federation), fault_time
+
+
+def count_hot_answers(federation):
+    headers = {"Authorization": f"Bearer {federation.service.admin_token}"}
+    lines = urllib3.request("GET", f"{federation.service.url}/metrics", headers=headers).data.decode().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("fedvar_hot_block_answers_total"))
+
+
+def wait_for_hot_block(federation):
+    initial_count = count_hot_answers(federation)
+
+    def is_answered_from_hot_block():
+        assert [site["id"] for site in run_query(federation)["stale_sites"]] == ["a"]
+        return count_hot_answers(federation) > initial_count
+
+    wait_until(is_answered_from_hot_block)
+
+
+@pytest.mark.parametrize("fault", ["unavailable", "throttle", "hang", "reset", "refuse_connections"])
+def test_data_in_memory_answers_during_an_outage(federation, fault):
+    document, _ = start_outage(federation, fault)
+    assert (document["state"], document["result"]["carrier_count"]) == ("complete", 2)
+    assert [(site["id"], site["data_age_s"] >= TTL_S) for site in document["stale_sites"]] == [("a", True)]
+    document = run_query(federation, people={"sex": ["f"]}, site_detail="none")
+    assert [site["id"] for site in document["stale_sites"]] == ["a"], document
+    assert get_health(federation) == "stale"
+    assert "a is down" in federation.run_command("query", "count", VARIANT).stdout
+    wait_for_hot_block(federation)
+    federation.clear_fault()
+    wait_until(lambda: (document := run_query(federation))["state"] == "complete" and not document["stale_sites"])
+    wait_until(lambda: get_health(federation) == "healthy")
+
+
+def test_default_allows_no_stale_answer(federation):
+    document, _ = start_outage(federation, stale_if_error_s=0)
+    assert (document["state"], document["stale_sites"], get_health(federation)) == ("partial", [], "failing")
+
+
+def test_stale_answers_end_at_their_limit(federation):
+    limit_s = 15
+    document, fault_time = start_outage(federation, stale_if_error_s=limit_s)
+    assert document["state"] == "complete"
+    while time.monotonic() < fault_time + limit_s:
+        assert all(site["data_age_s"] <= limit_s for site in run_query(federation)["stale_sites"])
+    assert run_query(federation)["state"] == "partial"
+
+
+@pytest.mark.parametrize("denial", ["forbidden", "not_found", "changed_etag_unconditional"])
+def test_one_denial_ends_the_stale_data_of_all_readers_and_hot_blocks(federation, denial):
+    start_outage(federation)
+    wait_for_hot_block(federation)
+    request_count = federation.get_counters()["read_count"]
+    federation.inject_fault(denial)
+    wait_until(lambda: federation.get_counters()["read_count"] > request_count + 3)
+    federation.inject_fault("unavailable")
+    time.sleep(3)
+    for _ in range(5):
+        assert run_query(federation)["state"] == "partial"
+
+
+def test_pause_ends_the_stale_data(federation):
+    start_outage(federation)
+    wait_for_hot_block(federation)
+    for is_paused in [True, False]:
+        update_site(federation, paused=is_paused)
+        assert run_query(federation)["state"] == "partial"
+
+
+def test_lower_limit_ends_the_stale_data(federation):
+    start_outage(federation)
+    wait_for_hot_block(federation)
+    assert update_site(federation, stale_if_error_s=None)["stale_if_error_s"] == 0
+    assert run_query(federation)["state"] == "partial"
+
+
+def test_limit_above_a_week_is_refused(federation):
+    service = federation.service
+    response = service.send_request("PATCH", "/v1/sites/a", {"stale_if_error_s": 604_801}, token=service.admin_token)
+    assert (response.status, "stale_if_error_s" in response.json()["error"]["message"]) == (400, True)
+
+
+def test_withdrawal_ends_the_stale_data(federation):
+    start_outage(federation)
+    fault = {"kind": "unavailable", "path_suffix": ".vcf.gz"}
+    assert urllib3.request("PUT", f"{federation.control_urls['a']}/fault", json=fault).status < 300
+    assert run_query(federation)["stale_sites"]
+    people = [f"P{index} f {'yes' if index == 0 else 'no'}" for index in range(6)]
+    federation.write_table("withdrawn.tsv", "sample sex withdrawn", *people)
+    service = federation.service
+    body = {"site": "a", "assembly": "GRCh38", "files": [{"path": "lab.vcf.gz"}], "samples_path": "withdrawn.tsv"}
+    response = service.send_request("PUT", "/v1/datasets/lab?wait=0", body, token=service.admin_token)
+    assert response.status < 300, response.data
+    wait_until(lambda: service.administer("GET", "/v1/datasets", None)["datasets"][0].get("withdrawn_count") == 1)
+    document = run_query(federation)
+    assert document["state"] == "partial" or document["result"]["carrier_count"] == 1, document
