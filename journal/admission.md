@@ -81,3 +81,11 @@ Budgets of variants and rows are token buckets in each coordinator's memory. Rep
 bound bulk extraction, for which a factor of the number of coordinators does not matter much.
 
 The limits on CPU and the shares have since changed; see `overload.md` and `floods.md`.
+
+## A surge
+
+The limit on lateness needs 2 s to see its first late query. At 12 times the capacity, that is 24 s of work, so admitted queries were partial (outage-22). By Little's law, a new query waits for
+the backlog divided by the rate of completion, and both are known at once. So the backlog may hold only as many queries as ended in the last 4 s.
+
+The backlog counts a query until half of its datasets have ended, so that a slow site is no overload. After an idle time the measured rate is 0, and a burst of 500 looks like a surge. The rule therefore applies only once
+the backlog has stood for 0.75 s. That wait bounds what it can do: the queries of those 0.75 s must fit the timeout, which holds up to 13 times the capacity. While CPU is short, the wait is 0.25 s.

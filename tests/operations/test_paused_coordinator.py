@@ -5,16 +5,13 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 import urllib3
 from support.federation import format_snv, start_federation
-from support.known_bugs import check_promise
 from support.polling import wait_until
 
-TIMEOUT_S = 5
+DEFAULT_TIMEOUT_S = 10
 
 
-@pytest.mark.known_bug("outage-46", "a query's deadline includes the pause of its coordinator")
 def test_healthy_site_is_complete_after_a_pause_of_the_coordinator(tmp_path):
     with start_federation(tmp_path) as federation:
         federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
@@ -25,14 +22,14 @@ def test_healthy_site_is_complete_after_a_pause_of_the_coordinator(tmp_path):
         nodes = federation.get_nodes("coordinator") + federation.get_nodes("worker")
         with ThreadPoolExecutor() as pool:
             # The query has no ID while its client waits, so it cannot be taken over.
-            query = pool.submit(federation.service.run_query, kind="count", variant="chr1:100:A:G", timeout_s=TIMEOUT_S)
+            query = pool.submit(federation.service.run_query, kind="count", variant="chr1:100:A:G")
             wait_until(lambda: federation.get_counters()["concurrency"] > 0)
             try:
                 for node in nodes:
                     os.kill(node["pid"], signal.SIGSTOP)
-                time.sleep(TIMEOUT_S + 1)
+                time.sleep(DEFAULT_TIMEOUT_S + 1)
             finally:
                 for node in nodes:
                     os.kill(node["pid"], signal.SIGCONT)
-                    time.sleep(2)
-        check_promise(query.result()["state"] == "complete", query.result()["sites"])
+                    time.sleep(1)
+        assert query.result()["state"] == "complete", query.result()["sites"]

@@ -22,6 +22,7 @@ mod interim;
 mod merge;
 mod metrics;
 mod outages;
+mod pauses;
 mod plan;
 mod progress;
 mod request;

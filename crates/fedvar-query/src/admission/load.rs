@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::MAX_LIGHT_QUERY_COUNT;
+use super::backlog::Backlog;
 use super::limit::{AdaptiveLimit, DOUBLING_TIME, RoundCounts};
 use super::retry::{QUIET_TIME, RetrySchedule};
 use crate::QueryError;
@@ -63,6 +64,7 @@ pub(super) struct InteractiveLoad {
     machines: ResourceLoad,
     /// Its limit follows the lateness of queries.
     pub reads: ResourceLoad,
+    pub backlog: Backlog,
     /// While only floods are refused, the limit of `machines` stays high enough for the other users.
     light_refusal_time: Option<Instant>,
 }
@@ -72,6 +74,7 @@ impl InteractiveLoad {
         Self {
             machines: ResourceLoad::new(AdaptiveLimit::new(32..=MAX_QUERY_COUNT, 0.95, DELAY_INTERVAL)),
             reads: ResourceLoad::new(AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9, LATENESS_INTERVAL)),
+            backlog: Backlog::new(),
             light_refusal_time: None,
         }
     }
@@ -94,7 +97,7 @@ impl InteractiveLoad {
     }
 
     /// Checks a query that is expected to read from the sites.
-    pub fn check_reads(&mut self, own: UserLoad, congested_site: Option<CongestedSite>) -> Result<(), QueryError> {
+    pub fn check_reads(&mut self, own: UserLoad, congested_site: Option<CongestedSite>, thread_delay: Duration) -> Result<(), QueryError> {
         let preceding_count = self.reads.queries.count_preceding_queries(own.uncached_count);
         if let Some(site) = congested_site.filter(|site| preceding_count + own.uncached_count >= site.max_query_count) {
             return self.reads.refuse_query(format!(
@@ -102,13 +105,18 @@ impl InteractiveLoad {
                 site.id
             ));
         }
-        self.reads.check_limit(own.uncached_count, "the workers have a long queue of reads; retry later")
+        let message = "the workers have a long queue of reads; retry later";
+        if self.backlog.is_full(preceding_count, thread_delay > MAX_THREAD_DELAY) {
+            return self.reads.refuse_query(message);
+        }
+        self.reads.check_limit(own.uncached_count, message)
     }
 
     pub fn add_query(&mut self, own: &mut UserLoad, is_uncached: bool) {
         self.machines.queries.add_query(&mut own.query_count);
         if is_uncached {
             self.reads.queries.add_query(&mut own.uncached_count);
+            self.backlog.add_query();
         }
     }
 

@@ -3,6 +3,7 @@
 //! The delay is checked before a query is planned; memory and site reads are checked with its plan. Every
 //! coordinator observes the same queues, so a user who floods several of them is limited at each.
 
+mod backlog;
 mod delay;
 mod limit;
 mod load;
@@ -11,7 +12,7 @@ mod planning;
 mod retry;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -165,6 +166,7 @@ pub(crate) struct AdmissionPermit {
     unit_count: u64,
     is_light: bool,
     is_uncached: bool,
+    is_in_backlog: AtomicBool,
     user_row_buffers: RowBuffers,
     user_result_memory: Arc<Semaphore>,
     ticket: Mutex<Option<Ticket>>,
@@ -281,7 +283,7 @@ impl Admission {
         usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
         if is_uncached {
             usage.check_own_reads(user).map_err(create_busy_error)?;
-            usage.load.check_reads(usage.get_user_load(user), congested_site)?;
+            usage.load.check_reads(usage.get_user_load(user), congested_site, directory.get_queue_delay())?;
         }
         let ticket = self.pacer.add_query(user, plan, estimate_cost(plan, is_uncached)).map_err(create_busy_error)?;
         let own = usage.users.entry(user.clone()).or_insert_with(UserUsage::new);
@@ -300,6 +302,7 @@ impl Admission {
             unit_count,
             is_light,
             is_uncached,
+            is_in_backlog: is_uncached.into(),
             user_row_buffers: own.row_buffers.clone(),
             user_result_memory: own.result_memory.clone(),
             ticket: Mutex::new(ticket),
@@ -350,6 +353,9 @@ impl AdmissionPermit {
                 self.admission.pacer.record_duration(turn_time.elapsed());
             }
             let Usage { load, users, .. } = &mut *self.admission.usage.lock();
+            if !is_late && self.is_in_backlog.swap(false, Relaxed) {
+                load.backlog.complete_query();
+            }
             let own_limit = users.get_mut(&self.user).filter(|_| !self.is_light).map(|own| &mut own.uncached_limit);
             own_limit.unwrap_or(&mut load.reads.limit).record_sample(is_late);
         }
@@ -361,6 +367,9 @@ impl Drop for AdmissionPermit {
         self.admission.pacer.record_finished_query(&self.user);
         let Usage { unit_counts, load, users, .. } = &mut *self.admission.usage.lock();
         unit_counts[self.class as usize] -= self.unit_count;
+        if *self.is_in_backlog.get_mut() {
+            load.backlog.complete_query();
+        }
         let Some(own) = users.get_mut(&self.user) else { return };
         own.unit_counts[self.class as usize] -= self.unit_count;
         if self.class == WorkClass::Interactive {

@@ -167,6 +167,10 @@ impl StoredDocument {
 }
 
 impl Answer {
+    pub fn has_incomplete_site(&self) -> bool {
+        self.sites.iter().any(|site| site.failure.is_some())
+    }
+
     /// `variants` holds one answer for each locus of a variant target. A site that is still running is incomplete.
     pub fn new(
         plan: &Plan,

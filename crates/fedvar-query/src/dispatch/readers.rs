@@ -27,6 +27,7 @@ use super::placement::RunRates;
 use super::site_health::SiteHealth;
 use super::site_load::SiteLoad;
 use crate::hot::HotBlocks;
+use crate::pauses::PauseClock;
 use crate::plan::Plan;
 
 /// The time in which the successor of a lost reader loads the site's indexes and keys.
@@ -110,6 +111,7 @@ pub(crate) struct ReaderDirectory {
     decode_thread_count: AtomicU32,
     pub cached_windows: CachedWindows,
     pub rerouted_tasks: Counter,
+    pub pauses: PauseClock,
     pub hot_blocks: HotBlocks,
     pub(super) run_rates: RunRates,
     pub(super) tuning: QueryTuning,
@@ -132,6 +134,7 @@ impl ReaderDirectory {
             decode_thread_count: AtomicU32::new(0),
             cached_windows: CachedWindows::default(),
             rerouted_tasks: Counter::default(),
+            pauses: PauseClock::default(),
             hot_blocks,
             run_rates: RunRates::default(),
             tuning,
@@ -243,6 +246,7 @@ impl ReaderDirectory {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
         let mut last_decay_time = Instant::now();
         loop {
+            self.pauses.record_tick();
             let table = self.get_table();
             let is_removed = |id: &WorkerId, (worker, _): &mut (Arc<Worker>, _)| {
                 table.workers.get(id).is_none_or(|current| !Arc::ptr_eq(current, worker))

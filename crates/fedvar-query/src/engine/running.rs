@@ -267,7 +267,8 @@ impl QueryEngine {
         let round = query.round.get();
         let timeout = round.map_or(progress.plan.timeout, |round| round.timeout);
         let max_duration = timeout - (timeout / 20).min(MAX_COMMIT_RESERVE);
-        let context = CallContext {
+        let mut earlier_pauses = self.0.directory.pauses.get_total_duration();
+        let mut context = CallContext {
             query_id: query.id.to_u128(),
             user: UserKey(hash_text(&query.stored_request.principal.user)),
             deadline: query.start_time + max_duration,
@@ -292,6 +293,15 @@ impl QueryEngine {
             )
             .await
             {
+                // A default timeout does not count a pause of this process, so the query runs again for that long.
+                Ok(answer) if Instant::now() >= context.deadline && answer.has_incomplete_site() => {
+                    let pauses = directory.pauses.get_total_duration();
+                    context.deadline += pauses - std::mem::replace(&mut earlier_pauses, pauses);
+                    if query.stored_request.request.timeout_s.is_some() || Instant::now() + timeout / 4 > context.deadline {
+                        return Ok(answer);
+                    }
+                    sink.restart();
+                }
                 Ok(answer) => return Ok(answer),
                 Err(ExecutionError::Failed(error)) => return Err(error),
                 Err(ExecutionError::DatasetRetired) => sink.restart(),

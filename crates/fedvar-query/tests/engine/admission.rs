@@ -65,11 +65,12 @@ async fn offer_overload(user_count: u32, query_count: u32, load_factor: u32) -> 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-22")]
 async fn sudden_surge_gives_busy_responses_instead_of_timeouts() {
-    let states = offer_overload(2000, 3600, 12).await;
-    let partial_count = states.iter().filter(|&&state| state != QueryState::Complete).count();
-    assert_eq!(partial_count, 0, "outage-22: the queries before the first late one need longer than their timeout");
+    for load_factor in [5, 12] {
+        let states = offer_overload(2000, 1000 * load_factor, load_factor).await;
+        assert!(states.len() > 1000, "{} queries were admitted", states.len());
+        assert!(states.iter().all(|&state| state == QueryState::Complete), "at {load_factor} times the capacity");
+    }
 }
 
 async fn check_overload(user_count: u32) {
