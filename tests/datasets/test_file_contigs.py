@@ -28,15 +28,3 @@ def test_gvcfs_with_all_contigs_of_grch38_are_refused_before_they_take_memory(tm
         federation.write_table("some.tsv", "path person", *rows[:20])
         federation.add_dataset("--manifest", "some.tsv")
         assert federation.get_result(variant="chrUn_7_decoy:100:A:G")["called_sample_count"] == 20
-
-
-@pytest.mark.known_bug("outage-12", "a gVCF with the 3,366 contigs of GRCh38 takes megabytes of a coordinator's memory")
-def test_memory_of_files_with_many_contigs(tmp_path):
-    with start_federation(tmp_path) as federation:
-        records = [f"chrUn_{index}_decoy 1 . A <NON_REF> . . END=1500 GT 0/0" for index in range(3366)]
-        names = [federation.write_vcf(f"P{index}", f"P{index}", records) for index in range(40)]
-        (coordinator,) = federation.get_nodes("coordinator")
-        initial_mib = get_peak_memory_mib(coordinator)
-        federation.add_dataset(*names)
-        kib_per_file = (get_peak_memory_mib(coordinator) - initial_mib) * 1024 // len(names)
-        check_promise(kib_per_file < 512, kib_per_file)

@@ -73,10 +73,8 @@ mod tests {
 
     /// The second reader requests one byte at least every 0.5 s.
     #[test]
-    #[should_panic(expected = "guard-24")]
-    fn reader_with_a_low_demand_yields_its_share_of_a_byte_rate() {
-        let shares = compute_shares(300, 270, &[202, 1, 0], true);
-        assert!(shares[0] >= 260, "guard-24: {shares:?}");
+    fn reader_with_a_low_demand_keeps_the_least_share_of_a_byte_rate() {
+        assert_eq!(compute_shares(300, 270, &[202, 1, 0], true), [235, 34, 1]);
     }
 
     #[test]

@@ -130,6 +130,9 @@ pub struct SiteDocument {
     /// The workers' account accepts the charges of an S3 bucket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub requester_pays: bool,
+    /// When a site is added or moved: the other sites with its address and port. One server gets the sum of their caps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites_at_same_address: Vec<String>,
     /// The active datasets.
     pub datasets: Vec<String>,
 }

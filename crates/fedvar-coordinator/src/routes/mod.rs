@@ -16,6 +16,7 @@ mod openapi;
 mod page;
 mod queries;
 mod secret_origins;
+mod shared_servers;
 mod sign_in;
 mod site_access;
 mod site_check;

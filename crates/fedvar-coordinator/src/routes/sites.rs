@@ -13,6 +13,7 @@ use fedvar_protocol::network::are_urls_overlapping;
 use utoipa_axum::routes;
 
 use super::secret_origins::bind_secrets;
+use super::shared_servers::list_sites_at_same_address;
 use super::site_access::{describe_client_certificate, describe_credentials, describe_proxy};
 use super::site_check::check_site_move;
 use super::site_settings::{apply_update, parse_site};
@@ -55,6 +56,7 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
         client_certificate: private_fields.and_then(|site| describe_client_certificate(&site.access)),
         proxy: private_fields.and_then(|site| describe_proxy(&site.access)),
         requester_pays: private_fields.is_some_and(|site| site.access.requester_pays),
+        sites_at_same_address: Vec::new(),
         datasets: datasets.map(|dataset| dataset.id.to_string()).collect(),
     }
 }
@@ -76,8 +78,11 @@ async fn commit_site(
     let commit = state.update_catalog(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, ?site, "changed a site");
     let was_present = commit.previous.sites.contains_key(&site.id);
-    let document = describe_site(&site, &commit.previous, caller);
+    let mut document = describe_site(&site, &commit.previous, caller);
     report_committed_resource(&document);
+    if commit.previous.sites.get(&site.id).is_none_or(|previous| previous.url != site.url) {
+        document.sites_at_same_address = list_sites_at_same_address(&commit.previous, &site).await;
+    }
     // A new site inherits the reads in flight of a deleted one with the same ID or URL.
     let held_count = state.ledger.get_local_grants().count_held_permits(&PoolKey::for_site(&site));
     // A repeated request waits too, because the client of the first one may have timed out.

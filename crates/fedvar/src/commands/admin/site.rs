@@ -126,7 +126,12 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 force,
                 ..access.build_request()?
             };
-            client.put_site(&id, &request).await?
+            let site = client.put_site(&id, &request).await?;
+            if !site.sites_at_same_address.is_empty() {
+                let others = site.sites_at_same_address.join(", ");
+                eprintln!("Site {id} has the same address and port as {others}. If that is one server, divide its cap among them.");
+            }
+            site
         }
         Action::Set { id, max_concurrent_reads, settings } => {
             let update = SiteUpdate {
