@@ -88,4 +88,4 @@ The limit on lateness needs 2 s to see its first late query. At 12 times the cap
 the backlog divided by the rate of completion, and both are known at once. So the backlog may hold only as many queries as ended in the last 4 s.
 
 The backlog counts a query until half of its datasets have ended, so that a slow site is no overload. After an idle time the measured rate is 0, and a burst of 500 looks like a surge. The rule therefore applies only once
-the backlog has stood for 0.75 s. That wait bounds what it can do: the queries of those 0.75 s must fit the timeout, which holds up to 13 times the capacity. While CPU is short, the wait is 0.25 s.
+the backlog has stood for 0.75 s. That wait bounds what it can do: the queries of those 0.75 s must fit the timeout, which holds up to 13 times the capacity. While CPU is short, the wait is 0.5 s; with 0.25 s, light users were refused before their first query had ended. Paced queries do not count, because they wait for a turn and not for the workers.

@@ -4,9 +4,7 @@ import os
 import re
 from pathlib import Path
 
-import pytest
 from support.federation import start_federation
-from support.known_bugs import check_promise
 
 
 def get_peak_memory_mib(node):

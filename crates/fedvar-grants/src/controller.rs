@@ -165,9 +165,10 @@ impl<L: GrantLedger> Controller<L> {
         let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
         let allowances = worker_grants().map(|(key, pool, _)| (key.clone(), build_allowance(pool, worker)));
         let state = self.state.lock();
-        let denials = state.denial_times.iter().filter(|(key, _)| {
-            table.pools.get(key).is_some_and(|pool| pool.grants.contains_key(&worker))
-        });
+        let denials = state
+            .denial_times
+            .iter()
+            .filter(|(key, _)| table.pools.get(key).is_some_and(|pool| pool.grants.contains_key(&worker)));
         let denial_ages = denials.map(|(key, time)| (key.clone(), time.elapsed())).collect();
         drop(state);
         Some(HeartbeatReply {

@@ -201,7 +201,10 @@ fn worker_in_a_crash_loop_gets_no_permit_until_it_stays_up() {
             assert!(fixture.table.count_quarantined_permits("s0") <= quarantined_count, "cap {cap}");
         }
         fixture.set_uptime(worker, 73);
-        assert_eq!((fixture.table.workers[&worker].crash_count, fixture.list_readers().len()), (0, 3.min(cap as usize)));
+        assert_eq!(
+            (fixture.table.workers[&worker].crash_count, fixture.list_readers().len()),
+            (0, 3.min(cap as usize))
+        );
     }
 }
 

@@ -50,7 +50,12 @@ pub(crate) struct RestartedWorkers {
 
 impl RestartedWorkers {
     /// `crash_counts` has those of the `worker_count` eligible workers that have any.
-    pub fn new(pool: &Pool, crash_counts: &[(WorkerId, u32)], worker_count: usize, observations: &Observations) -> Self {
+    pub fn new(
+        pool: &Pool,
+        crash_counts: &[(WorkerId, u32)],
+        worker_count: usize,
+        observations: &Observations,
+    ) -> Self {
         let count_halvings = |&(worker, crash_count): &(WorkerId, u32)| {
             let uptime = get_uptime(worker, observations);
             let doubling_count = uptime.div_duration_f64(DOUBLING_TIME) as u32;

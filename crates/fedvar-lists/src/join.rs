@@ -72,7 +72,8 @@ pub fn join_documents(parts: &[Value]) -> Result<Value, JoinError> {
     let failures = sites.iter().filter(|site| site["state"] == "incomplete");
     whole["incomplete_reasons"] = failures.map(|site| (get_text(&site["id"]), site["reason"].clone())).collect();
     let stale_sites = parts.iter().flat_map(|part| get_items(&part["stale_sites"]));
-    let oldest_first = stale_sites.sorted_by_key(|site| (get_text(&site["id"]), Reverse(get_count(&site["data_age_s"]))));
+    let oldest_first =
+        stale_sites.sorted_by_key(|site| (get_text(&site["id"]), Reverse(get_count(&site["data_age_s"]))));
     whole["stale_sites"] = oldest_first.dedup_by(|left, right| left["id"] == right["id"]).cloned().collect();
     whole["has_read_site"] = parts.iter().any(|part| part["has_read_site"] == true).into();
     whole["duration_ms"] = parts.iter().map(|part| get_count(&part["duration_ms"])).sum::<u64>().into();

@@ -69,7 +69,12 @@ fn observe_response(response: &Response, has_finished: bool, target: &Target) ->
     if response.head.status == StatusCode::RANGE_NOT_SATISFIABLE || (is_refusal && target.get_path() == ABSENT_PATH) {
         return Observation::Absence;
     }
-    Observation::ErrorResponse(RequestFailure { cause, is_refusal, status: Some(response.head.status), retry_after: kind.get_retry_after() })
+    Observation::ErrorResponse(RequestFailure {
+        cause,
+        is_refusal,
+        status: Some(response.head.status),
+        retry_after: kind.get_retry_after(),
+    })
 }
 
 /// Opens the connections to one site.
@@ -120,8 +125,7 @@ impl Dialer {
         }
         let mut connection = connection.map_err(|error| {
             let (cause, is_refusal) = (format!("cannot connect: {error}"), error.kind() != io::ErrorKind::TimedOut);
-            permit.observation =
-                Observation::NoResponse(RequestFailure { is_refusal, ..RequestFailure::new(&cause) });
+            permit.observation = Observation::NoResponse(RequestFailure { is_refusal, ..RequestFailure::new(&cause) });
             Failure::Retryable(FailureKind::Unreachable, cause)
         })?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {

@@ -50,7 +50,9 @@ pub async fn list_sites_at_same_address(catalog: &Catalog, site: &Site) -> Vec<S
     let Some((host, port)) = parse_server(site) else { return Vec::new() };
     let other_sites = catalog.sites.values().filter(|other| other.id != site.id);
     let other_hosts: Vec<_> = other_sites
-        .filter_map(|other| parse_server(other).filter(|server| server.1 == port).map(|server| (other.id.to_string(), server.0)))
+        .filter_map(|other| {
+            parse_server(other).filter(|server| server.1 == port).map(|server| (other.id.to_string(), server.0))
+        })
         .collect();
     if other_hosts.is_empty() {
         return Vec::new();
@@ -63,6 +65,7 @@ pub async fn list_sites_at_same_address(catalog: &Catalog, site: &Site) -> Vec<S
             || (!addresses.is_empty() && !resolve_host(&other_host, deadline).await.is_disjoint(addresses));
         is_same.then_some(id)
     };
-    let results: Vec<_> = stream::iter(other_hosts).map(compare_host).buffered(MAX_CONCURRENT_LOOKUP_COUNT).collect().await;
+    let results: Vec<_> =
+        stream::iter(other_hosts).map(compare_host).buffered(MAX_CONCURRENT_LOOKUP_COUNT).collect().await;
     results.into_iter().flatten().collect()
 }

@@ -87,7 +87,8 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
     // A former reader sends no probe, so its error can be outdated.
     let reader_reports = readers.iter().filter_map(find_report).flat_map(|report| &report.sites);
     let reader_reports: Vec<_> = reader_reports.filter(|report| report.site == site.id).collect();
-    let error = reader_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
+    let error =
+        reader_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
     SiteStatus {
         id: site.id.to_string(),
         health: match () {

@@ -11,9 +11,9 @@ const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(4);
 /// A smaller backlog is never limited, and a larger one only after this time, because it can be one burst.
 const MIN_BACKLOG: (u64, Duration) = (128, Duration::from_millis(750));
 /// The same, while CPU is short.
-const MIN_CPU_BACKLOG: (u64, Duration) = (32, Duration::from_millis(250));
+const MIN_CPU_BACKLOG: (u64, Duration) = (32, Duration::from_millis(500));
 
-/// The uncached queries of which fewer than half of the datasets have ended. A few slow sites do not add to them.
+/// The uncached, unpaced queries of which fewer than half of the datasets have ended. A few slow sites do not add to them.
 pub(super) struct Backlog {
     query_count: u64,
     /// Since when `query_count` has been at least that of [`MIN_BACKLOG`], and of [`MIN_CPU_BACKLOG`].

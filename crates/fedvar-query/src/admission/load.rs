@@ -97,7 +97,12 @@ impl InteractiveLoad {
     }
 
     /// Checks a query that is expected to read from the sites.
-    pub fn check_reads(&mut self, own: UserLoad, congested_site: Option<CongestedSite>, thread_delay: Duration) -> Result<(), QueryError> {
+    pub fn check_reads(
+        &mut self,
+        own: UserLoad,
+        congested_site: Option<CongestedSite>,
+        thread_delay: Duration,
+    ) -> Result<(), QueryError> {
         let preceding_count = self.reads.queries.count_preceding_queries(own.uncached_count);
         if let Some(site) = congested_site.filter(|site| preceding_count + own.uncached_count >= site.max_query_count) {
             return self.reads.refuse_query(format!(
@@ -116,7 +121,6 @@ impl InteractiveLoad {
         self.machines.queries.add_query(&mut own.query_count);
         if is_uncached {
             self.reads.queries.add_query(&mut own.uncached_count);
-            self.backlog.add_query();
         }
     }
 

@@ -292,6 +292,10 @@ impl Admission {
         if is_interactive {
             usage.load.add_query(&mut own.load, is_uncached);
         }
+        let is_in_backlog = is_uncached && ticket.is_none();
+        if is_in_backlog {
+            usage.load.backlog.add_query();
+        }
         let is_light = own.load.uncached_count <= MAX_LIGHT_QUERY_COUNT;
         let is_demoted = is_uncached && ticket.as_ref().is_some_and(|ticket| ticket.has_backlog);
         Ok(AdmissionPermit {
@@ -302,7 +306,7 @@ impl Admission {
             unit_count,
             is_light,
             is_uncached,
-            is_in_backlog: is_uncached.into(),
+            is_in_backlog: is_in_backlog.into(),
             user_row_buffers: own.row_buffers.clone(),
             user_result_memory: own.result_memory.clone(),
             ticket: Mutex::new(ticket),

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::{
     DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage,
-    RelatedVariant, Row, SiteDetail, SiteResult, SiteState, StaleSite, UnconsultedDataset, UnconsultedReason, VariantResult,
+    RelatedVariant, Row, SiteDetail, SiteResult, SiteState, StaleSite, UnconsultedDataset, UnconsultedReason,
+    VariantResult,
 };
 use fedvar_evaluate::{Coverage, Decision, Evidence, HitCounts, Reason, Reasons};
 use fedvar_protocol::Name;

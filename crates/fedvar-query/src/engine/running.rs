@@ -297,7 +297,9 @@ impl QueryEngine {
                 Ok(answer) if Instant::now() >= context.deadline && answer.has_incomplete_site() => {
                     let pauses = directory.pauses.get_total_duration();
                     context.deadline += pauses - std::mem::replace(&mut earlier_pauses, pauses);
-                    if query.stored_request.request.timeout_s.is_some() || Instant::now() + timeout / 4 > context.deadline {
+                    if query.stored_request.request.timeout_s.is_some()
+                        || Instant::now() + timeout / 4 > context.deadline
+                    {
                         return Ok(answer);
                     }
                     sink.restart();

@@ -168,7 +168,8 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
 fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl: Duration) -> bool {
     let can_keep = |age| worker.storage.can_keep_stale_data(&dataset.definition.site, age);
     let is_too_old = |age| age >= cache_ttl && !can_keep(age);
-    let is_unconfirmed = |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
+    let is_unconfirmed =
+        |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
         CacheKey::Sheet { .. } => worker

@@ -54,7 +54,11 @@ impl SheetColumns {
     }
 }
 
-pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery, max_age_ms: &AtomicU64) -> Result<Arc<SheetColumns>, TaskError> {
+pub(crate) async fn get_sheet(
+    access: &DatasetAccess,
+    query: &PeopleQuery,
+    max_age_ms: &AtomicU64,
+) -> Result<Arc<SheetColumns>, TaskError> {
     let (worker, dataset) = (&access.site.worker, &access.dataset);
     let mut declarations = query.declarations.clone();
     declarations.retain(|name, _| dataset.definition.queryable_columns.contains(name));

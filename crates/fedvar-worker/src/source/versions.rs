@@ -154,8 +154,9 @@ impl DatasetAccess {
     ) -> Option<BoxFuture<'a, Result<(), TaskError>>> {
         let (age, cache_ttl) = (self.dataset.versions.get_age(id), self.get_cache_ttl());
         if age >= cache_ttl {
-            let use_stale_data =
-                move || self.site.use_stale_data(&self.get_object(id).path, self.dataset.versions.get_age(id), max_age_ms);
+            let use_stale_data = move || {
+                self.site.use_stale_data(&self.get_object(id).path, self.dataset.versions.get_age(id), max_age_ms)
+            };
             if use_stale_data() {
                 return None;
             }

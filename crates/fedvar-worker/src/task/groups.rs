@@ -36,7 +36,11 @@ pub(super) struct PeopleGroups {
 /// Returns `None` if `task` is about everybody.
 ///
 /// The groups are sorted by their values, because a coordinator adds up those of different workers by their index.
-pub(super) async fn divide_people(access: &DatasetAccess, task: &Task, data_age_ms: &AtomicU64) -> Result<Option<PeopleGroups>, TaskError> {
+pub(super) async fn divide_people(
+    access: &DatasetAccess,
+    task: &Task,
+    data_age_ms: &AtomicU64,
+) -> Result<Option<PeopleGroups>, TaskError> {
     let query = &task.people;
     if query.conditions.is_empty() && query.group_by.is_empty() {
         return Ok(None);

@@ -143,7 +143,10 @@ async fn each_alert_fires_for_its_fault() {
     expect_alert("SlowQueries").await;
     expect_alert("SiteSlow").await;
     sites[0].server.set_behavior(behavior).unwrap();
-    test.client.update_site("s1", &SiteUpdate { stale_if_error_s: Some(Some(3600.0)), ..update.clone() }).await.unwrap();
+    test.client
+        .update_site("s1", &SiteUpdate { stale_if_error_s: Some(Some(3600.0)), ..update.clone() })
+        .await
+        .unwrap();
     sites[0].server.set_fault(Some(FaultKind::Unavailable.into())).await;
     expect_alert("SiteStale").await;
     sites[0].server.set_fault(None).await;

@@ -129,7 +129,9 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
             let site = client.put_site(&id, &request).await?;
             if !site.sites_at_same_address.is_empty() {
                 let others = site.sites_at_same_address.join(", ");
-                eprintln!("Site {id} has the same address and port as {others}. If that is one server, divide its cap among them.");
+                eprintln!(
+                    "Site {id} has the same address and port as {others}. If that is one server, divide its cap among them."
+                );
             }
             site
         }
