@@ -1,5 +1,6 @@
 """Declared columns: categories, numbers and terms, through every client."""
 
+import csv
 import json
 
 import fedvar
@@ -159,6 +160,9 @@ def test_command_line_and_python_list_and_use_the_columns(declared):
     output = declared.run_command("query", "count", "chr1:1-5000", *options).stdout
     lines = {" ".join(line.split()) for line in output.splitlines()}
     assert {"Carriers 1", "Carriers with unknown values 1"} <= lines
+    output = declared.run_command("query", "count", "chr1:1-5000", *options, "--group-by=status", "--format=tsv").stdout
+    rows = csv.DictReader((line for line in output.splitlines() if not line.startswith("#")), delimiter="\t")
+    assert [row["unknown_value_carrier_count"].isdigit() for row in rows] == [True, False]
     assert "affected, unaffected" in declared.run_command("column", "list").stdout
     assert FOCAL in declared.run_command("column", "terms", "hpo", "focal").stdout
     with fedvar.Client(declared.service.urls, declared.service.token) as client:

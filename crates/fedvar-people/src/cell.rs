@@ -15,13 +15,20 @@ pub(crate) type CellIndex = u32;
 /// The index of [`Cell::Unknown`] in every column.
 pub(crate) const UNKNOWN_CELL_INDEX: CellIndex = 0;
 
+/// Its lists are sorted indexes into [`Column::values`].
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Cell {
     Unknown,
-    /// `indexes` are sorted, and refer to [`Column::values`].
-    Values {
-        indexes: Vec<u32>,
-        precision: Precision,
+    Values(Vec<u32>),
+    Ancestors {
+        /// The person has a descendant of each.
+        common_terms: Vec<u32>,
+        /// Each of the person's terms is one of these, or a descendant of one of `possible_ancestors`.
+        possible_terms: Vec<u32>,
+        /// `None` if the person can have any term.
+        possible_ancestors: Option<Vec<u32>>,
+        /// Somebody with this cell has a term that descends from none of `common_terms`.
+        has_other_terms: bool,
     },
     /// Both bounds are inclusive.
     Interval {
@@ -30,13 +37,16 @@ pub(crate) enum Cell {
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Precision {
-    Exact,
-    /// The person has a descendant of each term, and no term that is not such a descendant.
-    AllAncestors,
-    /// The person has a descendant of each term, and can have any other term.
-    SomeAncestors,
+impl Cell {
+    pub fn count_values(&self) -> usize {
+        match self {
+            Self::Unknown | Self::Interval { .. } => 0,
+            Self::Values(indexes) => indexes.len(),
+            Self::Ancestors { common_terms, possible_terms, possible_ancestors, .. } => {
+                common_terms.len() + possible_terms.len() + possible_ancestors.as_ref().map_or(0, Vec::len)
+            }
+        }
+    }
 }
 
 /// The distinct cells of one column. It has no `Debug` implementation, which keeps them out of logs.
@@ -62,9 +72,8 @@ impl Column {
         self.values.insert_full(value).0 as u32
     }
 
-    fn insert_values(&mut self, values: impl IntoIterator<Item = String>, precision: Precision) -> CellIndex {
-        let indexes = values.into_iter().map(|value| self.insert_value(value)).sorted().dedup().collect_vec();
-        if indexes.is_empty() { UNKNOWN_CELL_INDEX } else { self.insert_cell(Cell::Values { indexes, precision }) }
+    fn insert_values(&mut self, values: impl IntoIterator<Item = String>) -> Vec<u32> {
+        values.into_iter().map(|value| self.insert_value(value)).sorted().dedup().collect()
     }
 
     /// Returns `None` if the column's type does not allow `text`.
@@ -79,27 +88,39 @@ impl Column {
             return Some(self.insert_cell(Cell::Interval { min: number, max: number }));
         }
         let values = split_cell(text).map(|value| self.column_type.resolve_value(value)).collect_vec();
-        let is_valid = !values.iter().any(Vec::is_empty);
-        is_valid.then(|| self.insert_values(values.concat(), Precision::Exact))
+        if values.iter().any(Vec::is_empty) {
+            return None;
+        }
+        let indexes = self.insert_values(values.concat());
+        Some(if indexes.is_empty() { UNKNOWN_CELL_INDEX } else { self.insert_cell(Cell::Values(indexes)) })
     }
 
     /// Copies a cell of `source`.
     pub fn import_cell(&mut self, source: &Self, index: CellIndex) -> CellIndex {
-        match &source.cells[index as usize] {
-            Cell::Values { indexes, precision } => {
-                self.insert_values(indexes.iter().map(|&index| source.values[index as usize].clone()), *precision)
-            }
-            cell => self.insert_cell(cell.clone()),
-        }
+        let mut import_values =
+            |indexes: &Vec<u32>| self.insert_values(indexes.iter().map(|&index| source.values[index as usize].clone()));
+        let cell = match &source.cells[index as usize] {
+            Cell::Values(indexes) => Cell::Values(import_values(indexes)),
+            Cell::Ancestors { common_terms, possible_terms, possible_ancestors, has_other_terms } => Cell::Ancestors {
+                common_terms: import_values(common_terms),
+                possible_terms: import_values(possible_terms),
+                possible_ancestors: possible_ancestors.as_ref().map(import_values),
+                has_other_terms: *has_other_terms,
+            },
+            cell => cell.clone(),
+        };
+        self.insert_cell(cell)
     }
 
     /// Returns the value of the cell's group, or `None` if it is unknown.
     pub fn format_cell(&self, index: CellIndex) -> Option<String> {
+        let join_values =
+            |indexes: &[u32]| indexes.iter().map(|&index| &self.values[index as usize]).sorted().join(";");
         match &self.cells[index as usize] {
             Cell::Unknown => None,
-            Cell::Values { indexes, precision } => {
-                let values = indexes.iter().map(|&index| self.values[index as usize].as_str()).sorted();
-                Some(values.chain((*precision == Precision::SomeAncestors).then_some("...")).join(";"))
+            Cell::Values(indexes) => Some(join_values(indexes)),
+            Cell::Ancestors { common_terms, has_other_terms, .. } => {
+                Some(join_values(common_terms) + if *has_other_terms { ";..." } else { "" })
             }
             Cell::Interval { min, max } if min == max => Some(min.to_string()),
             Cell::Interval { min, max } if max.fract() == 0.0 => Some(format!("{min} to {max}")),

@@ -3,7 +3,7 @@
 use ordered_float::OrderedFloat;
 use serde::{Deserialize, Serialize};
 
-use crate::cell::{Cell, Column, Precision};
+use crate::cell::{Cell, Column};
 use crate::column::ColumnType;
 use crate::hierarchy::Relation;
 
@@ -81,13 +81,20 @@ fn has_any_value(column: &Column, values: &[String]) -> Vec<Truth> {
         ColumnType::Terms(hierarchy) => hierarchy.relate_terms(column.values.iter(), values),
         _ => column.values.iter().map(relate_category).collect(),
     };
-    let evaluate_cell = |cell: &Cell| {
-        let Cell::Values { indexes, precision } = cell else { return Truth::Unknown };
-        match (indexes.iter().map(|&index| relations[index as usize]).max(), precision) {
-            (Some(Relation::Contained), _) => Truth::True,
-            (_, Precision::Exact) | (Some(Relation::Disjoint), Precision::AllAncestors) => Truth::False,
-            _ => Truth::Unknown,
+    let has_relation = |indexes: &[u32], relation| indexes.iter().any(|&index| relations[index as usize] >= relation);
+    let evaluate_cell = |cell: &Cell| match cell {
+        Cell::Values(indexes) | Cell::Ancestors { common_terms: indexes, .. }
+            if has_relation(indexes, Relation::Contained) =>
+        {
+            Truth::True
         }
+        Cell::Values(_) => Truth::False,
+        Cell::Ancestors { possible_terms, possible_ancestors: Some(ancestors), .. } => {
+            let is_possible =
+                has_relation(possible_terms, Relation::Contained) || has_relation(ancestors, Relation::Overlapping);
+            if is_possible { Truth::Unknown } else { Truth::False }
+        }
+        _ => Truth::Unknown,
     };
     column.cells.iter().map(evaluate_cell).collect()
 }

@@ -3,19 +3,18 @@
 //! The result depends only on the table, so that all workers see the same classes.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use indexmap::IndexMap;
 use itertools::Itertools;
 
-use crate::cell::{Cell, CellIndex, Column, Precision, UNKNOWN_CELL_INDEX};
+use crate::cell::{Cell, CellIndex, Column, UNKNOWN_CELL_INDEX};
 use crate::column::ColumnType;
-use crate::hierarchy::Hierarchy;
 use crate::table::Classes;
 
-/// The cell of a rare class in the column that is being generalized, and the size of the class.
+/// The cell of a class in the column that is being generalized, and the size of the class.
 #[derive(Clone, Copy)]
-struct RareCell {
+struct ClassCell {
     index: CellIndex,
     person_count: usize,
 }
@@ -26,16 +25,18 @@ pub(crate) fn generalize_classes(columns: &mut [Column], mut classes: Classes, m
         true_keys.extend(members.iter().map(|&member| (member, key.clone())));
     }
     for (column_index, column) in columns.iter_mut().enumerate().rev() {
+        let cells =
+            classes.iter().map(|(key, members)| ClassCell { index: key[column_index], person_count: members.len() });
+        let mut generalizer = CellGeneralizer::new(column, cells, min_size);
         let rare_classes = classes.extract_if(.., |_, members| members.len() < min_size).collect_vec();
         // The later columns of a rare class are unknown by now.
         let mut classes_by_prefix = IndexMap::<_, Vec<_>>::new();
         for (key, members) in rare_classes {
             classes_by_prefix.entry(key[..column_index].to_vec()).or_default().push((key, members));
         }
-        let mut generalizer = CellGeneralizer::new(column, min_size);
         for rare_classes in classes_by_prefix.into_values() {
             let cells = rare_classes.iter().map(|(key, members)| (key[column_index], members.len()));
-            let cells = cells.map(|(index, person_count)| RareCell { index, person_count }).collect_vec();
+            let cells = cells.map(|(index, person_count)| ClassCell { index, person_count }).collect_vec();
             for ((mut key, members), cell) in rare_classes.into_iter().zip(generalizer.generalize_cells(&cells)) {
                 key[column_index] = cell;
                 classes.entry(key).or_default().extend(members);
@@ -82,25 +83,55 @@ struct CellGeneralizer<'a> {
     column: &'a mut Column,
     min_size: usize,
     /// By a term, itself and its ancestors. All are indexes into [`Column::values`].
-    ancestors: HashMap<u32, BTreeSet<u32>>,
+    ancestors: Vec<Vec<u32>>,
+    /// By a term, the people of the table who have it or a descendant.
+    person_counts: Vec<usize>,
 }
 
 impl<'a> CellGeneralizer<'a> {
-    fn new(column: &'a mut Column, min_size: usize) -> Self {
-        Self { column, min_size, ancestors: HashMap::new() }
+    /// `cells` are those of all classes.
+    fn new(column: &'a mut Column, cells: impl Iterator<Item = ClassCell>, min_size: usize) -> Self {
+        let mut generalizer = Self { column, min_size, ancestors: Vec::new(), person_counts: Vec::new() };
+        let column_type = generalizer.column.column_type.clone();
+        let ColumnType::Terms(hierarchy) = &*column_type else { return generalizer };
+        while let Some(term) = generalizer.column.values.get_index(generalizer.ancestors.len()) {
+            let terms = hierarchy.list_ancestors(term).into_iter();
+            generalizer.ancestors.push(terms.map(|term| generalizer.column.insert_value(term)).sorted().collect());
+        }
+        generalizer.person_counts = vec![0; generalizer.ancestors.len()];
+        for cell in cells {
+            for term in generalizer.list_ancestors(cell) {
+                generalizer.person_counts[term as usize] += cell.person_count;
+            }
+        }
+        generalizer
+    }
+
+    fn get_terms(&self, cell: ClassCell) -> &[u32] {
+        if let Cell::Values(terms) = &self.column.cells[cell.index as usize] { terms } else { &[] }
+    }
+
+    /// Returns the terms of `cell` and their ancestors, sorted.
+    fn list_ancestors(&self, cell: ClassCell) -> Vec<u32> {
+        let ancestors = self.get_terms(cell).iter().flat_map(|&term| &self.ancestors[term as usize]);
+        ancestors.copied().sorted_unstable().dedup().collect()
+    }
+
+    fn is_descendant(&self, term: u32, ancestor: u32) -> bool {
+        self.ancestors[term as usize].binary_search(&ancestor).is_ok()
     }
 
     /// Returns a new cell for each of `cells`. At least `min_size` people share each one that is not unknown.
-    fn generalize_cells(&mut self, cells: &[RareCell]) -> Vec<CellIndex> {
+    fn generalize_cells(&mut self, cells: &[ClassCell]) -> Vec<CellIndex> {
         let mut new_cells = vec![UNKNOWN_CELL_INDEX; cells.len()];
         let known_indexes = cells.iter().positions(|cell| cell.index != UNKNOWN_CELL_INDEX).collect_vec();
         if count_people(cells, &known_indexes) < self.min_size {
             return new_cells;
         }
-        let merged_cells = match &*self.column.column_type.clone() {
+        let merged_cells = match *self.column.column_type {
             ColumnType::Category { .. } => Vec::new(),
             ColumnType::Number => self.merge_numbers(cells, known_indexes),
-            ColumnType::Terms(hierarchy) => self.merge_terms(hierarchy, cells, known_indexes),
+            ColumnType::Terms(_) => self.merge_terms(cells, known_indexes),
         };
         for (cell, indexes) in merged_cells {
             let cell_index = self.column.insert_cell(cell);
@@ -110,7 +141,7 @@ impl<'a> CellGeneralizer<'a> {
     }
 
     /// Returns the narrowest round intervals that have enough people, each with its indexes into `cells`.
-    fn merge_numbers(&self, cells: &[RareCell], mut indexes: Vec<usize>) -> Vec<(Cell, Vec<usize>)> {
+    fn merge_numbers(&self, cells: &[ClassCell], mut indexes: Vec<usize>) -> Vec<(Cell, Vec<usize>)> {
         let get_number = |index: usize| match self.column.cells[cells[index].index as usize] {
             Cell::Interval { min, .. } => min.0,
             _ => unreachable!("a known cell of a number column is an interval"),
@@ -137,50 +168,27 @@ impl<'a> CellGeneralizer<'a> {
     }
 
     /// Returns sets of common ancestors that have enough people, each with its indexes into `cells`.
-    fn merge_terms(
-        &mut self,
-        hierarchy: &Hierarchy,
-        cells: &[RareCell],
-        indexes: Vec<usize>,
-    ) -> Vec<(Cell, Vec<usize>)> {
-        let list_terms = |cell: &RareCell| match &self.column.cells[cell.index as usize] {
-            Cell::Values { indexes, .. } => indexes.clone(),
-            _ => Vec::new(),
-        };
-        let terms = cells.iter().map(list_terms).collect_vec();
-        terms.iter().flatten().for_each(|&term| self.load_ancestors(hierarchy, term));
-        let collect_ancestors =
-            |terms: &Vec<u32>| terms.iter().flat_map(|term| &self.ancestors[term]).copied().collect();
-        let ancestors: Vec<BTreeSet<u32>> = terms.iter().map(collect_ancestors).collect();
-
+    fn merge_terms(&self, cells: &[ClassCell], indexes: Vec<usize>) -> Vec<(Cell, Vec<usize>)> {
+        let ancestors = cells.iter().map(|&cell| self.list_ancestors(cell)).collect_vec();
         let (mut pending_parts, _) = self.split_by_terms(cells, &ancestors, indexes, 0);
         let mut merged_cells = Vec::new();
         while let Some(part) = pending_parts.pop() {
             let (parts, rest) = self.split_by_terms(cells, &ancestors, part, self.min_size);
             pending_parts.extend(parts);
-            let common_terms = rest.iter().map(|&index| ancestors[index].clone()).reduce(|left, right| &left & &right);
-            let own_terms = rest.iter().flat_map(|&index| &terms[index]);
-            merged_cells.push((self.create_ancestor_cell(&common_terms.unwrap_or_default(), own_terms), rest));
+            let mut shared_terms = ancestors[rest[0]].clone();
+            shared_terms.retain(|term| rest.iter().all(|&index| ancestors[index].binary_search(term).is_ok()));
+            let own_terms = rest.iter().flat_map(|&index| self.get_terms(cells[index])).copied().collect_vec();
+            merged_cells.push((self.create_ancestor_cell(&shared_terms, &own_terms), rest));
         }
         merged_cells
-    }
-
-    fn load_ancestors(&mut self, hierarchy: &Hierarchy, term: u32) {
-        if self.ancestors.contains_key(&term) {
-            return;
-        }
-        let names = hierarchy.list_ancestors(&self.column.values[term as usize]);
-        let ancestors: BTreeSet<_> = names.into_iter().map(|name| self.column.insert_value(name)).collect();
-        self.ancestors.insert(term, ancestors.clone());
-        ancestors.into_iter().for_each(|ancestor| self.load_ancestors(hierarchy, ancestor));
     }
 
     /// For each term, from the most specific one on, takes those of `indexes` that have it as a part, if they are
     /// enough people and leave at least `min_rest_size`. Returns the parts and the rest.
     fn split_by_terms(
         &self,
-        cells: &[RareCell],
-        ancestors: &[BTreeSet<u32>],
+        cells: &[ClassCell],
+        ancestors: &[Vec<u32>],
         indexes: Vec<usize>,
         min_rest_size: usize,
     ) -> (Vec<Vec<usize>>, Vec<usize>) {
@@ -188,43 +196,51 @@ impl<'a> CellGeneralizer<'a> {
         if rest_size < self.min_size + min_rest_size {
             return (parts, indexes);
         }
-        let mut indexes_by_term = BTreeMap::<_, Vec<_>>::new();
-        for &index in &indexes {
-            for term in &ancestors[index] {
-                indexes_by_term.entry((Reverse(self.ancestors[term].len()), *term)).or_default().push(index);
-            }
-        }
-        let mut rest = BTreeSet::from_iter(indexes);
-        for mut part in indexes_by_term.into_values() {
-            part.retain(|index| rest.contains(index));
-            let size = count_people(cells, &part);
+        let holders = indexes
+            .iter()
+            .enumerate()
+            .flat_map(|(position, &index)| ancestors[index].iter().map(move |&term| (term, position)));
+        let holders = holders
+            .sorted_unstable_by_key(|&(term, position)| (Reverse(self.ancestors[term as usize].len()), term, position))
+            .collect_vec();
+        let mut is_taken = vec![false; indexes.len()];
+        for holders in holders.chunk_by(|left, right| left.0 == right.0) {
+            let positions = holders.iter().map(|holder| holder.1).filter(|&position| !is_taken[position]);
+            let size: usize = positions.clone().map(|position| cells[indexes[position]].person_count).sum();
             if size >= self.min_size && rest_size - size >= min_rest_size {
-                part.iter().for_each(|index| _ = rest.remove(index));
+                parts.push(positions.map(|position| indexes[position]).collect());
+                holders.iter().for_each(|holder| is_taken[holder.1] = true);
                 rest_size -= size;
-                parts.push(part);
             }
         }
-        (parts, rest.into_iter().collect())
+        (parts, indexes.into_iter().zip(is_taken).filter(|(_, is_taken)| !is_taken).map(|(index, _)| index).collect())
     }
 
-    /// Returns the cell of the most specific of `common_terms`, for people who have `own_terms` between them.
-    fn create_ancestor_cell<'b>(
-        &self,
-        common_terms: &BTreeSet<u32>,
-        mut own_terms: impl Iterator<Item = &'b u32>,
-    ) -> Cell {
+    /// Returns the cell of people who all have descendants of `shared_terms`, and have `own_terms` between them.
+    fn create_ancestor_cell(&self, shared_terms: &[u32], own_terms: &[u32]) -> Cell {
         let has_descendant =
-            |term: &u32| common_terms.iter().any(|other| other != term && self.ancestors[other].contains(term));
-        let indexes = common_terms.iter().copied().filter(|term| !has_descendant(term)).collect_vec();
-        let is_complete = own_terms.all(|term| indexes.iter().any(|ancestor| self.ancestors[term].contains(ancestor)));
-        Cell::Values {
-            indexes,
-            precision: if is_complete { Precision::AllAncestors } else { Precision::SomeAncestors },
+            |term: u32| shared_terms.iter().any(|&other| other != term && self.is_descendant(other, term));
+        let common_terms = shared_terms.iter().copied().filter(|&term| !has_descendant(term)).collect_vec();
+        let is_other = |&term: &u32| !common_terms.iter().any(|&ancestor| self.is_descendant(term, ancestor));
+        // A term that too few people have must not be told from its siblings, even as a possibility.
+        let is_frequent = |term: &u32| self.person_counts[*term as usize] >= self.min_size;
+        let find_frequent_ancestor = |term: u32| {
+            let ancestors = self.ancestors[term as usize].iter().copied().filter(is_frequent);
+            ancestors.max_by_key(|&ancestor| self.ancestors[ancestor as usize].len())
+        };
+        let (possible_terms, rare_terms): (Vec<_>, Vec<_>) =
+            own_terms.iter().copied().sorted().dedup().partition(is_frequent);
+        let possible_ancestors: Option<BTreeSet<_>> = rare_terms.into_iter().map(find_frequent_ancestor).collect();
+        Cell::Ancestors {
+            has_other_terms: own_terms.iter().any(is_other),
+            possible_terms,
+            possible_ancestors: possible_ancestors.map(Vec::from_iter),
+            common_terms,
         }
     }
 }
 
-fn count_people(cells: &[RareCell], indexes: &[usize]) -> usize {
+fn count_people(cells: &[ClassCell], indexes: &[usize]) -> usize {
     indexes.iter().map(|&index| cells[index].person_count).sum()
 }
 

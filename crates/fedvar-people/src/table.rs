@@ -132,8 +132,8 @@ impl PeopleTable {
         const ENTRY_SIZE: usize = 96;
         let count_entries = |column: &Column| column.cells.len() + column.values.len();
         let entry_count = self.classes.len() + self.columns.iter().map(count_entries).sum::<usize>();
-        let count_indexes = |cell: &Cell| if let Cell::Values { indexes, .. } = cell { indexes.len() } else { 0 };
-        let value_index_count: usize = self.columns.iter().flat_map(|column| &column.cells).map(count_indexes).sum();
+        let value_index_count: usize =
+            self.columns.iter().flat_map(|column| &column.cells).map(Cell::count_values).sum();
         let index_count = 2 * self.people.len() + self.classes.len() * self.columns.len() + value_index_count;
         entry_count * ENTRY_SIZE + index_count * size_of::<u32>()
     }

@@ -107,6 +107,23 @@ fn rare_terms_become_their_common_ancestors() {
 }
 
 #[test]
+fn class_excludes_the_terms_that_none_of_its_people_can_have_and_shows_no_rare_one() {
+    let rows = [(3, "E11.9;I21.0"), (2, "E11.2"), (5, "I21.4"), (5, "I25.1")];
+    let table = create_table(&["codes"], &rows).generalize(5).0;
+    for (code, expected) in [
+        ("E11", Truth::True),
+        ("I21", Truth::Unknown),
+        ("I25", Truth::False),
+        ("I210", Truth::Unknown),
+        ("I219", Truth::Unknown),
+    ] {
+        let condition = Condition::Values { required: vec![vec![code.into()]], excluded: Vec::new() };
+        assert_eq!(evaluate_people(&table, &[(0, condition)])[&0], expected, "{code}");
+    }
+    assert!(table.iter_values(0).sorted().eq(["E11", "I21", "I214", "I251"]));
+}
+
+#[test]
 fn term_matches_its_descendants_its_alternative_ids_and_the_terms_that_it_replaces() {
     let table = create_table(&["phenotypes"], &[(1, "HP:7"), (1, "hp_40"), (1, "HP:50;HP:6"), (1, "HP:1"), (1, "NA")]);
     let list_truths = |required: &[&str], excluded: &[&str]| {

@@ -6,6 +6,9 @@ use fedvar_api::query::{GroupResult, QueryKind, QueryRequest, QueryResult, Row};
 
 use super::columns::{COLUMNS, CONSEQUENCE_COLUMNS, Cell, Column, DATASET_COUNT_COLUMNS};
 
+/// Only a query with `people` has this column.
+const UNKNOWN_VALUE_COLUMN: &str = "unknown_value_carrier_count";
+
 /// A cell and the name of its column.
 pub type NamedCell<'a> = (&'static str, Cell<'a>);
 
@@ -90,6 +93,8 @@ impl<'a> AnswerTable<'a> {
             cells.extend(list_row_columns(self.query).into_iter().filter(is_added));
         } else {
             cells.extend(self.query.feature.map(|feature| ("feature", Cell::from_text(feature.name()))));
+            let count = answer.get_result().and_then(|result| result.unknown_value_carrier_count);
+            cells.extend(self.query.people.as_ref().map(|_| (UNKNOWN_VALUE_COLUMN, Cell::Count(count))));
             cells.extend(self.query.group_by.as_ref().map(|_| ("group", Cell::Text(None))));
         }
         cells
@@ -106,7 +111,9 @@ fn replace_cells<'a>(cells: &[NamedCell<'a>], replacements: Vec<NamedCell<'a>>) 
 
 fn list_group_cells<'a>(group: &GroupResult) -> Vec<NamedCell<'a>> {
     let cells = COLUMNS.iter().filter_map(|column| Some((column.name, column.get_group_cell?(group))));
-    cells.chain([("group", Cell::from_text(group.format_values()))]).collect()
+    cells
+        .chain([(UNKNOWN_VALUE_COLUMN, Cell::Count(None)), ("group", Cell::from_text(group.format_values()))])
+        .collect()
 }
 
 pub fn list_row_cells(row: &Row) -> impl Iterator<Item = NamedCell<'_>> {
