@@ -12,6 +12,8 @@ pub enum ReadError {
     Changed { path: String, difference: String },
     #[error("file {path:?} does not exist at the site; restore it, or register its dataset without it")]
     NotFound { path: String },
+    #[error("file {path:?} is archived at the site; restore it from its archive tier")]
+    Archived { path: String },
     #[error("invalid path {path:?}: {cause}")]
     InvalidPath { path: String, cause: &'static str },
     #[error("invalid range {range:?} of file {path:?} with size {size}")]
@@ -46,9 +48,10 @@ impl From<ReadError> for TaskError {
             ReadError::SiteSlow { latency } => SiteFailure::Slow { latency }.into(),
             ReadError::Changed { path, difference } => DataFailure::FileChanged { path, difference }.into(),
             ReadError::NotFound { path } => DataFailure::FileNotFound { path }.into(),
-            ReadError::InvalidPath { .. } | ReadError::InvalidRange { .. } | ReadError::Unsupported(_) => {
-                DataFailure::InvalidRead { cause: error.to_string() }.into()
-            }
+            ReadError::Archived { .. }
+            | ReadError::InvalidPath { .. }
+            | ReadError::InvalidRange { .. }
+            | ReadError::Unsupported(_) => DataFailure::InvalidRead { cause: error.to_string() }.into(),
         }
     }
 }

@@ -58,7 +58,9 @@ async fn send_probe(state: Arc<SiteState>, path: Arc<str>, permit: Permit, progr
     });
     match result {
         Err(Failure::Retryable(_, cause)) => reader.record_health(Some(cause)),
-        Err(Failure::Final(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
+        Err(Failure::Final(
+            error @ (ReadError::Changed { .. } | ReadError::NotFound { .. } | ReadError::Archived { .. }),
+        )) => {
             object.inspect(|object| reader.record_object_result(object, Some(&error)));
             reader.record_health(None);
         }

@@ -255,7 +255,7 @@ impl SiteReader {
         let health = &mut self.0.permits.lock_schedule().health;
         match error {
             None => drop((health.invalid_objects.remove(&object.path), health.failed_objects.remove(&object.path))),
-            Some(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. })) => {
+            Some(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. } | ReadError::Archived { .. })) => {
                 health.record_invalid_object(&object.path, error.to_string())
             }
             Some(_) => health.record_failed_object(object),

@@ -25,13 +25,19 @@ pub(crate) fn find_element(document: &[u8], name: &str) -> Option<String> {
     }
 }
 
+fn find_value(response: &Response, header: &str, element: &str) -> Option<String> {
+    let value = response.head.headers.get(header).and_then(|value| value.to_str().ok());
+    value.filter(|value| is_code(value)).map(String::from).or_else(|| find_element(&response.error_body, element))
+}
+
+pub(crate) fn is_archived(response: &Response) -> bool {
+    matches!(find_value(response, "x-ms-error-code", "Code").as_deref(), Some("InvalidObjectState" | "BlobArchived"))
+}
+
 /// Returns the code of an error response and its remedy, as a suffix for the response's status.
 pub(crate) fn explain_error(response: &Response) -> String {
-    let find_value = |header: &str, element| {
-        let value = response.head.headers.get(header).and_then(|value| value.to_str().ok());
-        value.filter(|value| is_code(value)).map(String::from).or_else(|| find_element(&response.error_body, element))
-    };
-    let (code, region) = (find_value("x-ms-error-code", "Code"), find_value("x-amz-bucket-region", "Region"));
+    let code = find_value(response, "x-ms-error-code", "Code");
+    let region = find_value(response, "x-amz-bucket-region", "Region");
     let remedy = match (response.head.status.as_u16(), code.as_deref()) {
         (_, Some("AuthorizationHeaderMalformed" | "PermanentRedirect" | "IllegalLocationConstraintException")) => {
             let region = region.map(|region| format!(", {region},")).unwrap_or_default();
@@ -41,7 +47,6 @@ pub(crate) fn explain_error(response: &Response) -> String {
         (_, Some("AccessDenied" | "AuthorizationPermissionMismatch")) => {
             "; its credentials need permission to read and list, and a requester-pays bucket needs requester_pays"
         }
-        (_, Some("InvalidObjectState" | "BlobArchived")) => "; restore the file from its archive tier",
         (300..=399, _) => ", and redirects are not followed",
         // S3 reports an expired session token as 400.
         (400 | 401 | 403, _) => "; check that its credentials are valid and have not expired",

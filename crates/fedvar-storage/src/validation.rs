@@ -14,7 +14,7 @@ use http::header::{
 use crate::ReadError;
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
-use crate::service_error::explain_error;
+use crate::service_error::{explain_error, is_archived};
 
 const MAX_VALIDATOR_SIZE: usize = 256;
 
@@ -59,7 +59,10 @@ pub(crate) fn validate_range(response: Response, object: &PinnedObject, range: &
             (Some(_), None) => return Err(reject_response(format!("it has no {label}"))),
             // Apache marks an ETag as weak during the first second after a change.
             (Some(expected), Some(actual)) if actual != expected && Some(actual) != expected.strip_prefix("W/") => {
-                return Err(report_change(format!("its {label} differs")));
+                let is_azure = response.head.headers.contains_key("x-ms-request-id");
+                let hint =
+                    if is_azure { ", which in Azure also follows a change of its metadata or properties" } else { "" };
+                return Err(report_change(format!("its {label} differs{hint}")));
             }
             _ => {}
         }
@@ -92,6 +95,7 @@ pub(crate) fn validate_status(response: &Response, path: &str) -> Result<(), Fai
             };
         }
         404 | 410 => return Err(Failure::Final(ReadError::NotFound { path: path.into() })),
+        403 | 409 if is_archived(response) => return Err(Failure::Final(ReadError::Archived { path: path.into() })),
         429 | 503 => FailureKind::Throttled { retry_after: parse_retry_after(response) },
         408 | 500..=599 => FailureKind::Transient,
         _ => FailureKind::Rejected,

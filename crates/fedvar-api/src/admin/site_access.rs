@@ -47,6 +47,14 @@ pub enum Credentials {
         #[serde(skip_serializing_if = "Option::is_none")]
         sts_url: Option<String>,
     },
+    /// The keys of the role of each worker's EC2 instance.
+    S3InstanceRole {
+        region: String,
+    },
+    /// The keys of each worker's ECS task role or EKS Pod Identity.
+    S3ContainerRole {
+        region: String,
+    },
     AzureSas {
         token: SecretSource,
     },

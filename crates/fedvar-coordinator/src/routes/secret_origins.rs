@@ -21,6 +21,7 @@ fn format_source(reference: &SecretReference) -> String {
 fn list_sources(site: &Site) -> BTreeSet<String> {
     let references = match &site.credentials {
         None => Vec::new(),
+        Some(SiteCredentials::S3Role { role, .. }) => return [format!("role:{role:?}").to_lowercase()].into(),
         Some(
             SiteCredentials::Bearer { token: secret }
             | SiteCredentials::S3Process { keys: secret, .. }

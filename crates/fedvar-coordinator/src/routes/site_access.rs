@@ -2,7 +2,9 @@
 
 use fedvar_api::admin::{self as api, Credentials, SecretSource, SiteRequest};
 use fedvar_protocol::network::is_secure_url;
-use fedvar_protocol::site_access::{AccessOptions, ClientCertificate, Proxy, SecretReference, SiteCredentials};
+use fedvar_protocol::site_access::{
+    AccessOptions, AwsRole, ClientCertificate, Proxy, SecretReference, SiteCredentials,
+};
 use url::Url;
 
 use crate::error::{ApiError, ApiResult};
@@ -87,6 +89,12 @@ pub fn parse_credentials(credentials: &Credentials) -> ApiResult<SiteCredentials
                 None => format!("https://sts.{region}.amazonaws.com/"),
             },
         },
+        Credentials::S3InstanceRole { region } => {
+            SiteCredentials::S3Role { region: parse_region(region)?, role: AwsRole::Instance }
+        }
+        Credentials::S3ContainerRole { region } => {
+            SiteCredentials::S3Role { region: parse_region(region)?, role: AwsRole::Container }
+        }
         Credentials::AzureSas { token } => SiteCredentials::AzureSas { token: parse_secret("token", token)? },
         Credentials::AzureSharedKey { account, key } => SiteCredentials::AzureSharedKey {
             account: parse_id("credentials.account", account)?.into(),
@@ -119,6 +127,8 @@ pub fn describe_credentials(credentials: &SiteCredentials) -> Credentials {
         SiteCredentials::S3WebIdentity { region, role_arn, token, sts_url } => {
             Credentials::S3WebIdentity { region, role_arn, token: describe_secret(token), sts_url: Some(sts_url) }
         }
+        SiteCredentials::S3Role { region, role: AwsRole::Instance } => Credentials::S3InstanceRole { region },
+        SiteCredentials::S3Role { region, role: AwsRole::Container } => Credentials::S3ContainerRole { region },
         SiteCredentials::AzureSas { token } => Credentials::AzureSas { token: describe_secret(token) },
         SiteCredentials::AzureSharedKey { account, key } => {
             Credentials::AzureSharedKey { account, key: describe_secret(key) }

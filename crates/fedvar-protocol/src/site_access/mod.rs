@@ -47,6 +47,18 @@ pub enum SiteCredentials {
         account: String,
         key: SecretReference,
     },
+    /// The keys of each worker's own role.
+    S3Role {
+        region: String,
+        role: AwsRole,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AwsRole {
+    Instance,
+    /// An ECS task role, or EKS Pod Identity.
+    Container,
 }
 
 /// An HTTP proxy that tunnels TLS with CONNECT.

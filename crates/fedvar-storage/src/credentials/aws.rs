@@ -22,6 +22,8 @@ use crate::service_error::find_element;
 struct KeyDocument {
     access_key_id: String,
     secret_access_key: String,
+    /// The services of instance and container roles call it `Token`.
+    #[serde(alias = "Token")]
     session_token: Option<String>,
     expiration: Option<Timestamp>,
 }

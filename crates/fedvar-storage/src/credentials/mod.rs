@@ -1,6 +1,7 @@
 //! A site's secrets. They are read from where the catalog says, and from nowhere else.
 
 mod aws;
+mod aws_roles;
 mod secrets;
 #[cfg(test)]
 mod tests;
@@ -61,6 +62,9 @@ impl Credentials {
                     region: region.clone(),
                     keys: aws::assume_role(sts_url, role_arn, &token, key_client).await?,
                 }
+            }
+            SiteCredentials::S3Role { region, role } => {
+                Self::S3 { region: region.clone(), keys: aws_roles::fetch_role_keys(*role).await? }
             }
             SiteCredentials::AzureSas { token } => {
                 let token = secrets.read_line(token, "token").await?;

@@ -30,6 +30,7 @@ use proxy::ProxyEndpoint;
 
 /// Azure requires a version with a shared key or a bearer token.
 const AZURE_VERSION: &str = "2021-12-02";
+const GOOGLE_HOST: &str = "storage.googleapis.com";
 
 /// What one request asks for.
 #[derive(Clone, Debug)]
@@ -69,6 +70,14 @@ pub(crate) fn has_equal_access(left: &Site, right: &Site) -> bool {
 
 fn has_equal_connections(left: &Site, right: &Site) -> bool {
     (&left.url, &left.ca_file, &left.access) == (&right.url, &right.ca_file, &right.access)
+}
+
+/// Google Cloud Storage decompresses an object that is labelled gzip unless the request accepts gzip, and never compresses one.
+fn select_encoding(url: &Url, target: &Target) -> &'static str {
+    let is_google = url.domain().is_some_and(|host| {
+        host.strip_suffix(GOOGLE_HOST).is_some_and(|bucket| bucket.is_empty() || bucket.ends_with('.'))
+    });
+    if is_google && matches!(target, Target::Range { .. }) { "gzip" } else { "identity" }
 }
 
 pub(crate) struct Endpoint {
@@ -148,7 +157,7 @@ impl Endpoint {
         let mut request = Request::builder()
             .header(HOST, &self.url[Position::BeforeHost..Position::AfterPort])
             .header(USER_AGENT, concat!("fedvar/", env!("CARGO_PKG_VERSION")))
-            .header(ACCEPT_ENCODING, "identity");
+            .header(ACCEPT_ENCODING, select_encoding(&self.url, target));
         request = match target {
             Target::Range { path, range } => request
                 .uri(format!("{}{}", self.url, utf8_percent_encode(path, PATH_ESCAPES)))
@@ -171,5 +180,28 @@ impl Endpoint {
         // Signers need the absolute URI, and a server expects only its path and query.
         *request.uri_mut() = request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
         Ok(request.map(|()| Empty::new()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_ranges_of_google_cloud_storage_accept_gzip() {
+        let range = Target::Range { path: "a.vcf.gz".into(), range: 0..1 };
+        let listing = Target::Listing { bucket_path: "/".into(), query: String::new() };
+        for (host, target, expected_encoding) in [
+            ("storage.googleapis.com", &range, "gzip"),
+            ("bucket.storage.googleapis.com", &range, "gzip"),
+            ("storage.googleapis.com", &listing, "identity"),
+            ("otherstorage.googleapis.com", &range, "identity"),
+        ] {
+            assert_eq!(
+                select_encoding(&format!("https://{host}/").parse().unwrap(), target),
+                expected_encoding,
+                "{host}"
+            );
+        }
     }
 }

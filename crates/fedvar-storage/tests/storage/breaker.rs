@@ -129,3 +129,20 @@ async fn pause_of_the_worker_opens_no_breaker() {
     assert!(!storage.list_site_conditions()["site"].is_open);
     assert!(reads.await.unwrap().iter().all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn archived_object_and_changed_azure_blob_fail_after_one_request_and_name_their_cause() {
+    for (response, expected_text) in [
+        ("HTTP/1.1 403 X\r\nContent-Length: 31\r\n\r\n<Code>InvalidObjectState</Code>", "archive tier"),
+        ("HTTP/1.1 409 X\r\nx-ms-error-code: BlobArchived\r\nContent-Length: 0\r\n\r\n", "archive tier"),
+        (
+            "HTTP/1.1 206 X\r\nETag: \"2\"\r\nx-ms-request-id: 1\r\nContent-Range: bytes 0-0/1099511627776\r\n\
+             Content-Length: 1\r\n\r\na",
+            "a change of its metadata",
+        ),
+    ] {
+        let site = ModelSite::new(move || Action::SendAndClose(response, Duration::ZERO));
+        let error = time_read(site.open_reader(10, &StorageTuning::default()), 1, INTERACTIVE).await.unwrap_err();
+        assert!(error.to_string().contains(expected_text) && site.get_request_count() == 1, "{error}");
+    }
+}

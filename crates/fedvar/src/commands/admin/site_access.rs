@@ -42,6 +42,12 @@ pub struct AccessOptions {
     /// Where expiring keys are, in the JSON format of AWS's credential_process.
     #[arg(long, value_name = "SOURCE", group = "s3_key_source")]
     s3_keys: Option<String>,
+    /// Uses the role of each worker's EC2 instance.
+    #[arg(long, group = "s3_key_source")]
+    s3_instance_role: bool,
+    /// Uses each worker's ECS task role or EKS Pod Identity.
+    #[arg(long, group = "s3_key_source")]
+    s3_container_role: bool,
     /// The role whose keys are obtained with --s3-web-identity-token.
     #[arg(long, value_name = "ARN", group = "s3_key_source", requires = "s3_web_identity_token")]
     s3_role_arn: Option<String>,
@@ -113,6 +119,12 @@ impl AccessOptions {
     }
 
     fn build_s3_credentials(&self, region: String) -> Result<Credentials> {
+        if self.s3_instance_role {
+            return Ok(Credentials::S3InstanceRole { region });
+        }
+        if self.s3_container_role {
+            return Ok(Credentials::S3ContainerRole { region });
+        }
         if self.s3_keys.is_some() {
             return Ok(Credentials::S3Process { region, keys: parse_source(&self.s3_keys)? });
         }
