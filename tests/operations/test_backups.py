@@ -66,6 +66,20 @@ def test_restored_cluster_keeps_withdrawals_and_refuses_shared_files(source, is_
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 3
 
 
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_refusal_after_a_restore_says_whether_its_withdrawals_are_in_force(source, is_summary):
+    paths = [source.write_vcf(f"P{index}", f"P{index}", [format_snv(100)]) for index in range(3)]
+    release = summarize_files(source, "summary", *paths) if is_summary else paths
+    source.add_dataset(*release)
+    source.write_table("sheet.tsv", "sample withdrawn", "P1 yes", "former erased")
+    with restore_backup(source) as restored:
+        message = restored.add_dataset(*release, "--samples", "sheet.tsv", "--targets", "no.bed", check=False).stderr
+        assert ("are in force" in message, "No new withdrawal" in message) == (is_summary, not is_summary)
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == (2 if is_summary else 3)
+        restored.add_dataset(*release, "--samples", "sheet.tsv")
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+
+
 def test_restored_datasets_with_equal_file_identities_are_registered_again(source):
     summaries = {}
     for name in "AB":

@@ -57,7 +57,7 @@ pub use self::redaction::redact_sample_names;
 use self::sheet::SampleSheet;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
-use self::withdrawal::commit_withdrawals;
+use self::withdrawal::{WithdrawalOutcome, commit_withdrawals};
 use crate::audit_events::{record_registration_outcome, record_withdrawal};
 use crate::auth::Caller;
 use crate::catalog::{Commit, check_not_superseded, resolve_site};
@@ -169,7 +169,7 @@ async fn validate_dataset(
     let inherited_restrictions = get_restrictions(&catalog, &definition.dataset.id);
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
     let Dataset { id, samples_path, queryable_columns, .. } = &definition.dataset;
-    let (mut sheet, mut withdrawal_version) = (None, None);
+    let (mut sheet, mut withdrawals) = (None, WithdrawalOutcome::default());
     if let Some(path) = samples_path {
         let types =
             state.references.open_columns(&catalog.select_columns(|name| queryable_columns.contains(name))).await;
@@ -178,9 +178,9 @@ async fn validate_dataset(
             "the coordinator cannot read the ontology of one of queryable_columns; tell the operator".to_owned()
         });
         let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, queryable_columns.clone(), types).await?));
-        (catalog, withdrawal_version) = commit_withdrawals(&state, catalog, id, sheet).await?;
+        (catalog, withdrawals) = commit_withdrawals(&state, catalog, id, sheet).await?;
     }
-    if let Some(version) = withdrawal_version {
+    if let Some(version) = withdrawals.version {
         tracing::info!(dataset = %id, version, "committed withdrawals");
         tokio::spawn(record_withdrawal(state.clone(), catalog.datasets[id].clone(), arrival));
     }
@@ -196,9 +196,7 @@ async fn validate_dataset(
         file_contig_limit,
     };
     let (dataset, files, sources) = validator.validate_definition(definition, sheet).await.map_err(|mut error| {
-        if withdrawal_version.is_some() {
-            error.message += "\nThe sheet's withdrawals of people in the active registration are in force.";
-        }
+        error.message += withdrawals.get_refusal_note();
         error
     })?;
     let files = Arc::new(DatasetFiles { arrival, ..files });

@@ -19,21 +19,43 @@ use super::sheet::SampleSheet;
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
 
-/// Returns a catalog in which the withdrawals of `sheet` are in force for dataset `id`, and the version that
-/// committed them unless they were in force already. `catalog` is that of the request.
+#[derive(Clone, Copy, Default)]
+pub struct WithdrawalOutcome {
+    /// The catalog version that committed the withdrawals, unless they were in force already.
+    pub version: Option<u64>,
+    /// The active registration has no pseudonyms, so only an accepted registration can withdraw its people.
+    lacks_people: bool,
+}
+
+impl WithdrawalOutcome {
+    /// Returns what the steward must know if the rest of the registration is refused.
+    pub fn get_refusal_note(self) -> &'static str {
+        if self.lacks_people {
+            "\nNo new withdrawal of the sheet is in force, because the dataset's people are unknown since a restore or an \
+             upgrade. To withdraw now, register the active files unchanged with this sheet, or pause the site."
+        } else if self.version.is_some() {
+            "\nThe sheet's withdrawals of people in the active registration are in force."
+        } else {
+            ""
+        }
+    }
+}
+
+/// Commits the withdrawals of `sheet` for dataset `id`, and returns a catalog with them. `catalog` is that of the request.
 pub async fn commit_withdrawals(
     state: &Coordinator,
     mut catalog: Arc<Catalog>,
     id: &Name,
     sheet: &Arc<SampleSheet>,
-) -> ApiResult<(Arc<Catalog>, Option<u64>)> {
+) -> ApiResult<(Arc<Catalog>, WithdrawalOutcome)> {
     let get_site = |catalog: &Catalog| catalog.datasets.get(id).map(|dataset| dataset.site.clone());
     let get_version = |catalog: &Catalog| catalog.datasets.get(id).map(|dataset| dataset.version);
     let report_conflict =
         || ApiError::conflict("catalog_changed", format!("another request has changed or deleted dataset/{id}"));
-    let authorized_site = get_site(&catalog);
+    let (authorized_site, mut outcome) = (get_site(&catalog), WithdrawalOutcome::default());
     while sheet.has_withdrawals() {
         let Some(active) = ActiveRegistration::load(state, &catalog, id).await? else { break };
+        outcome.lacks_people = active.record.as_ref().is_none_or(|record| record.lacks_people(&active.dataset));
         let (assembly, sheet) = (catalog.assemblies[&active.dataset.assembly].clone(), sheet.clone());
         let Some((dataset, files)) = spawn_blocking(move || withdraw_people(active, &assembly, &sheet)).await? else {
             break;
@@ -46,7 +68,7 @@ pub async fn commit_withdrawals(
             Ok(commit) => {
                 let mut catalog = Catalog::clone(&commit.previous);
                 catalog.apply_change(commit.version, change);
-                return Ok((catalog.into(), Some(commit.version)));
+                return Ok((catalog.into(), WithdrawalOutcome { version: Some(commit.version), ..outcome }));
             }
             Err(error) if error.code == "catalog_changed" => catalog = state.ledger.read_catalog().await?,
             Err(error) => return Err(error),
@@ -55,7 +77,7 @@ pub async fn commit_withdrawals(
             return Err(report_conflict());
         }
     }
-    Ok((catalog, None))
+    Ok((catalog, outcome))
 }
 
 /// Returns `active` without the people whom `sheet` withdraws, or `None` if it has no new withdrawal.
