@@ -64,7 +64,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         (Arc::new(Strata::from_file(profile, sample_count)), SampleNumbering::Consecutive { first_number: 0 });
     let file = &FileColumns::new(numbering, sample_count, profile, &strata);
     let [lines, whole_lines] =
-        [&records, &whole_records].map(|records| SortedLines::new([FileRecords { records, file }]));
+        [&records, &whole_records].map(|records| SortedLines::new([FileRecords { records, file }], Default::default()));
     let mut query = Query::new("1", strata, false);
     let summary = [write_summary(&query.contig, &query.strata, &lines, &[9], [20, 20])];
     for pass_only in [false, true] {

@@ -82,6 +82,7 @@ impl QueryRequest {
             ("padding", format_field(&self.padding)),
             ("transcript", format_field(&self.transcript)),
             ("pass_only", format_field(&self.pass_only)),
+            ("calls", format_field(&self.calls)),
             ("filter", format_field(&self.filter)),
             ("people", format_field(&self.people)),
             ("group_by", format_field(&self.group_by)),

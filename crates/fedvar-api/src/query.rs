@@ -51,6 +51,17 @@ pub enum Combine {
     All,
 }
 
+/// Which calls a query counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Calls {
+    #[default]
+    All,
+    /// A call is missing unless GQ is at least 20, DP at least 10 (5 if haploid), and each ALT of a heterozygous call
+    /// has at least 0.2 of DP. A field that the call lacks is not tested.
+    HighQuality,
+}
+
 /// Which sites and datasets a document names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -119,6 +130,9 @@ pub struct QueryRequest {
     /// Counts only records whose FILTER is `PASS` or `.`.
     #[serde(default)]
     pub pass_only: bool,
+    /// The default is `all`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub calls: Option<Calls>,
     /// The number of rows in the first page. The default is 1,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
@@ -312,7 +326,13 @@ pub struct QueryResult {
     /// Carriers in records that fail FILTER.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filtered_carrier_count: Option<u64>,
-    /// People with a called allele on a line of the variant, or in a reference block at its first base.
+    /// People whose every call with the variant fails the rule of `calls: high_quality`, whatever `calls` is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub low_quality_carrier_count: Option<u64>,
+    /// The other carriers who lack a field that the rule needs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unknown_quality_carrier_count: Option<u64>,
+    /// People with a called allele on a line of the variant, or a reference call at each affected base.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub called_sample_count: Option<u64>,
     /// The alleles of the called people.
@@ -338,6 +358,10 @@ pub struct QueryResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub allele_frequency: Nullable<f64>,
+    /// The filtering allele frequency: the lower bound of `allele_frequency` at 95% confidence.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub faf95: Nullable<f64>,
     /// The numerator and the denominator of `allele_frequency`, only if `off_target_carrier_count` is above 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub on_target_alleles: Option<AlleleFraction>,
@@ -489,6 +513,9 @@ pub struct GroupResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub allele_frequency: Nullable<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub faf95: Nullable<f64>,
 }
 
 /// The answer for one entry of `variants`: the fields of a single-variant result, or `error`.

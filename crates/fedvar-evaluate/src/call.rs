@@ -1,9 +1,11 @@
 //! What is known of one person at one variant. People of whom the same is known form a [`CallClass`].
 
+use fedvar_genome::haplotype::Phase;
 use fedvar_genome::varint::{read_varint, read_varint_u32, write_varint};
 
 use crate::callability::Callability;
 use crate::line_facts::{LineFact, LineFacts};
+use crate::quality::{CallFilter, CallQuality};
 
 /// One sample's GT on one line, reduced to one ALT.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,6 +18,9 @@ pub struct Genotype {
     pub is_uncounted_evidence: bool,
     /// The call has a missing allele and no ALT, as in `0/.`.
     pub is_half_call: bool,
+    pub quality: CallQuality,
+    /// The index of the ALT in a phased, heterozygous, diploid GT.
+    pub haplotype_index: Option<u8>,
 }
 
 impl Genotype {
@@ -26,7 +31,7 @@ impl Genotype {
     pub const HEMIZYGOUS: Self = Self::new(1, true, 1);
 
     pub const fn new(copy_count: u8, is_exclusive: bool, called_count: u8) -> Self {
-        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false, is_half_call: false }
+        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false, is_half_call: false, quality: CallQuality::Unknown, haplotype_index: None }
     }
 }
 
@@ -41,6 +46,13 @@ const PASSING_SHIFT: u32 = 27;
 const IS_FILTERED_CARRIER: u64 = 1 << 54;
 /// Each line that calls the person has a [`Genotype::is_half_call`], without and with `pass_only`.
 const HALF_CALL_BITS: [u64; 2] = [1 << 55, 1 << 56];
+/// The same for [`CallQuality::Low`] and [`CallQuality::High`].
+const LOW_QUALITY_BITS: [u64; 2] = [1 << 57, 1 << 58];
+const HIGH_QUALITY_BITS: [u64; 2] = [1 << 59, 1 << 60];
+/// One bit for each [`Genotype::haplotype_index`] among the lines.
+const HAPLOTYPE_SHIFT: u32 = 61;
+const HAPLOTYPE_MASK: u64 = 3 << HAPLOTYPE_SHIFT;
+const QUALITY_MASK: u64 = LOW_QUALITY_BITS[0] | LOW_QUALITY_BITS[1] | HIGH_QUALITY_BITS[0] | HIGH_QUALITY_BITS[1];
 
 const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
 const CALLED_MASK: u64 = 0xff << CALLED_SHIFT;
@@ -70,7 +82,24 @@ const fn encode_dosage(copy_count: u8, is_exclusive: bool) -> u64 {
     (copy_count as u64) << COPIES_SHIFT | (is_exclusive as u64) << EXCLUSIVE_SHIFT
 }
 
+const fn encode_quality(quality: CallQuality, pass_only: bool) -> u64 {
+    match quality {
+        CallQuality::Low => LOW_QUALITY_BITS[pass_only as usize],
+        CallQuality::Unknown => 0,
+        CallQuality::High => HIGH_QUALITY_BITS[pass_only as usize],
+    }
+}
+
+const fn encode_annotations(quality: CallQuality, haplotype_index: Option<u8>, is_passing: bool) -> u64 {
+    let haplotype_bit = if let Some(index) = haplotype_index { 1 << (HAPLOTYPE_SHIFT + index as u32) } else { 0 };
+    haplotype_bit | encode_quality(quality, false) | encode_quality(quality, is_passing)
+}
+
 const fn encode_line(genotype: Genotype, is_passing: bool) -> u64 {
+    encode_alleles(genotype, is_passing) | encode_annotations(genotype.quality, genotype.haplotype_index, is_passing)
+}
+
+const fn encode_alleles(genotype: Genotype, is_passing: bool) -> u64 {
     let bits = IS_LISTED
         | (IS_EVIDENCE * genotype.is_uncounted_evidence as u64)
         | ((genotype.called_count > 0) as u64) << PROFILES_SHIFT
@@ -157,7 +186,7 @@ impl Call {
     pub fn merge(&self, other: &Self) -> Self {
         let union = self.bits | other.bits;
         let mut merged = Self::from_bits(
-            union & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER),
+            union & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER | HAPLOTYPE_MASK),
         );
         for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
             merged.bits |= (self.bits & mask).max(other.bits & mask);
@@ -170,8 +199,65 @@ impl Call {
             if !is_complete(self) && !is_complete(other) {
                 merged.bits |= union & bit;
             }
+            if let Some(quality) = self.get_quality(pass_only).max(other.get_quality(pass_only)) {
+                merged.bits |= encode_quality(quality, pass_only);
+            }
         }
         merged
+    }
+
+    /// Returns the call of one line as the blocks for `filter` hold it. Only carriers keep their quality, also where
+    /// their call becomes missing.
+    #[inline]
+    pub(crate) fn apply_filter(self, filter: CallFilter) -> Self {
+        if !self.has_low_quality() {
+            return self;
+        }
+        let quality_bits = if self.is_carrier() { self.bits & QUALITY_MASK } else { 0 };
+        match filter {
+            CallFilter::All => Self { bits: self.bits & !QUALITY_MASK | quality_bits, ..self },
+            // A summary of one file has filtered its calls already.
+            CallFilter::HighQuality if self.bits & CALLED_MASK == 0 => self,
+            CallFilter::HighQuality => Self::from_bits(self.bits & repeat_for_passing(IS_LISTED) | quality_bits),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn has_low_quality(&self) -> bool {
+        self.bits & LOW_QUALITY_BITS[0] != 0
+    }
+
+    /// Returns `None` unless the person carries the variant, or does so only in calls that a [`CallFilter`] removed.
+    #[inline(always)]
+    pub(crate) fn get_quality(&self, pass_only: bool) -> Option<CallQuality> {
+        let has_quality = |&quality: &CallQuality| self.bits & encode_quality(quality, pass_only) != 0;
+        let quality = [CallQuality::Low, CallQuality::High].into_iter().find(has_quality);
+        quality.or((self.get_copy_count(pass_only) > 0).then_some(CallQuality::Unknown))
+    }
+
+    #[inline]
+    fn get_haplotype_index(&self) -> Option<u8> {
+        (0..2).find(|&index| self.bits & HAPLOTYPE_MASK == 1 << (HAPLOTYPE_SHIFT + u32::from(index)))
+    }
+
+    /// Returns `None` unless the person has one copy, on whose haplotype all phased lines agree.
+    pub(crate) fn get_phase(&self) -> Option<Phase> {
+        let haplotype_index = self.get_haplotype_index().filter(|_| self.get_copy_count(false) == 1)?;
+        let mut phase_sets = self.iter_facts(false).filter_map(LineFact::get_phase_set);
+        let phase_set = phase_sets.next().unwrap_or(0);
+        // Files of different profiles were phased independently.
+        let phase_set = phase_set.rotate_left(u8::BITS) ^ u32::from(self.get_called_profiles(false));
+        phase_sets.next().is_none().then_some(Phase { phase_set, haplotype_index })
+    }
+
+    #[inline]
+    pub(crate) fn has_phase(&self) -> bool {
+        self.bits & HAPLOTYPE_MASK != 0
+    }
+
+    pub(crate) fn remove_phase(&self) -> Self {
+        let facts = self.facts.iter().filter(|(fact, _)| fact.get_phase_set().is_none()).collect();
+        Self { bits: self.bits & !HAPLOTYPE_MASK, facts }
     }
 
     /// Gives the call at least this dosage for a query with `pass_only`.
@@ -192,6 +278,8 @@ impl Call {
             called_count: (bits >> CALLED_SHIFT) as u8,
             is_uncounted_evidence: bits & IS_EVIDENCE != 0 || self.iter_facts(pass_only).any(is_shared_evidence),
             is_half_call: self.bits & HALF_CALL_BITS[usize::from(pass_only)] != 0,
+            quality: self.get_quality(pass_only).unwrap_or_default(),
+            haplotype_index: self.get_haplotype_index(),
         })
     }
 
@@ -252,7 +340,35 @@ pub(crate) const FREQUENT_CALLS: [u64; 14] = {
     calls
 };
 
-/// The call's bits follow, and then its facts.
+/// The qualities and the haplotypes in the order of their codes.
+const QUALITIES: [CallQuality; 3] = [CallQuality::Unknown, CallQuality::High, CallQuality::Low];
+const HAPLOTYPE_INDEXES: [Option<u8>; 3] = [None, Some(0), Some(1)];
+
+/// Returns `bits`, which are odd, or a short even number for one of [`FREQUENT_CALLS`] with a quality or a phase.
+fn compress_bits(bits: u64) -> u64 {
+    let index = FREQUENT_CALLS.iter().position(|&other| other == bits & !(QUALITY_MASK | HAPLOTYPE_MASK));
+    let mut codes = index.into_iter().flat_map(|index| (1..9).map(move |variant| (variant << 4 | index as u64) << 1));
+    codes.find(|&code| expand_bits(code) == Some(bits)).unwrap_or(bits)
+}
+
+/// Returns the index into [`FREQUENT_CALLS`], the quality and the haplotype in an even result of [`compress_bits`].
+#[inline(always)]
+fn split_code(code: u64) -> Option<(usize, CallQuality, Option<u8>)> {
+    let (index, variant) = ((code >> 1 & 15) as usize, usize::try_from(code >> 5).ok()?);
+    let haplotype_index = *HAPLOTYPE_INDEXES.get(variant / QUALITIES.len())?;
+    (code & 1 == 0 && index < FREQUENT_CALLS.len()).then_some((index, QUALITIES[variant % QUALITIES.len()], haplotype_index))
+}
+
+#[inline(always)]
+fn expand_bits(code: u64) -> Option<u64> {
+    if code & IS_LISTED != 0 {
+        return Some(code);
+    }
+    let (index, quality, haplotype_index) = split_code(code)?;
+    Some(FREQUENT_CALLS[index] | encode_annotations(quality, haplotype_index, index < FREQUENT_GENOTYPES.len()))
+}
+
+/// The call's compressed bits follow, and then its facts.
 const FACTS_CODE: u8 = 14;
 const CALL_CODE_MASK: u8 = 15;
 const CALLABILITY_SHIFT: u8 = 4;
@@ -274,7 +390,7 @@ impl CallClass {
                 | (IS_ONE_PERSON * u8::from(person_count == 1)),
         );
         if call_code >= FACTS_CODE {
-            write_varint(self.call.bits, output);
+            write_varint(compress_bits(self.call.bits), output);
         }
         if call_code == FACTS_CODE {
             self.call.facts.encode(output);
@@ -288,14 +404,19 @@ impl CallClass {
         }
     }
 
-    /// Returns the index of a class's call into [`FREQUENT_CALLS`], its callability and its number of people.
-    /// Returns `None` for a class with another call or stratum.
+    /// Returns the index of a class's call into [`FREQUENT_CALLS`], its quality, its callability and its number of
+    /// people. Returns `None` for a class with another call or stratum.
     #[inline(always)]
-    pub(crate) fn decode_frequent(input: &mut &[u8]) -> Option<(usize, Callability, u32)> {
-        let code = *input.split_off_first().filter(|&&code| code & (HAS_STRATUM | CALL_CODE_MASK) < FACTS_CODE)?;
+    pub(crate) fn decode_frequent(input: &mut &[u8]) -> Option<(usize, CallQuality, Callability, u32)> {
+        let code = *input.split_off_first()?;
+        let (index, quality, _) = match code & (HAS_STRATUM | CALL_CODE_MASK) {
+            index if index < FACTS_CODE => (index.into(), CallQuality::Unknown, None),
+            CALL_CODE_MASK => split_code(read_varint(input)?)?,
+            _ => return None,
+        };
         let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
         let person_count = if code & IS_ONE_PERSON == 0 { read_varint_u32(input)? } else { 1 };
-        Some(((code & CALL_CODE_MASK).into(), callability, person_count))
+        Some((index, quality, callability, person_count))
     }
 
     /// Returns the class and its number of people, or `None` if they are malformed.
@@ -305,9 +426,9 @@ impl CallClass {
         let call = match FREQUENT_CALLS.get(usize::from(code & CALL_CODE_MASK)) {
             Some(&bits) => Call::from_bits(bits),
             None if code & CALL_CODE_MASK == FACTS_CODE => {
-                Call { bits: read_varint(input)?, facts: LineFacts::decode(input)? }
+                Call { bits: expand_bits(read_varint(input)?)?, facts: LineFacts::decode(input)? }
             }
-            None => Call::from_bits(read_varint(input)?),
+            None => Call::from_bits(expand_bits(read_varint(input)?)?),
         };
         let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
         let stratum = if code & HAS_STRATUM == 0 { previous_stratum } else { read_varint_u32(input)? };

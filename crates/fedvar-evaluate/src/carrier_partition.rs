@@ -44,7 +44,7 @@ impl CarrierPartition {
     ) -> Result<(), EvaluateError> {
         row.visit_carriers(self.node_indexes.len() as u32, decoder, |call, carriers| {
             if call.get_copy_count(pass_only) > 0 {
-                self.add_allele(CarriedAllele { allele_index, phase: None }, carriers);
+                self.add_allele(CarriedAllele { allele_index, phase: call.get_phase() }, carriers);
             }
         })
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::call::Call;
 use crate::callability::{BaseCall, Callability};
 use crate::coverage::VariantCoverage;
+use crate::quality::CallQuality;
 
 /// Declares the fields once, for the struct and for its conversions to and from an array.
 macro_rules! declare_counts {
@@ -61,6 +62,9 @@ declare_counts! {
     off_target_allele_count,
     /// The part of `allele_number` that belongs to the off-target carriers.
     off_target_allele_number,
+    /// People whose every call with the variant has [`CallQuality::Low`], also if the blocks make those calls missing.
+    low_quality_carrier_count,
+    unknown_quality_carrier_count,
 }
 
 impl VariantCounts {
@@ -102,6 +106,9 @@ impl VariantCounts {
         }
         add(&mut self.filtered_carrier_count, call.is_filtered_carrier().into());
         add(&mut self.uncounted_evidence_count, genotype.is_uncounted_evidence.into());
+        let quality = call.get_quality(pass_only);
+        add(&mut self.low_quality_carrier_count, (quality == Some(CallQuality::Low)).into());
+        add(&mut self.unknown_quality_carrier_count, (quality == Some(CallQuality::Unknown)).into());
         if genotype.copy_count == 0 {
             return;
         }

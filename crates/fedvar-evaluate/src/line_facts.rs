@@ -16,6 +16,14 @@ pub enum LineFact {
     SharedEvidence { people_hash: u64 },
     /// It replaces `SharedEvidence` once a person of the file is withdrawn. The variant then neither exists nor is absent.
     WithdrawnEvidence,
+    /// The FORMAT/PS of a call with a [`crate::Genotype::haplotype_index`].
+    PhaseSet(u32),
+}
+
+impl LineFact {
+    pub(crate) fn get_phase_set(self) -> Option<u32> {
+        if let Self::PhaseSet(phase_set) = self { Some(phase_set) } else { None }
+    }
 }
 
 /// A sorted set of facts, each with whether its line passes FILTER.
@@ -65,6 +73,10 @@ impl LineFacts {
                     write_varint(people_hash, output);
                 }
                 LineFact::WithdrawnEvidence => write_code(3),
+                LineFact::PhaseSet(phase_set) => {
+                    write_code(4);
+                    write_varint(phase_set.into(), output);
+                }
             }
         }
     }
@@ -84,6 +96,7 @@ impl LineFacts {
                 },
                 2 => LineFact::SharedEvidence { people_hash: read_varint(input)? },
                 3 => LineFact::WithdrawnEvidence,
+                4 => LineFact::PhaseSet(read_varint_u32(input)?),
                 _ => return None,
             };
             Some((fact, code & 1 == 1))

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
+use crate::quality::CallFilter;
 
 const SEQUENCE_INVARIANT: &str = "a consequence filter is planned only on a contig of the reference";
 
@@ -168,6 +169,8 @@ impl Operation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EvaluationOptions {
     pub pass_only: bool,
+    /// The blocks must have been built for it.
+    pub calls: CallFilter,
     pub filter: Option<Box<VariantFilter>>,
     /// Only for a region, and only beside `filter`, which has the variant types that it can keep.
     pub consequences: Option<Box<ConsequenceFilter>>,
@@ -193,6 +196,7 @@ impl EvaluationOptions {
             excluded_variants,
             min_end,
             pass_only: _,
+            calls: _,
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,

@@ -11,12 +11,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::key::{RowKey, decode_zigzag, encode_zigzag};
 
-/// The three lowest bits of a packed word. A mask is shifted past the first.
+/// The lowest bits of a packed word. A mask is shifted past the first.
 const IS_PACKED: u64 = 1;
 const IS_WIDE: u64 = 2;
 const HAS_ONLY_FILTERED_CARRIERS: u64 = 4;
+const HAS_ONLY_KNOWN_QUALITIES: u64 = 8;
+const FLAG_COUNT: u32 = 4;
 /// The widths of [`list_packed_values`] in the other bits of a word of 4 bytes, and of a wide one.
-const PACKED_WIDTHS: [[u32; 5]; 2] = [[6, 13, 6, 2, 2], [15, 19, 11, 10, 6]];
+const PACKED_WIDTHS: [[u32; 5]; 2] = [[6, 13, 5, 2, 2], [15, 19, 11, 10, 5]];
 
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
 ///
@@ -74,13 +76,14 @@ fn list_packed_values(counts: &VariantCounts) -> [i32; 5] {
 
 #[inline(always)]
 fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
-    let (mut fields, mut bits) = ([0; FIELD_COUNT], word >> 3);
+    let (mut fields, mut bits) = ([0; FIELD_COUNT], word >> FLAG_COUNT);
     for (field, width) in fields.iter_mut().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
         (*field, bits) = ((bits & ((1 << width) - 1)) as i32, bits >> width);
     }
     let allele_number = -std::mem::take(&mut fields[4]);
     let mut counts = VariantCounts { allele_number, ..VariantCounts::from_array(fields) };
     counts.filtered_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_FILTERED_CARRIERS != 0);
+    counts.unknown_quality_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_KNOWN_QUALITIES == 0);
     counts += predict_counts(&counts);
     counts
 }
@@ -89,7 +92,8 @@ fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
 #[inline(always)]
 fn pack_counts(mut counts: VariantCounts, is_wide: bool) -> Option<u64> {
     let filter_flag = HAS_ONLY_FILTERED_CARRIERS * u64::from(counts.filtered_carrier_count != 0);
-    let (mut word, mut shift) = (IS_PACKED + IS_WIDE * u64::from(is_wide) + filter_flag, 3);
+    let quality_flag = HAS_ONLY_KNOWN_QUALITIES * u64::from(counts.unknown_quality_carrier_count == 0);
+    let (mut word, mut shift) = (IS_PACKED + IS_WIDE * u64::from(is_wide) + filter_flag + quality_flag, FLAG_COUNT);
     for (field, width) in list_packed_values(&counts).into_iter().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
         (word, shift) = (word | u64::from(field.cast_unsigned()) << shift, shift + width);
     }

@@ -5,6 +5,7 @@
 
 use crate::evaluate::Evaluator;
 use crate::operation::EvaluationOptions;
+use crate::quality::CallFilter;
 
 /// A source has no exact answer for the query's options, so a source with more detail must answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,7 @@ impl EvaluationOptions {
         // No total has a possible row. The last two apply only to lookups, which use no totals.
         let Self {
             pass_only,
+            calls,
             filter,
             consequences,
             excluded_variants,
@@ -31,6 +33,9 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
         } = self;
+        if *calls != CallFilter::All {
+            return Err(Unsupported);
+        }
         if filter.is_some() || consequences.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
             return Err(Unsupported);
         }
@@ -43,6 +48,7 @@ impl EvaluationOptions {
         // Keys answer a count only if nobody is listed, so there are no carriers to return.
         let Self {
             pass_only: _,
+            calls,
             filter: _,
             consequences: _,
             excluded_variants: _,
@@ -51,7 +57,7 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
         } = self;
-        Ok(())
+        if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }
 }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::sample_set::{Members, count_set_bits};
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Call, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns, Genotype,
+    Block, BlockBuilder, BlockOptions, Call, CallFilter, CallQuality, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns, Genotype,
     Line, LineFact, RowKey, SampleSet, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+use smallvec::{SmallVec, smallvec};
 
-use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
+use crate::genotypes::{CARRIER_CLASSES, CallAnnotation, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls};
 
 /// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
@@ -40,12 +42,12 @@ pub struct SortedLines<'a> {
 }
 
 impl<'a> SortedLines<'a> {
-    pub fn new(files: impl IntoIterator<Item = FileRecords<'a>>) -> Self {
-        let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), CallSpans::default(), true);
+    pub fn new(files: impl IntoIterator<Item = FileRecords<'a>>, call_filter: CallFilter) -> Self {
+        let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), CallSpans::new(call_filter), true);
         for (file_number, file) in (0..).zip(files) {
             let file_start = lines.len();
             for called in file.records.iter_spans() {
-                spans.add_column((file_number, file.file), called.column, called.span, called.kind, called.ploidy);
+                spans.add_column((file_number, file.file), called);
             }
             spans.add_lines(file.iter_lines().map(|line| (file_number, line))).expect("a record has all its sets");
             file.iter_lines().for_each(|line| {
@@ -196,6 +198,7 @@ impl Line for RecordLine<'_> {
             !matches!(self.batch.get_class(calls, CallClass::Uncalled), ColumnSet::List([]))
                 || !self.batch.get_half_called_columns(calls).is_empty()
                 || self.key().is_invariant()
+                || self.batch.get_annotations(calls).iter().any(|annotation| annotation.quality == CallQuality::Low)
         })
     }
 
@@ -227,12 +230,19 @@ impl Line for RecordLine<'_> {
             return self.visit_calls_with_siblings(calls, visit);
         }
         let create_call = |genotype| Call::new(genotype, self.allele.is_passing);
+        let mut annotations = batch.get_annotations(calls);
+        if !annotations.is_empty() && !self.key().has_no_variant() && !TypeSet::SMALL.contains(self.key().classify()) {
+            annotations = &[];
+        }
+        let mut splitter = ClassSplitter::new(annotations, calls.allele_index, self.allele.is_passing);
         let mut visit_set = |genotype, (columns, column_count): (Members<'_>, u32)| {
             remaining_count -= column_count;
             if column_count == 0 {
                 Ok(())
-            } else {
+            } else if annotations.is_empty() {
                 visit(create_call(genotype), column_count, ClassMembers::Known(columns))
+            } else {
+                splitter.visit_class(genotype, columns, &mut visit)
             }
         };
         let is_diploid_first_allele = matches!(batch.get_class(calls, CallClass::SinglyCalled), ColumnSet::List([]))
@@ -249,7 +259,72 @@ impl Line for RecordLine<'_> {
                 visit_set(*genotype, (columns.as_members(), columns.count_samples() as u32))?;
             }
         }
+        let columns = splitter.list_other_low_quality_columns();
+        if !columns.is_empty() {
+            remaining_count -= columns.len() as u32;
+            let call = create_call(Genotype { quality: CallQuality::Low, ..Genotype::REFERENCE });
+            visit(call, columns.len() as u32, ClassMembers::Known(Members::List(&columns)))?;
+        }
         visit(create_call(Genotype::REFERENCE), remaining_count, ClassMembers::Remainder)
+    }
+}
+
+/// Divides the columns with one genotype by their quality and their phase.
+struct ClassSplitter<'a> {
+    annotations: &'a [CallAnnotation],
+    /// By annotation, whether its column was in a visited class.
+    is_visited: SmallVec<[bool; 16]>,
+    allele_index: u16,
+    is_passing: bool,
+}
+
+impl<'a> ClassSplitter<'a> {
+    #[inline]
+    fn new(annotations: &'a [CallAnnotation], allele_index: u16, is_passing: bool) -> Self {
+        Self { annotations, is_visited: smallvec![false; annotations.len()], allele_index, is_passing }
+    }
+
+    fn visit_class(
+        &mut self,
+        genotype: Genotype,
+        columns: Members<'_>,
+        visit: &mut impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let mut entries = SmallVec::<[_; 4]>::new();
+        columns.for_each(|column| entries.push((self.take_annotation(genotype, column), column)));
+        entries.sort_unstable();
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            let (quality, haplotype_index, phase_set) = entries[0].0;
+            let genotype = Genotype { quality, haplotype_index, ..genotype };
+            let call = match phase_set {
+                Some(phase_set) => Call::with_fact(genotype, self.is_passing, LineFact::PhaseSet(phase_set)),
+                None => Call::new(genotype, self.is_passing),
+            };
+            let columns: SmallVec<[_; 4]> = entries.iter().map(|entry| entry.1).collect();
+            visit(call, columns.len() as u32, ClassMembers::Known(Members::List(&columns)))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the quality, the haplotype index and the phase set of `column` for this ALT.
+    fn take_annotation(&mut self, genotype: Genotype, column: u32) -> (CallQuality, Option<u8>, Option<u32>) {
+        let Ok(index) = self.annotations.binary_search_by_key(&column, |annotation| annotation.column) else {
+            return Default::default();
+        };
+        let CallAnnotation { quality, phased_alleles, phase_set, .. } = self.annotations[index];
+        self.is_visited[index] = true;
+        if genotype.copy_count == 0 {
+            return (quality.min(CallQuality::Unknown), None, None);
+        }
+        let alleles = phased_alleles.filter(|_| genotype.copy_count == 1);
+        let haplotype_index = (0..2).find(|&index| alleles.is_some_and(|alleles| alleles[usize::from(index)] == self.allele_index));
+        (quality, haplotype_index, haplotype_index.and(phase_set))
+    }
+
+    #[inline]
+    fn list_other_low_quality_columns(&self) -> Vec<u32> {
+        let annotations = self.annotations.iter().zip(&self.is_visited).filter(|(_, is_visited)| !**is_visited);
+        annotations.filter(|(annotation, _)| annotation.quality == CallQuality::Low).map(|entry| entry.0.column).collect()
     }
 }
 

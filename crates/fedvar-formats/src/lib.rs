@@ -25,4 +25,4 @@ pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecod
 pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
-pub use records::{CalledSpan, RecordStatistics, Records};
+pub use records::{RecordStatistics, Records};

@@ -5,16 +5,14 @@ mod possible_rows;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use fedvar_evaluate::RowKey;
+use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
-use fedvar_genome::coverage::SpanKind;
-use fedvar_genome::interval::Interval;
 use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
-use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
+use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallAnnotation, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -134,16 +132,9 @@ pub(crate) struct StoredCalls {
     half_called_columns: Range<u32>,
     evidence_columns: Range<u32>,
     genotype_hashes: Range<u32>,
-}
-
-/// The bases over which one record, or several adjacent ones, have the same ploidy for one sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CalledSpan {
-    pub column: u32,
-    pub span: Interval,
-    pub kind: SpanKind,
-    /// The number of called alleles. It is 0 for a block with a missing call.
-    pub ploidy: u8,
+    /// Those of the whole record, and the index of this ALT in it.
+    annotations: Range<u32>,
+    pub allele_index: u16,
 }
 
 /// Alleles and the arenas that hold their genotypes.
@@ -157,6 +148,7 @@ pub(crate) struct RecordBatch {
     carriers: Vec<Carrier>,
     polyploid_calls: Vec<PolyploidCall>,
     genotype_hashes: Vec<(u32, u64)>,
+    annotations: Vec<CallAnnotation>,
     /// The bytes of alleles that are too long to be stored inline.
     text_size: usize,
 }
@@ -174,6 +166,7 @@ impl RecordBatch {
             + size_of_val(&*self.carriers)
             + size_of_val(&*self.polyploid_calls)
             + size_of_val(&*self.genotype_hashes)
+            + size_of_val(&*self.annotations)
             + self.text_size
     }
 
@@ -204,6 +197,7 @@ impl RecordBatch {
         let singly_called = self.store_set(genotypes.get_bitmap(CallClass::SinglyCalled));
         let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
         let half_called_columns = append_items(&mut self.columns, &genotypes.half_called_columns);
+        let annotations = append_items(&mut self.annotations, &genotypes.annotations);
         genotypes.carriers.sort_by_key(|carrier| carrier.allele);
         for (index, &allele) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
             let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
@@ -223,6 +217,8 @@ impl RecordBatch {
                 half_called_columns: half_called_columns.clone(),
                 evidence_columns: 0..0,
                 genotype_hashes: 0..0,
+                annotations: annotations.clone(),
+                allele_index: allele,
             });
         }
     }
@@ -255,6 +251,12 @@ impl RecordBatch {
         [CallClass::Uncalled, CallClass::SinglyCalled].into_iter().all(is_class_equal)
             && self.get_polyploid_calls(calls) == genotypes.polyploid_calls
             && self.get_half_called_columns(calls) == genotypes.half_called_columns
+            && self.get_annotations(calls) == genotypes.annotations
+    }
+
+    #[inline]
+    pub fn get_annotations(&self, calls: &StoredCalls) -> &[CallAnnotation] {
+        &self.annotations[calls.annotations.start as usize..calls.annotations.end as usize]
     }
 
     pub fn get_half_called_columns(&self, calls: &StoredCalls) -> &[u32] {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::Interval;
-use crate::normalize::{get_symbolic_id, normalize_snv};
+use crate::normalize::{get_symbolic_id};
 use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{
@@ -82,15 +82,12 @@ impl VariantFilter {
         let known_span = length.map(|_| variant.span());
         match class {
             _ if self.keeps_shifted_indel(variant, attributes) => true,
-            Snv | ShortInsertion | ShortDeletion => false,
+            Snv | ShortInsertion | ShortDeletion | Mnv | ShortComplex => false,
             LongDeletion => may_be(&[SymbolicDeletion], length, known_span),
-            Mnv => self.keeps_component(variant),
-            ShortComplex | LongComplex => {
-                let pure_classes: &[_] = match (class, alternate_length > reference_length) {
-                    (ShortComplex, true) => &[ShortInsertion],
-                    (ShortComplex, false) => &[ShortDeletion],
-                    (_, true) => &[LongInsertion, Duplication],
-                    (_, false) => &[LongDeletion, SymbolicDeletion],
+            LongComplex => {
+                let pure_classes = match alternate_length > reference_length {
+                    true => &[LongInsertion, Duplication],
+                    false => &[LongDeletion, SymbolicDeletion],
                 };
                 let may_be_inversion = reference_length.min(alternate_length) as u64 >= MIN_STRUCTURAL_LENGTH;
                 may_be(pure_classes, Some(reference_length.abs_diff(alternate_length) as u64), known_span)
@@ -237,14 +234,6 @@ impl VariantFilter {
         let shift = self.positions.start().saturating_sub(position).max(self.ends.start().saturating_sub(end));
         (1..=attributes.extend_span(variant.span()).end - end).contains(&shift)
             && self.matches(&Variant { position: position + shift, end: end + shift, ..variant.clone() }, attributes)
-    }
-
-    /// Returns whether one of the SNVs that make up `substitution` matches.
-    fn keeps_component(&self, substitution: &Variant) -> bool {
-        let bases = substitution.reference.bytes().zip(substitution.alternate.bytes()).zip(substitution.position..);
-        let mut components =
-            bases.filter_map(|((reference, alternate), position)| normalize_snv(position, &[reference], &[alternate]));
-        components.any(|component| self.matches(&component, VariantAttributes::default()))
     }
 }
 

@@ -100,9 +100,11 @@ pub enum FieldKey {
     /// GATK-SV's parts of a complex variant, and the origin of its inserted bases.
     ComplexIntervals,
     Source,
+    LocalAlleleDepths,
+    PhaseSet,
 }
 
-const FIELD_NAMES: [&str; 29] = [
+const FIELD_NAMES: [&str; 31] = [
     "GT",
     "END",
     "SVLEN",
@@ -132,6 +134,8 @@ const FIELD_NAMES: [&str; 29] = [
     "SVINSLEN",
     "CPX_INTERVALS",
     "SOURCE",
+    "LAD",
+    "PS",
 ];
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
 const FIRST_SUBSET_COUNT_INDEX: usize = 64;

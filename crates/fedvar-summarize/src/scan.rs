@@ -126,6 +126,7 @@ impl<'a> FileScan<'a> {
             has_people: self.mode.has_people,
             keeps_spans: self.mode.keeps_spans,
             measures_spans: true,
+            judges_reference_calls: true,
             ..self.file.create_decoder(contig)
         };
         (decoder, SurveyedContig { name: name.into(), key, survey: Default::default() })

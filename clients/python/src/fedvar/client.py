@@ -47,6 +47,7 @@ class QueryOptions(TypedDict, total=False):
     site_detail: Literal["all", "hits", "none"]
     datasets: Sequence[str]
     pass_only: bool
+    calls: Literal["all", "high_quality"]
     filter: dict[str, Any]
     people: dict[str, list[str] | dict[str, Any]]
     group_by: Sequence[str]

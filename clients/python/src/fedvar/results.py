@@ -31,6 +31,7 @@ SCOPE_FIELDS = (
     "padding",
     "transcript",
     "pass_only",
+    "calls",
     "filter",
     "people",
     "group_by",
@@ -139,6 +140,8 @@ class Answer:
     homozygous_count = Field[int | None]()
     hemizygous_count = Field[int | None]()
     filtered_carrier_count = Field[int | None]()
+    low_quality_carrier_count = Field[int | None]()
+    unknown_quality_carrier_count = Field[int | None]()
     called_sample_count = Field[int | None]()
     allele_number = Field[int | None]()
     unlisted_sample_count = Field[int | None]()
@@ -147,6 +150,7 @@ class Answer:
     unknown_value_carrier_count = Field[int | None]()
     carrier_frequency = Field[float | None]()
     allele_frequency = Field[float | None]()
+    faf95 = Field[float | None]()
     gene = Field[str | None]()
     transcript = Field[str | None]()
     consequence = Field[str | None]()

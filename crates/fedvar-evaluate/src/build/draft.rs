@@ -1,9 +1,14 @@
 //! The classes of the row that is being built.
 
+use std::collections::BTreeMap;
+
 use crate::block::{BlockTotals, Detail, REMAINDER_MARKER};
 use crate::call::{CallClass, SitesOnlyEvidence};
 use crate::sample_set::{Members, SampleSet, encode_list};
 use crate::strata::Strata;
+
+/// In a row with this many classes, further calls lose their phase, because each person can have their own phase set.
+const MAX_PHASED_CLASS_COUNT: usize = 48;
 
 #[derive(Default)]
 pub(crate) struct DraftClass {
@@ -24,6 +29,8 @@ pub(crate) struct RowDraft {
     pub sites_only_evidence: SitesOnlyEvidence,
     pub encoded_classes: Vec<u8>,
     pub encoded_sets: Vec<u8>,
+    /// If a call has a phase, the classes without it, which is all that counts need. Otherwise it is empty.
+    pub encoded_unphased_classes: Vec<u8>,
 }
 
 impl RowDraft {
@@ -32,6 +39,7 @@ impl RowDraft {
         self.sites_only_evidence = SitesOnlyEvidence::None;
         self.encoded_classes.clear();
         self.encoded_sets.clear();
+        self.encoded_unphased_classes.clear();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,8 +48,11 @@ impl RowDraft {
 
     /// Returns the entry of `class`. The caller adds at least one person to it.
     #[inline]
-    pub fn find_class(&mut self, class: CallClass) -> &mut DraftClass {
+    pub fn find_class(&mut self, mut class: CallClass) -> &mut DraftClass {
         let class_count = self.order.len();
+        if class_count >= MAX_PHASED_CLASS_COUNT && class.call.has_phase() {
+            class.call = class.call.remove_phase();
+        }
         if let Some(index) = self.classes[..class_count].iter().position(|draft| draft.class == class) {
             return &mut self.classes[index];
         }
@@ -63,6 +74,9 @@ impl RowDraft {
         if detail == Detail::Calls {
             self.select_remainders(strata);
         }
+        if self.classes[..self.order.len()].iter().any(|draft| draft.class.call.has_phase()) {
+            self.encode_unphased_classes();
+        }
         let mut previous_stratum = 0;
         for &index in &self.order {
             let draft = &mut self.classes[index];
@@ -81,6 +95,18 @@ impl RowDraft {
                 draft.bitmap.insert_members(Members::List(&draft.list));
                 draft.bitmap.encode(&mut self.encoded_sets);
             }
+        }
+    }
+
+    fn encode_unphased_classes(&mut self) {
+        let mut person_counts = BTreeMap::<_, u32>::new();
+        for DraftClass { class, person_count, .. } in &self.classes[..self.order.len()] {
+            *person_counts.entry(CallClass { call: class.call.remove_phase(), ..*class }).or_default() += person_count;
+        }
+        let mut previous_stratum = 0;
+        for (class, person_count) in person_counts {
+            let stratum = std::mem::replace(&mut previous_stratum, class.stratum);
+            class.encode(person_count, stratum, &mut self.encoded_unphased_classes);
         }
     }
 

@@ -93,11 +93,12 @@ impl BlockEncoder {
     #[inline]
     pub fn push_draft(&mut self, key: RowKey<'_>, draft: &RowDraft) {
         let (sites_only_evidence, detail) = (draft.sites_only_evidence, self.options.detail);
+        let omits_phase = detail == Detail::Counts && !draft.encoded_unphased_classes.is_empty();
         self.push_row(&Row {
             key,
             sites_only_evidence,
             detail,
-            classes: &draft.encoded_classes,
+            classes: if omits_phase { &draft.encoded_unphased_classes } else { &draft.encoded_classes },
             sets: &draft.encoded_sets,
         });
         if self.options.has_totals && key.span.start >= self.start {

@@ -15,7 +15,7 @@ pub use self::encoder::BlockOptions;
 use self::line::StratumColumns;
 pub use self::line::{FileColumns, Line, SampleNumbering};
 use self::queue::ChangeQueue;
-pub use self::spans::CallSpans;
+pub use self::spans::{CallSpans, CalledSpan};
 pub(crate) use self::spans::{Effect, SpanSource};
 use crate::EvaluateError;
 use crate::baseline::find_counted_bases;
@@ -23,6 +23,7 @@ use crate::block::{Block, ClassMembers, Detail};
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::callability::Callability;
 use crate::key::RowKey;
+use crate::quality::CallFilter;
 use crate::sample_set::{Members, PersonNumber, SampleSet};
 use crate::strata::{NO_STRATUM, Strata};
 
@@ -31,6 +32,7 @@ pub struct BlockBuilder<'a> {
     strata: &'a Strata,
     strata_by_person: &'a [u32],
     interval: Interval,
+    call_filter: CallFilter,
     encoders: Vec<BlockEncoder>,
     /// The highest detail of the blocks.
     encoded_detail: Detail,
@@ -68,6 +70,7 @@ impl<'a> BlockBuilder<'a> {
             strata,
             strata_by_person,
             interval,
+            call_filter: spans.call_filter,
             encoders: options.iter().map(|&options| BlockEncoder::new(options, interval.start)).collect(),
             encoded_detail,
             needed_detail: encoded_detail.max(if has_totals { Detail::Carriers } else { Detail::Counts }),
@@ -86,6 +89,7 @@ impl<'a> BlockBuilder<'a> {
     #[inline]
     pub fn add_file_call(&mut self, person: PersonNumber, file: &FileColumns, call: Call) {
         if let Some(stratum) = self.find_stratum(person) {
+            let call = call.apply_filter(self.call_filter);
             self.add_call(person, file.attribute_call(call, self.strata.find_profile_index(stratum, &file.profile)));
         }
     }
@@ -217,7 +221,7 @@ impl<'a> BlockBuilder<'a> {
 
     #[inline]
     fn add_sets(&mut self, line: &impl Line, part: &StratumColumns) -> Result<(), EvaluateError> {
-        let (file, mut remaining_count) = (line.file(), part.column_count);
+        let (file, mut remaining_count, call_filter) = (line.file(), part.column_count, self.call_filter);
         let is_whole_file = part.column_count == file.column_count;
         let mut marked_sets = self.base.group_columns(file);
         let detail = if is_whole_file && marked_sets.is_empty() { self.needed_detail } else { Detail::Calls };
@@ -254,7 +258,7 @@ impl<'a> BlockBuilder<'a> {
             Ok(())
         };
         line.visit_calls(detail, |call, mut column_count, members| {
-            let mut other_columns = None;
+            let (call, mut other_columns) = (call.apply_filter(call_filter), None);
             for (callability, marked_columns) in &mut marked_sets {
                 let columns = match members {
                     ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),

@@ -10,6 +10,7 @@ use crate::block::{Block, ClassMembers, Detail};
 use crate::call::Call;
 use crate::callability::Callability;
 use crate::key::RowKey;
+use crate::quality::CallFilter;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, encode_list};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
@@ -73,26 +74,52 @@ pub(super) struct CallSpan {
     people: People,
 }
 
+/// The bases over which one record, or several adjacent ones, have the same kind of call for one sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CalledSpan {
+    pub column: u32,
+    pub span: Interval,
+    pub kind: SpanKind,
+    /// The number of called alleles. It is 0 for a block with a missing call.
+    pub ploidy: u8,
+    pub has_low_quality: bool,
+}
+
 /// The spans of a dataset's files, in any order. Each file has its own `file_number`.
 #[derive(Default)]
 pub struct CallSpans {
     pub(super) spans: Vec<CallSpan>,
     encoded_sets: Vec<u8>,
+    /// It also applies to the rows of the blocks that are built with these spans.
+    pub(super) call_filter: CallFilter,
+    has_low_quality_calls: bool,
 }
 
 impl CallSpans {
-    /// Adds the bases over which records of `kind` call `ploidy` alleles of `column`, in a file with blocks.
+    pub fn new(call_filter: CallFilter) -> Self {
+        Self { call_filter, ..Self::default() }
+    }
+
+    /// Returns false if every [`CallFilter`] keeps all calls on the added lines and spans.
+    pub fn has_low_quality_calls(&self) -> bool {
+        self.has_low_quality_calls
+    }
+
+    /// Adds a span of a file with blocks.
     #[inline]
     pub fn add_column(
         &mut self,
         (file_number, file): (u32, &FileColumns),
-        column: u32,
-        interval: Interval,
-        kind: SpanKind,
-        ploidy: u8,
+        &CalledSpan { column, span: interval, kind, mut ploidy, has_low_quality }: &CalledSpan,
     ) {
+        self.has_low_quality_calls |= has_low_quality;
+        if has_low_quality && self.call_filter == CallFilter::HighQuality {
+            ploidy = 0;
+        }
         let content = file.profile.content;
         let effect = match (ploidy, kind) {
+            // A missing call on a line applies to its affected bases.
+            (0, SpanKind::Line) => return,
             (0, SpanKind::CopyNumberBlock) => Effect::UncalledSegment,
             (0, _) if content.has_reference_blocks && !file.has_shared_blocks() => Effect::NoCall,
             (0, _) => return,
@@ -144,7 +171,8 @@ impl CallSpans {
         let (file, mut listed_columns, mut people) = (line.file(), SampleSet::default(), Vec::new());
         let source = SpanSource::from_column(file_number, file, 0);
         line.visit_calls(Detail::Calls, |call, column_count, members| {
-            let effect = select_effect(&call).filter(|_| column_count > 0);
+            self.has_low_quality_calls |= call.has_low_quality();
+            let effect = select_effect(&call.apply_filter(self.call_filter)).filter(|_| column_count > 0);
             let mut add_column = |column| {
                 people.push(file.numbering.get_person(column).0);
                 if let Some(effect) = effect.filter(|_| file.has_repeated_person) {

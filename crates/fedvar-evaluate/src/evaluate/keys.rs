@@ -85,6 +85,8 @@ pub struct ListedKey {
     pub bits: KeyBits,
     /// See [`crate::mark_clustered_rows`].
     pub may_be_clustered: bool,
+    /// If false, another key spans each of its bases at which somebody has a callability.
+    pub may_have_tracks: bool,
 }
 
 fn is_composite(variant: &Variant) -> bool {
@@ -148,7 +150,7 @@ impl Evaluator<'_> {
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
         let (mut last_end, mut needs_blocks) = (0, self.strata.has_blocks());
         let bases = compute_affected_bases(&lookup.variant, self.sequence);
-        for ListedKey { variant, attributes, bits, .. } in keys {
+        for ListedKey { variant, attributes, bits, may_have_tracks, .. } in keys {
             let key = RowKey::new(variant, *attributes);
             if let Some(possible) = key.get_possible_interval(self.options.pass_only)
                 && matcher.relates_possible(&possible)
@@ -158,7 +160,7 @@ impl Evaluator<'_> {
             if key.is_possible() {
                 continue;
             }
-            needs_blocks |= key.span.overlaps(bases) && bits.may_have_tracks(&key);
+            needs_blocks |= *may_have_tracks && key.span.overlaps(bases) && bits.may_have_tracks(&key);
             let (unfiltered_bits, bits) = (bits.select_bits(false), bits.select_bits(self.options.pass_only));
             if key.has_no_variant() {
                 continue;

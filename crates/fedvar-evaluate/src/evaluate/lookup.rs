@@ -133,7 +133,8 @@ impl Evaluator<'_> {
         if !is_mate_search && !result.counts.exists() {
             details.is_excluded = is_filtered;
             result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
-            if self.options.pass_only && self.has_failing_hit(&matching_rows)? {
+            let has_low_quality_hit = result.counts.low_quality_carrier_count > 0;
+            if has_low_quality_hit || self.options.pass_only && self.has_failing_hit(&matching_rows)? {
                 result.reasons |= Reason::Filtered;
             }
             for row in &overlapping_rows {

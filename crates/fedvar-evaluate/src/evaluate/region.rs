@@ -280,7 +280,8 @@ impl Evaluator<'_> {
                     self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
                 }
             };
-            if is_listed || counts != VariantCounts::default() {
+            // A hot block must know of a line that `pass_only` hides.
+            if is_listed || counts != VariantCounts::default() || row.sites_only_evidence.is_visible(false) || row.has_uncounted_evidence(false)? {
                 answer.rows.push_row(&row.key, counts);
             }
             answer.evidence.counts.has_carrier |= counts.carrier_count > 0;

@@ -4,7 +4,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
 
 use super::{Evaluator, RowCounter};
-use crate::SitesOnlyEvidence;
+use crate::{CallQuality, SitesOnlyEvidence};
 use crate::block::Row;
 use crate::call::{Call, CallClass, FREQUENT_CALLS};
 use crate::callability::Callability;
@@ -58,14 +58,23 @@ impl<'a> CallTable<'a> {
         {
             return None;
         }
-        let (mut input, mut sums) = (row.classes, Factors::default());
+        let (mut input, mut sums, mut judged) = (row.classes, Factors::default(), VariantCounts::default());
         while !input.is_empty() {
-            let (call_index, callability, person_count) = CallClass::decode_frequent(&mut input)?;
+            let (call_index, quality, callability, person_count) = CallClass::decode_frequent(&mut input)?;
             let factors = &self.factors[call_index][CALLABILITIES.iter().position(|&other| other == callability)?];
             for (sum, factor) in sums.iter_mut().zip(factors) {
                 *sum = sum.wrapping_add(factor.wrapping_mul(person_count as i32));
             }
+            // The factors are those of an unknown quality.
+            if quality != CallQuality::Unknown {
+                let carrier_count = VariantCounts::from_array(*factors.first_chunk()?).carrier_count;
+                let carrier_count = (carrier_count > 0).then_some(person_count as i32)?;
+                let low_quality_carrier_count = if quality == CallQuality::Low { carrier_count } else { 0 };
+                let unknown_quality_carrier_count = carrier_count.wrapping_neg();
+                judged += VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, ..VariantCounts::default() };
+            }
         }
-        Some((VariantCounts::from_array(*sums.first_chunk()?), *sums.last()? != 0))
+        judged += VariantCounts::from_array(*sums.first_chunk()?);
+        Some((judged, *sums.last()? != 0))
     }
 }

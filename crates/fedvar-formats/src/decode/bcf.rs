@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
 use super::fields::{
-    MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
+    FieldValue, MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
 };
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
@@ -88,7 +88,8 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
     let (mut shared, mut fields) = (Vec::new(), Vec::new());
     let has_key = |key| decoder.layout.get_bcf_key(key).is_some();
     let (needs_fields, has_lengths) = (
-        has_key(FieldKey::LocalGenotype) || ReadSupport::KEYS.into_iter().any(has_key),
+        [FieldKey::LocalGenotype, FieldKey::PhaseSet].into_iter().chain(ReadSupport::KEYS).any(has_key)
+            || decoder.sample_count <= super::annotations::MAX_PHASED_SAMPLE_COUNT,
         has_key(FieldKey::BlockLength),
     );
     while stream.read_until(PREFIX_SIZE)? {
@@ -218,7 +219,62 @@ impl BcfSamples<'_> {
     }
 }
 
-impl SampleFields for BcfSamples<'_> {
+/// The values of one FORMAT field for one sample.
+struct BcfValue<'a>(ValueType, &'a [u8]);
+
+impl FieldValue for BcfValue<'_> {
+    fn is_missing(&self) -> bool {
+        match self.0 {
+            ValueType::Character => strip_padding(self.1).is_missing(),
+            _ => self.get_number(0).is_none(),
+        }
+    }
+
+    #[inline]
+    fn get_number(&self, index: usize) -> Option<f64> {
+        let mut value = None;
+        visit_numbers(self.0, self.1, |other_index, number| value = if other_index == index { number } else { value });
+        value
+    }
+
+    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool) {
+        if self.0 == ValueType::Character {
+            return strip_padding(self.1).parse_genotype();
+        }
+        let (mut alleles, mut is_phased) = (SmallVec::new(), false);
+        visit_numbers(self.0, self.1, |_, number| {
+            let code = number.unwrap_or(0.0) as u32;
+            alleles.push((code >> 1).checked_sub(1).map(|index| index as u16));
+            is_phased = code & 1 == 1;
+        });
+        (alleles, is_phased)
+    }
+}
+
+impl<'a> SampleFields for BcfSamples<'a> {
+    type Value = BcfValue<'a>;
+
+    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N] {
+        keys.map(|key| self.layout.get_bcf_key(key).and_then(|key| self.fields.iter().position(|field| field.key == key)))
+    }
+
+    fn for_each_sample<const N: usize>(
+        &self,
+        fields: &[Option<usize>; N],
+        is_selected: impl Fn(u32) -> bool,
+        mut visit: impl FnMut(u32, &[Self::Value; N]),
+    ) {
+        let get_size = |field: &FormatField| field.count * field.value_type.size();
+        let sample_count = self.fields.iter().find_map(|field| field.values.len().checked_div(get_size(field)));
+        for column in (0..sample_count.unwrap_or(0)).filter(|&column| is_selected(column as u32)) {
+            let get_value = |field: &FormatField| {
+                BcfValue(field.value_type, &self.bytes[field.values.start + column * get_size(field)..][..get_size(field)])
+            };
+            let missing_value = || BcfValue(ValueType::Missing, &[]);
+            visit(column as u32, &fields.map(|index| index.map_or_else(missing_value, |index| get_value(&self.fields[index]))));
+        }
+    }
+
     fn has_key(&self, key: FieldKey) -> bool {
         self.find_field(key).is_some()
     }

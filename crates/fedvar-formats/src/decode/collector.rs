@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use fedvar_evaluate::RowKey;
+use fedvar_evaluate::{CallQuality, CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::interval_link::IntervalLink;
@@ -12,10 +13,11 @@ use fedvar_genome::normalize::{
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
+use super::annotations::annotate_calls;
 use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
     MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
@@ -25,7 +27,7 @@ use super::outline::{CallOutliner, classify_typed_line, classify_variant, is_rep
 use super::possible_intervals::visit_possible_intervals;
 use super::possible_rows::{PendingRows, store_uncalled_reads};
 use crate::genotypes::{GenotypeError, Genotypes};
-use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
+use crate::records::{RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
@@ -122,6 +124,7 @@ pub(super) struct RecordCollector<'a> {
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
+    is_mitochondrial: bool,
     call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
@@ -147,6 +150,10 @@ impl<'a> RecordCollector<'a> {
             key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
+            is_mitochondrial: !decoder.is_autosome && {
+                let key = ContigKey::new(decoder.contig_name);
+                key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
+            },
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
             called_counts: Vec::new(),
@@ -404,6 +411,7 @@ impl<'a> RecordCollector<'a> {
         } else {
             if has_genotypes && !self.decoder.intervals.is_empty() {
                 self.remove_calls_without_reads(samples);
+                self.annotate_calls(samples);
             }
             self.store_alleles(site, has_genotypes)?;
         }
@@ -440,6 +448,17 @@ impl<'a> RecordCollector<'a> {
         }
     }
 
+    /// The rule for quality is not made for heteroplasmy or for structural calls.
+    #[inline]
+    fn annotate_calls(&mut self, samples: &impl SampleFields) {
+        let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
+        let is_small = |variant| TypeSet::SMALL.contains(RowKey::new(variant, Default::default()).classify());
+        let has_small_calls = !self.record.has_symbolic_allele || alleles.iter().any(|allele| is_small(&allele.variant));
+        if has_small_calls && !self.is_mitochondrial && self.decoder.has_people {
+            annotate_calls(samples, self.decoder.judges_reference_calls, self.genotypes);
+        }
+    }
+
     #[inline(never)]
     fn read_other_fields(
         &mut self,
@@ -460,6 +479,9 @@ impl<'a> RecordCollector<'a> {
         // `copy_numbers` lacks the samples whose calls this removes, so that no missing call turns into a loss.
         if has_genotypes && !record.is_reference_block {
             self.remove_calls_without_reads(samples);
+        }
+        if has_genotypes && span_kind != SpanKind::CopyNumberBlock && !decoder.intervals.is_empty() {
+            self.annotate_calls(samples);
         }
         let mut evidence = Vec::new();
         if let Some(copy_numbers) = copy_numbers {
@@ -536,13 +558,16 @@ impl<'a> RecordCollector<'a> {
         self.last_span_indexes.resize(sample_count, usize::MAX);
         for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|entry| keeps_uncalled || *entry.1 > 0) {
             span.end = ends.get(column).copied().unwrap_or(span.end);
+            let annotations = &self.genotypes.annotations;
+            let index = annotations.binary_search_by_key(&(column as u32), |annotation| annotation.column);
+            let has_low_quality = ploidy > 0 && index.is_ok_and(|index| annotations[index].quality == CallQuality::Low);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
-                Some(last) if (last.kind, last.ploidy) == (kind, ploidy) && span.start <= last.span.end + 1 => {
+                Some(last) if (last.kind, last.ploidy, last.has_low_quality) == (kind, ploidy, has_low_quality) && span.start <= last.span.end + 1 => {
                     last.span.end = last.span.end.max(span.end);
                 }
                 _ => {
                     self.last_span_indexes[column] = self.batch.spans.len();
-                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy });
+                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy, has_low_quality });
                 }
             }
         }

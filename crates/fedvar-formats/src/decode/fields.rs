@@ -8,6 +8,7 @@ use fedvar_genome::normalize::SpanFields;
 use fedvar_genome::variant::VariantAttributes;
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file::FieldKey;
+use smallvec::SmallVec;
 
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::{FormatError, Result};
@@ -41,8 +42,49 @@ pub(super) trait SiteFields {
     fn parse_block_length(&self) -> Option<u64>;
 }
 
+/// One FORMAT field of one sample. It is empty if the record or the sample lacks the field.
+pub(super) trait FieldValue {
+    fn is_missing(&self) -> bool;
+
+    fn get_number(&self, index: usize) -> Option<f64>;
+
+    /// Returns the allele indexes of a valid GT, and whether its last one is phased.
+    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool);
+}
+
+impl FieldValue for &[u8] {
+    fn is_missing(&self) -> bool {
+        matches!(*self, b"" | b".")
+    }
+
+    #[inline]
+    fn get_number(&self, index: usize) -> Option<f64> {
+        parse_number(self.split(|&byte| byte == b',').nth(index).filter(|text| !text.is_empty())?)?
+    }
+
+    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool) {
+        let is_separator = |byte: &u8| matches!(byte, b'/' | b'|');
+        let alleles = self.split(is_separator).filter(|text| !text.is_empty());
+        let is_phased = self.iter().copied().rfind(is_separator) == Some(b'|');
+        (alleles.map(|text| text.get_number(0).map(|index| index as u16)).collect(), is_phased)
+    }
+}
+
 /// The FORMAT fields of a record.
 pub(super) trait SampleFields {
+    type Value: FieldValue;
+
+    /// Returns the index of each of `keys` among the record's fields.
+    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N];
+
+    /// Passes each selected column to `visit`, in ascending order, with its values of `fields`.
+    fn for_each_sample<const N: usize>(
+        &self,
+        fields: &[Option<usize>; N],
+        is_selected: impl Fn(u32) -> bool,
+        visit: impl FnMut(u32, &[Self::Value; N]),
+    );
+
     fn has_key(&self, key: FieldKey) -> bool;
 
     /// Scans GT or LGT into `genotypes`, and returns whether the record has `key`.
@@ -79,16 +121,16 @@ pub(super) struct ReadSupport {
 }
 
 impl ReadSupport {
-    pub const KEYS: [FieldKey; 6] = {
+    pub const KEYS: [FieldKey; 7] = {
         use FieldKey::*;
-        [Depth, GenotypeQuality, MinDepth, AlleleDepths, GenotypeProbabilities, ImputedDosage]
+        [Depth, GenotypeQuality, MinDepth, AlleleDepths, LocalAlleleDepths, GenotypeProbabilities, ImputedDosage]
     };
 
     /// Adds a value, which is not missing, of one of [`Self::KEYS`].
     #[inline]
     pub fn add_value(&mut self, key: FieldKey, is_zero: bool) {
         match key {
-            FieldKey::AlleleDepths => self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero)),
+            FieldKey::AlleleDepths | FieldKey::LocalAlleleDepths => self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero)),
             FieldKey::GenotypeProbabilities | FieldKey::ImputedDosage => self.is_imputed = true,
             _ => self.has_zero |= is_zero,
         }

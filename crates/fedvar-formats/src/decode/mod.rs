@@ -1,5 +1,6 @@
 //! Decodes the records of a virtual range, on one thread or in independent pieces.
 
+mod annotations;
 mod bcf;
 mod calls;
 mod collector;
@@ -70,6 +71,8 @@ pub struct RecordDecoder<'a> {
     pub keeps_spans: bool,
     /// Lists [`Records::outlines`].
     pub measures_spans: bool,
+    /// Also finds the calls of low quality that carry no ALT, as [`fedvar_evaluate::CallFilter::HighQuality`] needs.
+    pub judges_reference_calls: bool,
 }
 
 /// The result of decoding data that starts with a record.
@@ -134,6 +137,7 @@ impl<'a> RecordDecoder<'a> {
             last_position: MAX_POSITION,
             keeps_spans: false,
             measures_spans: false,
+            judges_reference_calls: false,
         }
     }
 

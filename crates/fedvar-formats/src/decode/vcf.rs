@@ -119,7 +119,43 @@ impl VcfSamples<'_> {
     }
 }
 
-impl SampleFields for VcfSamples<'_> {
+impl<'a> SampleFields for VcfSamples<'a> {
+    type Value = &'a [u8];
+
+    #[inline]
+    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N] {
+        let mut fields = [None; N];
+        for (index, name) in self.keys.split(|&byte| byte == b':').enumerate() {
+            if let Some(key_index) = keys.iter().position(|key| key.name().as_bytes() == name) {
+                fields[key_index].get_or_insert(index);
+            }
+        }
+        fields
+    }
+
+    #[inline]
+    fn for_each_sample<const N: usize>(
+        &self,
+        fields: &[Option<usize>; N],
+        is_selected: impl Fn(u32) -> bool,
+        mut visit: impl FnMut(u32, &[Self::Value; N]),
+    ) {
+        let field_count = fields.iter().flatten().max().map_or(0, |index| index + 1);
+        let find_slot = |index| fields.iter().position(|&field| field == Some(index));
+        let slots: SmallVec<[_; 16]> = (0..field_count).map(find_slot).collect();
+        let starts = (0..self.sample_count as u32).zip(memchr::memchr_iter(b'\t', self.columns));
+        for (column, tab_offset) in starts.filter(|&(column, _)| is_selected(column)) {
+            let (mut values, mut text) = ([&[][..]; N], &self.columns[tab_offset + 1..]);
+            for &slot in &slots {
+                let size = text.iter().position(|byte| matches!(byte, b':' | b'\t')).unwrap_or(text.len());
+                slot.into_iter().for_each(|slot| values[slot] = &text[..size]);
+                let Some(rest) = text[size..].strip_prefix(b":") else { break };
+                text = rest;
+            }
+            visit(column, &values);
+        }
+    }
+
     #[inline(always)]
     fn has_key(&self, key: FieldKey) -> bool {
         self.find_key(key).is_some()

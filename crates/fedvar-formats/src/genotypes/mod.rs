@@ -55,6 +55,16 @@ pub(crate) struct Carrier {
     pub dosage: Dosage,
 }
 
+/// The quality and the phase of one call, if it has either. A call without an ALT has one only if its quality is low.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CallAnnotation {
+    pub column: u32,
+    pub quality: fedvar_evaluate::CallQuality,
+    /// The allele indexes of a phased, heterozygous, diploid call.
+    pub phased_alleles: Option<[u16; 2]>,
+    pub phase_set: Option<u32>,
+}
+
 /// A call with three or more called alleles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PolyploidCall {
@@ -82,6 +92,8 @@ pub(crate) struct Genotypes {
     pub polyploid_calls: Vec<PolyploidCall>,
     /// The samples with a [`fedvar_evaluate::Genotype::is_half_call`].
     pub half_called_columns: Vec<u32>,
+    /// In ascending order of column.
+    pub annotations: Vec<CallAnnotation>,
     sample_count: usize,
     alternate_count: u32,
     /// The samples that a fixed-width kernel could not classify.
@@ -109,6 +121,25 @@ impl Genotypes {
         self.carriers.clear();
         self.polyploid_calls.clear();
         self.half_called_columns.clear();
+        self.annotations.clear();
+    }
+
+    pub fn count_samples(&self) -> u32 {
+        self.sample_count as u32
+    }
+
+    #[inline]
+    pub fn has_carrier(&self) -> bool {
+        let is_used = |&(class, _): &(CallClass, _)| self.get_bitmap(class).iter().any(|&word| word != 0);
+        !self.carriers.is_empty() || CARRIER_CLASSES.iter().any(is_used)
+    }
+
+    /// Returns a bitmap of the samples that carry any ALT.
+    pub fn build_carrier_bitmap(&self) -> smallvec::SmallVec<[u64; 4]> {
+        let unite_classes = |index| CARRIER_CLASSES.iter().fold(0, |word, &(class, _)| word | self.get_bitmap(class)[index]);
+        let mut words: smallvec::SmallVec<_> = (0..self.sample_count.div_ceil(64)).map(unite_classes).collect();
+        self.carriers.iter().for_each(|carrier| words[carrier.column as usize / 64] |= 1 << (carrier.column % 64));
+        words
     }
 
     pub fn get_bitmap(&self, class: CallClass) -> &[u64] {

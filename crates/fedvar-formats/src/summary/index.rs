@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use fedvar_evaluate::BlockTotals;
+use fedvar_evaluate::{BlockTotals, CallFilter};
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec::{self, DecodeError};
 use serde::de::DeserializeOwned;
@@ -27,11 +27,13 @@ pub enum Section {
     Dosages,
     /// The same for `pass_only`, at the same positions.
     PassingDosages,
+    /// As `Calls`, for [`CallFilter::HighQuality`]. It has no pages if no call on the contig has a low quality.
+    HighQualityCalls,
 }
 
-pub(super) const SECTION_COUNT: usize = 5;
+pub(super) const SECTION_COUNT: usize = 6;
 /// By [`Section`].
-const SECTION_NAMES: [&str; SECTION_COUNT] = ["keys", "counts", "calls", "dosages", "passing_dosages"];
+const SECTION_NAMES: [&str; SECTION_COUNT] = ["keys", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls"];
 const TOTALS_NAME: &str = "totals";
 const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
 
@@ -159,6 +161,18 @@ impl ContigIndex {
         rows.take_while(move |&[end, _]| end <= ends.end).map(|[end, start]| Interval::new(start.min(end), end))
     }
 
+    /// Returns the section that holds every call as `filter` leaves it.
+    pub fn select_calls_section(&self, filter: CallFilter) -> Section {
+        match filter {
+            CallFilter::HighQuality if self.count_pages(Section::HighQualityCalls) > 0 => Section::HighQualityCalls,
+            CallFilter::HighQuality | CallFilter::All => Section::Calls,
+        }
+    }
+
+    pub(super) fn clear_section(&mut self, section: Section) {
+        self.sections[section as usize] = SectionIndex::default();
+    }
+
     pub fn count_pages(&self, section: Section) -> usize {
         self.sections[section as usize].checksums.len()
     }
@@ -214,6 +228,7 @@ impl ContigIndex {
         };
         let sections = [Section::Keys, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
         sections.into_iter().all(is_section_valid)
+            && (self.count_pages(Section::HighQualityCalls) == 0 || is_section_valid(Section::HighQualityCalls))
             && self.totals.iter().all(|table| table.row_count() == self.count_pages(Section::Counts))
     }
 }

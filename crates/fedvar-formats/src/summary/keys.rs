@@ -32,9 +32,11 @@ const BASES: &[u8; 4] = b"ACGT";
 
 /// A flag beside a chunk's Rice width: a bitmap of [`ListedKey::may_be_clustered`] follows. Without it, all are true.
 const HAS_CLUSTER_MARKS: u64 = 64;
+/// The same for a string with a bitmap of [`ListedKey::may_have_tracks`], which lacks its last zero bytes.
+const HAS_TRACK_MARKS: u64 = 128;
 
-/// The last field is [`ListedKey::may_be_clustered`].
-pub(super) type Key<'a> = (RowKey<'a>, KeyBits, bool);
+/// The last fields are [`ListedKey::may_be_clustered`] and [`ListedKey::may_have_tracks`].
+pub(super) type Key<'a> = (RowKey<'a>, KeyBits, bool, bool);
 
 /// Returns the start and the content of each page. `keys` are ascending, and all that overlap the pages from `start` on.
 pub(super) fn encode_pages(mut start: u64, mut keys: &[Key<'_>]) -> Vec<(u64, Bytes)> {
@@ -70,12 +72,17 @@ fn encode_chunk(start: u64, keys: &[Key<'_>], output: &mut Vec<u8>) {
     distances.sort_unstable();
     let median = distances.get(distances.len() / 2).copied().unwrap_or(0);
     let distance_width = (median + median / 3).max(1).ilog2().min(MAX_DISTANCE_WIDTH);
-    for value in [keys.len() as u64, start - position, u64::from(distance_width) | HAS_CLUSTER_MARKS] {
+    for value in [keys.len() as u64, start - position, u64::from(distance_width) | HAS_CLUSTER_MARKS | HAS_TRACK_MARKS] {
         write_varint(value, output);
     }
-    output.extend(keys.chunks(8).map(|keys| keys.iter().rfold(0, |byte, key| byte << 1 | u8::from(key.2))));
+    let pack_marks = |get_mark: fn(&Key<'_>) -> bool| {
+        Vec::from_iter(keys.chunks(8).map(|keys| keys.iter().rfold(0, |byte, key| byte << 1 | u8::from(get_mark(key)))))
+    };
+    output.extend(pack_marks(|key| key.2));
+    let track_marks = pack_marks(|key| key.3);
+    write_byte_string(&track_marks[..track_marks.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)], output);
     let (mut writer, mut other_keys) = (BitWriter::default(), Vec::new());
-    for (key, bits, _) in keys {
+    for (key, bits, ..) in keys {
         writer.write_rice(key.span.start - std::mem::replace(&mut position, key.span.start), distance_width);
         if *bits != KeyBits::FREQUENT[0] {
             let index = KeyBits::FREQUENT.iter().position(|frequent_bits| frequent_bits == bits);
@@ -161,16 +168,19 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
     let (key_count, mut position) = (read_varint(&mut chunk)?, start.checked_sub(read_varint(&mut chunk)?)?);
     let width_code = read_varint(&mut chunk)?;
     let distance_width =
-        Some(width_code & !HAS_CLUSTER_MARKS).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
+        Some(width_code & !(HAS_CLUSTER_MARKS | HAS_TRACK_MARKS)).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
     let marks =
         chunk.split_off(..if width_code & HAS_CLUSTER_MARKS == 0 { 0 } else { key_count.div_ceil(8) as usize })?;
+    let track_marks = if width_code & HAS_TRACK_MARKS == 0 { None } else { Some(read_byte_string(&mut chunk)?) };
     let (mut other_keys, mut reader) = (read_byte_string(&mut chunk)?, BitReader::new(chunk));
     let mut remaining_count = key_count;
     loop {
         skip_snvs(&mut reader, distance_width, selection.interval.start, &mut position, &mut remaining_count)?;
         let Some(count) = remaining_count.checked_sub(1) else { break };
         let key_index = (key_count - std::mem::replace(&mut remaining_count, count)) as usize;
-        let may_be_clustered = marks.get(key_index / 8).is_none_or(|byte| byte >> (key_index % 8) & 1 == 1);
+        let is_marked = |byte: &u8| byte >> (key_index % 8) & 1 == 1;
+        let may_be_clustered = marks.get(key_index / 8).is_none_or(is_marked);
+        let may_have_tracks = track_marks.is_none_or(|marks| marks.get(key_index / 8).is_some_and(is_marked));
         position = position.checked_add(reader.read_rice(distance_width)?)?;
         if position > selection.interval.end {
             break;
@@ -186,7 +196,7 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
         let key = match code {
             DELETION | INSERTION => {
                 if let Some(variant) = read_indel(&mut reader, position, code == DELETION, selection)? {
-                    keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered });
+                    keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered, may_have_tracks });
                 }
                 continue;
             }
@@ -197,7 +207,7 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
             }
         };
         if selection.selects(key.span) {
-            keys.push(ListedKey { variant: key.to_variant(), attributes: key.attributes, bits, may_be_clustered });
+            keys.push(ListedKey { variant: key.to_variant(), attributes: key.attributes, bits, may_be_clustered, may_have_tracks });
         }
     }
     Some(())
@@ -280,13 +290,13 @@ mod tests {
                 Variant { position, reference: reference.into(), alternate: alternate.into(), end: position + length };
             let bits =
                 if random.random() { *KeyBits::FREQUENT.choose(random).unwrap() } else { KeyBits(random.random()) };
-            keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered: random.random() });
+            keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered: random.random(), may_have_tracks: random.random() });
         }
         let pages = encode_pages(
             0,
             &keys
                 .iter()
-                .map(|key| (RowKey::new(&key.variant, key.attributes), key.bits, key.may_be_clustered))
+                .map(|key| (RowKey::new(&key.variant, key.attributes), key.bits, key.may_be_clustered, key.may_have_tracks))
                 .collect::<Vec<_>>(),
         );
         assert!(pages.len() > 2);

@@ -7,7 +7,7 @@ use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, CallSpans, Detail, EvaluateError, KeyBits, RowKey, Selection, Strata,
     mark_clustered_rows, visit_all_rows,
 };
-use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
 use serde::{Deserialize, Serialize};
 
 use super::Dosages;
@@ -20,6 +20,10 @@ const COUNTS_PAGE_SIZE: usize = 4 << 10;
 const MIN_CALLS_PAGE_SIZE: usize = 4 << 10;
 /// Dosages, of about two bytes a person, follow this many Calls pages of rows, or twice as many of any content.
 const PAGES_PER_CHECKPOINT: usize = 4;
+
+fn compute_calls_page_size(strata: &Strata) -> usize {
+    MIN_CALLS_PAGE_SIZE.max(strata.number_count() as usize)
+}
 
 /// The dosages of a part's variants before one of its Calls pages, without and with `pass_only`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +44,8 @@ pub struct EncodedPart {
     /// They have totals.
     pub counts: Vec<Block>,
     pub calls: Vec<Block>,
+    /// Empty if they equal `calls`.
+    pub high_quality_calls: Vec<Block>,
     /// Ascending. The last is that of the whole part.
     pub checkpoints: Vec<DosageCheckpoint>,
     /// Ascending intervals in which everybody carries a variant, without and with `pass_only`.
@@ -54,8 +60,21 @@ impl EncodedPart {
         spans: &CallSpans,
         add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let calls_page_size = MIN_CALLS_PAGE_SIZE.max(strata.number_count() as usize);
-        Self::build_with_page_sizes([COUNTS_PAGE_SIZE, calls_page_size], strata, interval, spans, add_rows)
+        Self::build_with_page_sizes([COUNTS_PAGE_SIZE, compute_calls_page_size(strata)], strata, interval, spans, add_rows)
+    }
+
+    /// Takes the arguments of [`Self::build`] again, with `spans` for [`fedvar_evaluate::CallFilter::HighQuality`].
+    pub fn add_high_quality_calls<E>(
+        &mut self,
+        strata: &Strata,
+        spans: &CallSpans,
+        add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let options = BlockOptions { detail: Detail::Calls, size: compute_calls_page_size(strata), has_totals: false };
+        let mut builder = BlockBuilder::new(strata, self.interval, spans, &[options]);
+        add_rows(&mut builder)?;
+        self.high_quality_calls = builder.finish().swap_remove(0);
+        Ok(())
     }
 
     /// Does the same as [`Self::build`] with other sizes of the Counts pages and the Calls pages.
@@ -80,6 +99,7 @@ impl EncodedPart {
             keys: Vec::new(),
             counts,
             calls,
+            high_quality_calls: Vec::new(),
             checkpoints: Vec::new(),
             saturated_intervals,
         };
@@ -91,19 +111,21 @@ impl EncodedPart {
     fn encode_keys(&mut self, strata: &Strata) -> Result<(), EvaluateError> {
         let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, strata.number_count())?);
         let mut marks = marks.into_iter();
+        // With blocks, every miss is read. Otherwise the keys must show where the tracks can change an answer.
+        let track_intervals = if strata.has_blocks() { Vec::new() } else { Block::list_track_intervals(&self.counts)? };
         visit_all_rows(&self.counts, Selection::overlapping(self.interval), |row| {
-            keys.push((row.key, KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false)));
+            let (bits, may_be_clustered) = (KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false));
+            keys.push((row.key, bits, may_be_clustered, bits.may_have_tracks(&row.key) && overlaps_any(&track_intervals, row.key.span)));
             Ok(ControlFlow::Continue(()))
         })?;
         let spans =
             keys.iter().map(|(key, ..)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
         self.extent = spans.reduce(Interval::enclose);
-        // With blocks, every miss is read. Otherwise the keys must show where the tracks can change an answer.
-        if !strata.has_blocks() {
-            let key_spans = keys.iter().filter(|(key, bits, _)| bits.may_have_tracks(key)).map(|(key, ..)| key.span);
+        if !track_intervals.is_empty() {
+            let key_spans = keys.iter().filter(|(.., has_tracks)| *has_tracks).map(|(key, ..)| key.span);
             let other_bases = complement(&merge_intervals(key_spans.collect()));
-            let spans = intersect_intervals(&Block::list_track_intervals(&self.counts)?, &other_bases);
-            keys.extend(spans.into_iter().map(|span| (RowKey::from_invariant_span(span), KeyBits::TRACKS, true)));
+            let spans = intersect_intervals(&track_intervals, &other_bases);
+            keys.extend(spans.into_iter().map(|span| (RowKey::from_invariant_span(span), KeyBits::TRACKS, true, true)));
             keys.sort_by_key(|(key, ..)| key.span.start);
         }
         self.keys = encode_pages(self.interval.start, &keys);

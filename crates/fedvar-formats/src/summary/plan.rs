@@ -238,7 +238,13 @@ impl SourcePlanner<'_> {
     }
 
     fn list_reads(&self, plan: &mut SourcePlan, reads: &mut Vec<PageRead>) {
-        let section = if plan.detail == Detail::Counts { Section::Counts } else { Section::Calls };
+        let section = match self.source.contig.index.select_calls_section(self.evaluator.options.calls) {
+            Section::Calls if plan.detail == Detail::Counts => Section::Counts,
+            section => section,
+        };
+        if section == Section::HighQualityCalls {
+            plan.detail = Detail::Calls;
+        }
         for selection in &plan.selections {
             plan.pages.extend(self.source.contig.index.list_pages(section, selection.interval));
         }

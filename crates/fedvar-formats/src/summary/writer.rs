@@ -59,6 +59,7 @@ struct ContigWriter {
     /// Dosages lie between the Calls pages, so that each edge of a count is one read.
     calls: Run,
     passing_dosages: Run,
+    has_high_quality_pages: bool,
 }
 
 impl ContigWriter {
@@ -75,15 +76,21 @@ impl ContigWriter {
             self.contig.index.push_totals(&totals);
             self.counts.push_page(&[Section::Counts], block.interval.start, block.content);
         }
+        let shares_pages = part.high_quality_calls.is_empty();
+        let sections: &[_] = if shares_pages { &[Section::Calls, Section::HighQualityCalls] } else { &[Section::Calls] };
         let (earlier_dosages, mut first_index) = (self.dosages.clone(), 0);
         for checkpoint in part.checkpoints {
             let blocks = &part.calls[std::mem::replace(&mut first_index, checkpoint.page_index)..first_index];
             self.add_dosages(blocks[0].interval.start);
             for block in blocks {
-                self.calls.push_page(&[Section::Calls], block.interval.start, block.content.clone());
+                self.calls.push_page(sections, block.interval.start, block.content.clone());
             }
             self.dosages = checkpoint.dosages;
             self.dosages.iter_mut().zip(&earlier_dosages).for_each(|(dosages, earlier)| dosages.add(earlier));
+        }
+        self.has_high_quality_pages |= !shares_pages;
+        for block in part.high_quality_calls {
+            self.calls.push_page(&[Section::HighQualityCalls], block.interval.start, block.content);
         }
     }
 
@@ -166,6 +173,7 @@ impl<W: Write> SummaryWriter<W> {
             counts: Run::default(),
             calls: Run::default(),
             passing_dosages: Run::default(),
+            has_high_quality_pages: false,
         });
         Ok(())
     }
@@ -208,6 +216,9 @@ impl<W: Write> SummaryWriter<W> {
         let Some(mut writer) = self.contig.take() else { return Ok(()) };
         assert_eq!(writer.next_position, MAX_POSITION + 1, "the parts of contig {} end early", writer.key);
         writer.write_runs(&mut self.output, 0)?;
+        if !writer.has_high_quality_pages {
+            writer.contig.index.clear_section(Section::HighQualityCalls);
+        }
         let earlier_contig = self.summary.contigs.insert(writer.key, writer.contig);
         assert!(earlier_contig.is_none(), "a contig was written twice");
         Ok(())

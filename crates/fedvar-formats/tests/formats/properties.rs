@@ -132,7 +132,7 @@ impl TestDataset {
                 query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
             let parts: Vec<(Records, _)> =
                 read_interval(random, interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT));
-            let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }));
+            let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }), Default::default());
             for layout in [(200, true), (usize::MAX, false)] {
                 self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
             }
@@ -239,6 +239,8 @@ impl TestDataset {
 /// Removes the counts that depend on coverage.
 fn select_line_counts(counts: VariantCounts) -> VariantCounts {
     let uncounted_evidence_count = counts.uncounted_evidence_count.min(1);
+    // `tests/counts/test_call_quality.py` checks the qualities.
+    let counts = VariantCounts { low_quality_carrier_count: 0, unknown_quality_carrier_count: 0, ..counts };
     VariantCounts { missing_sample_count: 0, unlisted_sample_count: 0, uncounted_evidence_count, ..counts }
 }
 

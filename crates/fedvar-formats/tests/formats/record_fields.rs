@@ -15,7 +15,7 @@ use crate::people::build_strata;
 fn count_variants(file: &IndexedFile) -> Vec<VariantCounts> {
     let (strata, columns) = build_strata(&[(FileProfile::COHORT, vec![0, 1])], &SampleSet::default());
     let (records, query, interval) = (decode_file(file).unwrap(), Query::new("1", strata, false), Interval::new(1, 99));
-    let lines = SortedLines::new([FileRecords { records: &records, file: &columns[0] }]);
+    let lines = SortedLines::new([FileRecords { records: &records, file: &columns[0] }], Default::default());
     let operation = Operation::Rows(Selection::overlapping(interval));
     let mut answer = query.answer_from_lines(&lines, Interval::WHOLE_CONTIG, (usize::MAX, false), &operation);
     query.create_evaluator().finish_answer(&operation, &[], &mut answer);

@@ -6,6 +6,7 @@ use fedvar_api::query::{
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::variant_type::is_tandem_repeat;
 
+use super::filtering_frequency::compute_min_allele_count;
 use crate::merge::{GroupAnswer, VariantTotals};
 
 /// The fields that version 0.1 lacked. All are `None` for an answer that it stored.
@@ -16,6 +17,8 @@ struct PeopleFields {
     carrier_frequency: Nullable<f64>,
     allele_frequency: Nullable<f64>,
     on_target_alleles: Option<AlleleFraction>,
+    /// The numerator and the denominator of `allele_frequency`.
+    alleles: (u64, u64),
 }
 
 impl PeopleFields {
@@ -25,6 +28,11 @@ impl PeopleFields {
             *frequency = frequency.filter(|_| is_known);
         }
         self
+    }
+
+    fn compute_filtering_frequency(&self) -> Nullable<f64> {
+        let (numerator, denominator) = self.alleles;
+        Some(self.allele_frequency?.map(|_| compute_min_allele_count(numerator) / denominator as f64))
     }
 }
 
@@ -75,6 +83,7 @@ impl VariantTotals {
             off_target_carrier_count: Some(self.off_target_carrier_count),
             carrier_frequency: Some(self.compute_carrier_frequency()),
             allele_frequency: Some(divide(alleles.numerator, alleles.denominator).filter(|_| is_known)),
+            alleles: (alleles.numerator, alleles.denominator),
             on_target_alleles: (self.off_target_carrier_count > 0).then_some(alleles),
         }
     }
@@ -130,6 +139,7 @@ pub(super) fn add_variant_counts(
     result.off_target_carrier_count = fields.off_target_carrier_count;
     result.carrier_frequency = fields.carrier_frequency;
     result.allele_frequency = fields.allele_frequency;
+    result.faf95 = fields.compute_filtering_frequency();
     result.on_target_alleles = fields.on_target_alleles;
 }
 
@@ -144,7 +154,7 @@ pub(super) fn add_site_counts(site: &mut SiteResult, totals: &VariantTotals, var
 /// Sets the fields of the `count` of a variant that the filter leaves out.
 pub(super) fn add_unknown_counts(result: &mut QueryResult) {
     (result.carrier_count, result.allele_count) = (Some(None), Some(None));
-    (result.carrier_frequency, result.allele_frequency) = (Some(None), Some(None));
+    (result.carrier_frequency, result.allele_frequency, result.faf95) = (Some(None), Some(None), Some(None));
 }
 
 pub(super) fn build_group(columns: &[String], group: &GroupAnswer, has_denominator: bool) -> GroupResult {
@@ -165,5 +175,6 @@ pub(super) fn build_group(columns: &[String], group: &GroupAnswer, has_denominat
         off_target_carrier_count: fields.off_target_carrier_count,
         carrier_frequency: fields.carrier_frequency,
         allele_frequency: fields.allele_frequency,
+        faf95: fields.compute_filtering_frequency(),
     }
 }

@@ -7,6 +7,7 @@
 
 mod consequence_columns;
 mod counts;
+mod filtering_frequency;
 mod document_codec;
 mod format_2;
 mod list_datasets;

@@ -7,6 +7,7 @@ use fedvar_evaluate::{Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Rea
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::{GroupValues, LookupResult};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub(crate) struct VariantAnswer {
     /// There is no hit, and the filter leaves out the variant or an existing match, so its counts are unknown.
     pub is_excluded: bool,
     pub totals: VariantTotals,
+    /// The carriers of low and of unknown quality. `None` in the answers that 0.3 stored.
+    pub quality_counts: Option<(u64, u64)>,
     pub sample_count: u64,
     pub overlapping_variant_count: u64,
     /// `None` without `people`, and in the answers of earlier versions.
@@ -280,7 +283,13 @@ impl VariantBuilder {
             let totals = VariantTotals::new(&counts, 0, has_unknown_ploidy);
             groups.push(GroupAnswer { values, sample_count: counts.count_samples() as u64, totals });
         }
+        // The rule for quality applies only to nuclear small variants.
+        let is_judged = !plan.target.contigs[contig_index as usize].key.is_mitochondrial()
+            && TypeSet::SMALL.contains(TypeSet::for_coverage(&query.reference, &query.alternate));
+        let VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, .. } = self.totals.counts;
+        let quality_counts = [low_quality_carrier_count, unknown_quality_carrier_count];
         VariantAnswer {
+            quality_counts: Some(quality_counts.map(|count| if is_judged { count.cast_unsigned().into() } else { 0 }).into()),
             decision,
             is_excluded,
             reasons: self.evidence.reasons,

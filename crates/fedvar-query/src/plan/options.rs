@@ -2,7 +2,7 @@
 //!
 //! Each function destructures the request without `..`, so a new option does not compile until it is decided here.
 
-use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_api::query::{Calls, QueryKind, QueryRequest};
 use fedvar_evaluate::{TotalsKey, Unsupported};
 
 /// Selects the hot blocks for `request`. They hold the counts of every variant, for everybody.
@@ -10,6 +10,7 @@ pub(crate) fn select_hot_totals(request: &QueryRequest) -> Result<TotalsKey, Uns
     let QueryRequest {
         pass_only,
         // Blocks cannot answer with these.
+        calls,
         filter,
         people,
         group_by,
@@ -40,7 +41,7 @@ pub(crate) fn select_hot_totals(request: &QueryRequest) -> Result<TotalsKey, Uns
         wait_for_sites: _,
     } = request;
     let needs_people = people.is_some() || group_by.is_some() || combine.is_some();
-    if needs_people || filter.is_some() || dataset_limit.is_some() {
+    if needs_people || *calls == Some(Calls::HighQuality) || filter.is_some() || dataset_limit.is_some() {
         return Err(Unsupported);
     }
     Ok(TotalsKey { pass_only: *pass_only })
@@ -53,6 +54,7 @@ pub(super) fn build_frequency_request(request: &QueryRequest) -> Option<(QueryRe
         // The frequencies depend on these.
         assembly,
         pass_only,
+        calls,
         timeout_s,
         skipped_sites,
         // The plan shares the query's target, scope and conditions on variants.
@@ -85,6 +87,7 @@ pub(super) fn build_frequency_request(request: &QueryRequest) -> Option<(QueryRe
         kind: QueryKind::Records,
         assembly: assembly.clone(),
         pass_only: *pass_only,
+        calls: *calls,
         timeout_s: *timeout_s,
         skipped_sites: skipped_sites.clone(),
         ..QueryRequest::default()

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey, Selection,
+    Block, BlockBuilder, CallFilter, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey, Selection,
     SitesOnlyEvidence, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
@@ -48,11 +48,40 @@ type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
 
 impl Part<'_> {
     pub fn encode(&self, runs: &[Run]) -> Result<PartOutput> {
-        let (contents, blocks) = (self.read_chunks(runs)?, self.read_previous_blocks()?);
-        let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
+        let (contents, strata) = (self.read_chunks(runs)?, &self.contig.strata);
+        let (mut part, has_low_quality_calls) = self.merge_sources(&contents, CallFilter::All, |spans, add_rows| {
+            Ok((EncodedPart::build(strata, self.interval, spans, add_rows)?, spans.has_low_quality_calls()))
+        })?;
+        let previous_index = self.contig.previous.map(|(_, previous)| &previous.index);
+        if has_low_quality_calls || previous_index.is_some_and(|index| index.count_pages(Section::HighQualityCalls) > 0) {
+            self.merge_sources(&contents, CallFilter::HighQuality, |spans, add_rows| {
+                part.add_high_quality_calls(strata, spans, add_rows)
+            })?;
+        }
+        let (mut clusters, mut long_intervals) = (Vec::new(), Vec::new());
+        visit_all_rows(&part.calls, Selection::starting_in(self.interval), |row| {
+            match row.key.is_possible() {
+                true => long_intervals.extend(LongInterval::from_row(&row, &self.contig.strata)?),
+                false => push_cluster(&mut clusters, row.key.span),
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok((part, clusters, long_intervals))
+    }
+
+    /// Calls `build` with the spans of the part's chunks, whose `contents` are given, and of the previous version, and
+    /// with a function that adds their rows.
+    fn merge_sources<T>(
+        &self,
+        contents: &[Bytes],
+        call_filter: CallFilter,
+        build: impl FnOnce(&CallSpans, &mut dyn FnMut(&mut BlockBuilder<'_>) -> Result<()>) -> Result<T>,
+    ) -> Result<T> {
+        let blocks = self.read_previous_blocks(call_filter)?;
+        let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks, call_filter)?);
         let mut rows: Vec<SourceRow<'_>> =
             previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
-        for (entry, content) in self.chunks.iter().zip(&contents) {
+        for (entry, content) in self.chunks.iter().zip(contents) {
             match entry.chunk.has_spans {
                 true => self.decode_spans(entry, content, &mut spans).context(MALFORMED_RUN)?,
                 false => self.decode_rows(entry, content, &mut rows).context(MALFORMED_RUN)?,
@@ -64,24 +93,15 @@ impl Part<'_> {
         order.retain(|&(position, row)| position <= self.interval.end && !row.0.has_no_variant());
         order.sort_by_key(|&(position, _)| position);
         let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new() };
-        let part = EncodedPart::build(&self.contig.strata, self.interval, &spans, |builder| {
+        build(&spans, &mut |builder| {
             for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
                 rows.sort_by_key(|(_, row)| row.0.sort_key());
                 for rows in rows.chunk_by(|left, right| left.1.0.sort_key() == right.1.0.sort_key()) {
                     merger.push_row(rows, builder)?;
                 }
             }
-            anyhow::Ok(())
-        })?;
-        let (mut clusters, mut long_intervals) = (Vec::new(), Vec::new());
-        visit_all_rows(&part.calls, Selection::starting_in(self.interval), |row| {
-            match row.key.is_possible() {
-                true => long_intervals.extend(LongInterval::from_row(&row, &self.contig.strata)?),
-                false => push_cluster(&mut clusters, row.key.span),
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok((part, clusters, long_intervals))
+            Ok(())
+        })
     }
 
     fn read_chunks(&self, runs: &[Run]) -> Result<Vec<Bytes>> {
@@ -113,7 +133,7 @@ impl Part<'_> {
             let (file_number, called) = decode_span(&mut input, &mut position)?;
             if let Some(file) = self.find_file(entry.run_index, file_number).filter(|_| called.span.overlaps(interval))
             {
-                spans.add_column(file, called.column, called.span, called.kind, called.ploidy);
+                spans.add_column(file, &called);
             }
         }
         Some(())
@@ -149,9 +169,9 @@ impl Part<'_> {
         self.interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT)
     }
 
-    fn read_previous_blocks(&self) -> Result<Vec<Block>> {
+    fn read_previous_blocks(&self, call_filter: CallFilter) -> Result<Vec<Block>> {
         let Some((kept, previous)) = self.contig.previous else { return Ok(Vec::new()) };
-        (previous.index.list_pages(Section::Calls, self.interval))
+        (previous.index.list_pages(previous.index.select_calls_section(call_filter), self.interval))
             .map(|page| Ok(Block::new(page.interval, Detail::Calls, kept.version.read_page(&page.location)?)))
             .collect()
     }
@@ -171,8 +191,8 @@ impl Part<'_> {
     }
 
     /// Returns the spans of the kept people.
-    fn list_previous_spans(&self, blocks: &[Block]) -> Result<CallSpans> {
-        let mut spans = CallSpans::default();
+    fn list_previous_spans(&self, blocks: &[Block], call_filter: CallFilter) -> Result<CallSpans> {
+        let mut spans = CallSpans::new(call_filter);
         if let Some((kept, previous)) = self.contig.previous {
             let select_person = |number| kept.people.contains(number).then_some(PersonNumber(number));
             spans.add_blocks(blocks, self.interval, previous.strata.number_count(), select_person)?;

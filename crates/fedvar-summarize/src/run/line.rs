@@ -6,7 +6,7 @@ use fedvar_evaluate::sample_set::{Members, SetDecoder, encode_list};
 use fedvar_evaluate::{
     Call, CallClass, ClassMembers, Detail, EvaluateError, FileColumns, Line, RowKey, SampleSet, SitesOnlyEvidence,
 };
-use fedvar_formats::CalledSpan;
+use fedvar_evaluate::CalledSpan;
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
@@ -125,7 +125,8 @@ pub fn encode_span(file_number: u32, called: &CalledSpan, position: &mut u64, ou
     write_varint(called.span.start - std::mem::replace(position, called.span.start), output);
     write_varint(called.span.end - called.span.start, output);
     write_varint(file_number.into(), output);
-    write_varint(u64::from(called.column) << 10 | u64::from(called.ploidy) << 2 | called.kind as u64, output);
+    let flags = u64::from(called.has_low_quality) << 2 | called.kind as u64;
+    write_varint(u64::from(called.column) << 11 | u64::from(called.ploidy) << 3 | flags, output);
 }
 
 /// Returns the file number and the span that [`encode_span`] wrote.
@@ -135,5 +136,5 @@ pub fn decode_span(input: &mut &[u8], position: &mut u64) -> Option<(u32, Called
     let span = Interval::new(*position, *position + read_varint(input)?);
     let (file_number, code) = (read_varint_u32(input)?, read_varint(input)?);
     let kind = *SPAN_KINDS.get(code as usize & 3)?;
-    Some((file_number, CalledSpan { column: (code >> 10) as u32, span, kind, ploidy: (code >> 2) as u8 }))
+    Some((file_number, CalledSpan { column: (code >> 11) as u32, span, kind, ploidy: (code >> 3) as u8, has_low_quality: code & 4 != 0 }))
 }

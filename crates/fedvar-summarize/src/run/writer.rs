@@ -7,7 +7,7 @@ use std::path::Path;
 
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_evaluate::{Line, SitesOnlyEvidence};
-use fedvar_formats::CalledSpan;
+use fedvar_evaluate::CalledSpan;
 use fedvar_formats::FileRecords;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;

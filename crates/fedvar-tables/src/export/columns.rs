@@ -134,6 +134,13 @@ pub const COLUMNS: &[Column] = &[
     declare_frequency!(allele_frequency),
     declare("unconsulted_datasets")
         .in_answer(|answer| answer.format_text(|result| Some(result.unconsulted_datasets.as_ref()?.iter().join(", ")))),
+    declare("faf95")
+        .in_answer(|answer| Cell::Frequency(answer.get_decided_result().and_then(|result| result.faf95?)))
+        .in_group(|group| Cell::Frequency(group.faf95.flatten())),
+    declare("low_quality_carrier_count")
+        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.low_quality_carrier_count))),
+    declare("unknown_quality_carrier_count")
+        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.unknown_quality_carrier_count))),
 ];
 
 macro_rules! declare_consequence {

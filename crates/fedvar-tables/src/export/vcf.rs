@@ -16,7 +16,7 @@ const FIELD_DELIMITERS: &AsciiSet = &CONTROLS.add(b' ');
 const INFO_DELIMITERS: &AsciiSet = &FIELD_DELIMITERS.add(b';').add(b'=').add(b',').add(b'%');
 
 /// Key, number of values and description, in the order of [`Record::counts`].
-const COUNT_FIELDS: [(&str, &str, &str); 13] = [
+const COUNT_FIELDS: [(&str, &str, &str); 15] = [
     ("CARRIERS", "A", "People who carry the allele"),
     ("AC", "A", "Copies of the allele, without those of off-target carriers"),
     ("HOMOZYGOUS", "A", "Carriers with two or more copies and no other allele"),
@@ -30,12 +30,15 @@ const COUNT_FIELDS: [(&str, &str, &str); 13] = [
     ("PEOPLE", "1", "The sum of NS, UNLISTED and MISSING"),
     ("SITES", "A", "Sites where the variant exists"),
     ("END", "1", "Last position of a symbolic allele"),
+    ("LOW_QUALITY", "A", "Carriers whose calls fail the rule for high quality"),
+    ("UNKNOWN_QUALITY", "A", "Other carriers who lack a field that this rule needs"),
 ];
 
 /// Key, number of values, type and description.
-const OTHER_FIELDS: [(&str, &str, &str, &str); 6] = [
+const OTHER_FIELDS: [(&str, &str, &str, &str); 7] = [
     ("AF", "A", "Float", "Allele frequency: AC / AN"),
     ("CARRIER_FREQUENCY", "A", "Float", "Carriers among the called and the unlisted people"),
+    ("FAF95", "A", "Float", "Filtering allele frequency at 95% confidence"),
     ("VERDICT", "A", "String", "present, absent or inconclusive"),
     ("REASONS", ".", "String", "Why the verdict is inconclusive"),
     ("RELATED", ".", "String", "Existing variants that may be the same allele"),
@@ -58,6 +61,7 @@ struct Record<'a> {
     counts: [Option<u64>; COUNT_FIELDS.len()],
     allele_frequency: Option<f64>,
     carrier_frequency: Option<f64>,
+    faf95: Option<f64>,
     lists: Vec<(&'static str, Vec<&'a str>)>,
     consequence: Option<&'a VariantConsequence>,
 }
@@ -83,6 +87,8 @@ impl<'a> Record<'a> {
             row.sample_count,
             Some(row.site_count.into()),
             (classify_allele(&row.alternate) == AlleleKind::Symbolic && has_own_end).then_some(row.end),
+            None,
+            None,
         ];
         Self {
             variant: (&row.contig, row.position, &row.reference, &row.alternate),
@@ -90,6 +96,7 @@ impl<'a> Record<'a> {
             counts,
             allele_frequency: row.allele_frequency.flatten(),
             carrier_frequency: row.carrier_frequency.flatten(),
+            faf95: None,
             lists: Vec::new(),
             consequence: row.consequence.as_deref(),
         }
@@ -115,6 +122,8 @@ impl<'a> Record<'a> {
             Some(result.sample_count),
             None,
             parse_normalized_end(answer.variant?),
+            result.low_quality_carrier_count,
+            result.unknown_quality_carrier_count,
         ];
         let unconsulted_datasets = result.unconsulted_datasets.iter().flatten().filter(|_| is_list_entry);
         Some(Self {
@@ -123,6 +132,7 @@ impl<'a> Record<'a> {
             counts,
             allele_frequency: decided_result.and(result.allele_frequency.flatten()),
             carrier_frequency: decided_result.and(result.carrier_frequency.flatten()),
+            faf95: decided_result.and(result.faf95.flatten()),
             consequence: result.consequence.as_deref(),
             lists: vec![
                 ("REASONS", result.verdict_reasons.iter().map(|reason| reason.name()).collect()),
@@ -142,7 +152,8 @@ impl<'a> Record<'a> {
             [";", key, "="].iter().for_each(|text| output.extend_from_slice(text.as_bytes()));
             serde_json::to_writer(&mut *output, &count)?;
         }
-        for (key, frequency) in [("AF", self.allele_frequency), ("CARRIER_FREQUENCY", self.carrier_frequency)] {
+        let frequencies = [self.allele_frequency, self.carrier_frequency, self.faf95];
+        for (key, frequency) in ["AF", "CARRIER_FREQUENCY", "FAF95"].into_iter().zip(frequencies) {
             // Without CARRIERS, a frequency describes only the people beside an uncounted hit.
             self.counts[0].and(frequency).map_or(Ok(()), |frequency| write!(output, ";{key}={frequency}"))?;
         }

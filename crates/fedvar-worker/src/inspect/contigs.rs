@@ -248,6 +248,7 @@ impl ContigInspector<'_> {
             last_position: u64::MAX,
             keeps_spans: false,
             measures_spans: true,
+            judges_reference_calls: false,
         })
     }
 

@@ -37,7 +37,7 @@ impl CellBlocks {
 pub(super) fn create_cell_key(context: &TaskContext, cell: u64) -> CellKey {
     let right_margin =
         context.right_margin.max(context.get_contig().right_margin) + fedvar_evaluate::MAX_COUNTED_BASE_COUNT;
-    CellKey { contig_number: context.contig_number, cell, right_margin }
+    CellKey { contig_number: context.contig_number, cell, right_margin, calls: context.options.calls }
 }
 
 /// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that the lookups of

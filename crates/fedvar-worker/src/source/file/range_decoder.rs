@@ -47,6 +47,7 @@ pub(crate) struct DecodeSpec {
     pub last_position: u64,
     pub keeps_spans: bool,
     pub measures_spans: bool,
+    pub judges_reference_calls: bool,
 }
 
 impl DecodeSpec {
@@ -65,6 +66,7 @@ impl DecodeSpec {
             last_position: self.last_position,
             keeps_spans: self.keeps_spans,
             measures_spans: self.measures_spans,
+            judges_reference_calls: self.judges_reference_calls,
         }
     }
 }

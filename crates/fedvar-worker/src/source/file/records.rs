@@ -36,7 +36,7 @@ impl DatasetRecords {
         let files =
             self.0.iter().map(|(number, records)| FileRecords { records, file: people.get_file_columns(*number) });
         let max_left_shift = self.0.iter().map(|(_, records)| records.statistics.max_left_shift).max().unwrap_or(0);
-        DatasetLines { lines: SortedLines::new(files), strata: &people.strata, max_left_shift }
+        DatasetLines { lines: SortedLines::new(files, context.options.calls), strata: &people.strata, max_left_shift }
     }
 }
 
@@ -170,6 +170,7 @@ pub(crate) async fn read_part(
         moved_region: contig.moved_region,
         keeps_spans: file.content.has_blocks(),
         measures_spans: false,
+        judges_reference_calls: context.options.calls == fedvar_evaluate::CallFilter::HighQuality,
     });
     context.record_site_read();
     let registration = Some((&context.access, id));

@@ -152,9 +152,12 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
         ("Carrier frequency", result.carrier_count.flatten().and(result.carrier_frequency).map(format_frequency)),
         ("Alleles", result.allele_count.map(format_count)),
         ("Allele frequency", result.carrier_count.flatten().and(result.allele_frequency).map(format_frequency)),
+        ("Filtering frequency", result.faf95.flatten().map(|frequency| format_frequency(Some(frequency)))),
         ("Homozygous", format_known(result.homozygous_count)),
         ("Hemizygous", format_nonzero(result.hemizygous_count)),
         ("Filtered carriers", format_nonzero(result.filtered_carrier_count)),
+        ("Low-quality carriers", format_nonzero(result.low_quality_carrier_count)),
+        ("Unknown quality", format_nonzero(result.unknown_quality_carrier_count)),
         ("Off-target carriers", format_nonzero(result.off_target_carrier_count)),
     ];
     let coverage_lines = [

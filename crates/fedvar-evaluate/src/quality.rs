@@ -1,0 +1,23 @@
+//! The predicate on calls. The decoder judges each call, and blocks are built for one [`CallFilter`].
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CallFilter {
+    #[default]
+    All,
+    /// A call with [`CallQuality::Low`] is missing.
+    HighQuality,
+}
+
+/// In the order of merging: a person has the highest of their calls with the variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CallQuality {
+    /// It fails a threshold.
+    Low,
+    /// It lacks a field, and fails no threshold of the others.
+    #[default]
+    Unknown,
+    /// Only carriers have it.
+    High,
+}
