@@ -379,6 +379,7 @@ impl MergedBlock {
         contig: &ContigKey,
         sequence: Option<&dyn ContigSequence>,
         query: &Variant,
+        pass_only: bool,
     ) -> Option<Vec<LookupResult>> {
         let key = RowKey::from_query(query, sequence);
         let (matcher, types) = (VariantMatcher::new(contig, query, None, sequence), key.classify());
@@ -409,6 +410,10 @@ impl MergedBlock {
             let MergedRow { variant, attributes, .. } = &self.rows[row_index];
             if variant == query {
                 for (part_index, counts) in self.iter_entries(row_index) {
+                    // Counts do not show every hit on a line that fails FILTER.
+                    if pass_only && !counts.exists() {
+                        return None;
+                    }
                     results[part_index].counts += (!counts.has_uncounted_evidence()).then_some(counts)?;
                     results[part_index].is_listed = true;
                     results[part_index].has_witness = results[part_index].counts.has_genotypes();

@@ -312,6 +312,8 @@ impl Dataset {
 }
 
 fn clamp_evidence(counts: VariantCounts) -> VariantCounts {
+    // The model has no qualities.
+    let counts = VariantCounts { low_quality_carrier_count: 0, unknown_quality_carrier_count: 0, ..counts };
     VariantCounts { uncounted_evidence_count: counts.uncounted_evidence_count.min(1), ..counts }
 }
 

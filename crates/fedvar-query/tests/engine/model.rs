@@ -122,8 +122,15 @@ impl ModelDataset {
         let (strata, options) =
             (&Strata::from_file(profile, self.dataset.sample_count), BlockOptions::undivided(Detail::Calls));
         let spans = Default::default();
-        let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, &spans, &[options]);
-        for record in records {
+        // As at a worker, the baseline of rows lacks the earlier positions that the task does not name.
+        let start = match task.operation {
+            fedvar_evaluate::Operation::Rows(selection) if self.has_reference_blocks => {
+                task.early_positions.iter().copied().fold(selection.interval.start, u64::min)
+            }
+            _ => 0,
+        };
+        let mut builder = BlockBuilder::new(strata, Interval { start, ..Interval::WHOLE_CONTIG }, &spans, &[options]);
+        for record in records.into_iter().filter(|record| record.variant.end >= start) {
             for (person, &dosage) in (0..).zip(record.dosages.iter().flatten()) {
                 builder.add_call(PersonNumber(person), Call::new(Genotype::new(dosage, dosage == 2, 2), true));
             }

@@ -85,10 +85,12 @@ pub fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
     genotype.split(['/', '|']).filter_map(|allele| allele.parse().ok()).collect()
 }
 
-/// Returns whether the sample has DP 0, no ALT and no CN.
+/// Returns whether the sample has no reads, no ALT and no CN.
 pub fn lacks_reads(columns: &[&str], sample_index: usize) -> bool {
-    let [depth, copy_number] = ["DP", "CN"].map(|key| get_sample_field(columns, sample_index, key));
-    (depth, copy_number) == (Some("0"), None) && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
+    let get_value = |key| get_sample_field(columns, sample_index, key).filter(|&value| value != ".");
+    let has_zero = ["DP", "GQ", "MIN_DP"].map(get_value).contains(&Some("0"))
+        || get_value("DP").is_none() && get_value("AD").is_some_and(|depths| depths.split(',').all(|depth| depth == "0"));
+    has_zero && ["CN", "GP", "DS"].map(get_value) == [None; 3] && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
 }
 
 /// Returns a sample's CN and the dosage that follows from it, if `alternate` is a change of copy number.

@@ -208,8 +208,7 @@ impl Model {
             off_target_carrier_count: off_target_count,
             off_target_allele_count: off_target_count * allele_count,
             off_target_allele_number: off_target_count * allele_number,
-            low_quality_carrier_count: 0,
-            unknown_quality_carrier_count: (allele_count > 0).into(),
+            ..VariantCounts::default()
         };
         (counts, is_covered)
     }
