@@ -20,6 +20,9 @@ use fedvar_genome::variant_type::{TypeSet, VariantType};
 /// The first byte of [`DatasetFiles::registration_record`]. MessagePack with field names follows it.
 pub const REGISTRATION_RECORD_VERSION: u8 = 4;
 
+/// The values of [`Dataset::sex_column`], in any letter case.
+pub const SEXES: [&str; 2] = ["male", "female"];
+
 /// The fewest people whom the values of a sample sheet can single out.
 pub const DEFAULT_MIN_COHORT_SIZE: u32 = 5;
 
@@ -109,6 +112,9 @@ pub struct Dataset {
     /// The columns of the sample sheet that queries can use.
     #[serde(default)]
     pub queryable_columns: Vec<Name>,
+    /// The column of the sample sheet whose [`SEXES`] give the ploidy on X and Y.
+    #[serde(default)]
+    pub sex_column: Option<Name>,
     /// `None` for [`DEFAULT_MIN_COHORT_SIZE`].
     #[serde(default)]
     pub min_cohort_size: Option<u32>,
@@ -140,6 +146,11 @@ pub struct Dataset {
 impl Dataset {
     pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
         self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
+    }
+
+    /// Returns whether queries can read the sample sheet.
+    pub fn has_sheet_columns(&self) -> bool {
+        !self.queryable_columns.is_empty() || self.sex_column.is_some()
     }
 
     /// Returns the fewest people who share their values in the sheet that a user in `user_groups` sees.
@@ -197,7 +208,7 @@ pub struct DatasetChanges {
 
 pub use fedvar_coverage::Targets;
 
-/// A sample sheet at the site. Only a query with `people` or `group_by` reads it.
+/// A sample sheet at the site. Only a query with `people` or `group_by`, or one that needs the sexes, reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedSheet {
     pub object: PinnedObject,

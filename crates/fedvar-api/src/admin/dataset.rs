@@ -102,6 +102,10 @@ pub struct DatasetRequest {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
     pub queryable_columns: Nullable<Vec<String>>,
+    /// The column of the sample sheet with `male` and `female`, which gives the ploidy on X and Y.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub sex_column: Nullable<String>,
     /// Queries see a sheet in which at least this many people share each combination of values. The default is 5.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>)]
@@ -223,6 +227,8 @@ pub struct ActiveDataset {
     /// The columns that `people` and `group_by` can use.
     #[serde(default)]
     pub queryable_columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sex_column: Option<String>,
     #[serde(default)]
     pub min_cohort_size: u32,
     #[serde(default)]

@@ -172,6 +172,7 @@ pub fn extract_settings(previous: Option<&Dataset>) -> Dataset {
         max_detail: previous.max_detail,
         samples_path: previous.samples_path.clone(),
         queryable_columns: previous.queryable_columns.clone(),
+        sex_column: previous.sex_column.clone(),
         min_cohort_size: previous.min_cohort_size,
         trusted_groups: previous.trusted_groups.clone(),
         name: previous.name.clone(),
@@ -219,13 +220,15 @@ fn update_settings(dataset: &mut Dataset, request: DatasetRequest) -> ApiResult<
         })
     })?;
     if dataset.samples_path.is_none() {
-        dataset.queryable_columns.clear();
+        (dataset.queryable_columns, dataset.sex_column) = (Vec::new(), None);
     }
+    update_setting(&mut dataset.sex_column, request.sex_column, |column| parse_label("sex_column", &column).map(Some))?;
     update_setting(&mut dataset.queryable_columns, request.queryable_columns, |columns| {
         columns.iter().unique().map(|column| parse_label("queryable_columns", column)).collect()
     })?;
-    if dataset.samples_path.is_none() && !dataset.queryable_columns.is_empty() {
-        return Err(ApiError::malformed("queryable_columns requires samples_path"));
+    if dataset.samples_path.is_none() && dataset.has_sheet_columns() {
+        let field = if dataset.queryable_columns.is_empty() { "sex_column" } else { "queryable_columns" };
+        return Err(ApiError::malformed(format!("{field} requires samples_path")));
     }
     Ok(())
 }

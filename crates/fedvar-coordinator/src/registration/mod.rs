@@ -177,7 +177,7 @@ async fn validate_dataset(
             tracing::error!(%error, "cannot open an ontology");
             "the coordinator cannot read the ontology of one of queryable_columns; tell the operator".to_owned()
         });
-        let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, queryable_columns.clone(), types).await?));
+        let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, &definition.dataset, types).await?));
         (catalog, withdrawals) = commit_withdrawals(&state, catalog, id, sheet).await?;
     }
     if let Some(version) = withdrawals.version {

@@ -21,7 +21,7 @@ pub fn redact_sample_names(change: &mut CatalogChange) {
     let numberings = std::mem::take(&mut files.sample_numberings).into_iter();
     files.sample_numberings = numberings.map(|(digest, numbering)| (replace_digest(digest), numbering)).collect();
     // No query reads such a sheet, which can list just one withdrawn person.
-    if let Some(sheet) = files.sheet.as_mut().filter(|_| dataset.queryable_columns.is_empty()) {
+    if let Some(sheet) = files.sheet.as_mut().filter(|_| !dataset.has_sheet_columns()) {
         sheet.digest = replace_digest(sheet.digest);
     }
 }

@@ -7,7 +7,7 @@ use fedvar_formats::tables::{QueryableColumns, Sheet, SheetRow, check_misplaced_
 use fedvar_people::column::MAX_VALUE_COUNT;
 use fedvar_people::withdrawal::{ConsentRow, ConsentSheet};
 use fedvar_people::{ColumnType, ColumnTypes};
-use fedvar_protocol::dataset::{Dataset, PinnedSheet};
+use fedvar_protocol::dataset::{Dataset, PinnedSheet, SEXES};
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
 use fedvar_protocol::person_directory::Pseudonym;
@@ -35,18 +35,20 @@ pub struct SampleSheet {
 }
 
 impl SampleSheet {
-    /// `types` are those of `queryable_columns`, or the reason why they are unavailable.
+    /// `types` are those of the queryable columns of `dataset`, or the reason why they are unavailable.
     pub async fn read(
         readers: &SiteReaders<'_>,
         path: &str,
-        queryable_columns: Vec<Name>,
+        dataset: &Dataset,
         types: Result<ColumnTypes, String>,
     ) -> ApiResult<Self> {
-        let pinned_path = path.to_owned();
+        let (pinned_path, has_sheet_columns) = (path.to_owned(), dataset.has_sheet_columns());
+        let (queryable_columns, sex_column) = (dataset.queryable_columns.clone(), dataset.sex_column.clone());
         let parse = move |bytes: Bytes| {
             let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
             let columns = check_misplaced_withdrawals(&sheet)
                 .map_err(|error| error.to_string())
+                .and_then(|()| sex_column.iter().try_for_each(|name| check_sex_column(&sheet, name)))
                 .and_then(|()| parse_queryable_columns(&sheet, &queryable_columns, &types?));
             let version = ObjectVersion { size: bytes.len() as u64, etag: None, last_modified: None };
             Ok::<_, String>(Self {
@@ -55,7 +57,7 @@ impl SampleSheet {
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
                 fault: columns.as_ref().err().cloned(),
                 columns: columns.ok(),
-                numeric_rows: (sheet.rows.iter().filter(|_| !queryable_columns.is_empty()))
+                numeric_rows: (sheet.rows.iter().filter(|_| has_sheet_columns))
                     .filter(|row| row.sample.bytes().all(|byte| byte.is_ascii_digit()))
                     .map(|row| (Name::new(&row.sample), row.line_number))
                     .collect(),
@@ -117,6 +119,16 @@ impl SampleSheet {
         }
         let person_numbers = self.rows.iter().map(|(person, _)| *numbers.get(person)?).collect();
         Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers })
+    }
+}
+
+fn check_sex_column(sheet: &Sheet, name: &Name) -> Result<(), String> {
+    let index = sheet.columns.iter().position(|title| title == name);
+    let index = index.ok_or_else(|| format!("it lacks the column {name:?} of sex_column"))?;
+    let is_sex = |value: &str| SEXES.iter().any(|sex| value.eq_ignore_ascii_case(sex));
+    match sheet.rows.iter().find(|row| !row.consent.is_withdrawn() && !row.get_value(index).is_none_or(is_sex)) {
+        Some(row) => Err(format!("in line {}, the sex_column {name:?} is not male, female or empty", row.line_number)),
+        None => Ok(()),
     }
 }
 

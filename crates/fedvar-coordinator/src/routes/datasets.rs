@@ -37,6 +37,7 @@ const SETTING_FIELDS: &[&str] = &[
     "groups",
     "max_detail",
     "queryable_columns",
+    "sex_column",
     "min_cohort_size",
     "trusted_groups",
     "variant_types",
@@ -139,6 +140,7 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
         is_outdated: dataset.evidence_version.is_outdated(),
         ignored_contigs: dataset.ignored_contigs.clone(),
         queryable_columns: dataset.queryable_columns.iter().map(ToString::to_string).collect(),
+        sex_column: dataset.sex_column.as_ref().map(ToString::to_string),
         min_cohort_size: dataset.get_min_cohort_size(&[]),
         trusted_groups: dataset.trusted_groups.iter().map(ToString::to_string).collect(),
         generalized_person_counts: private_fields

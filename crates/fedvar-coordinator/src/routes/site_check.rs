@@ -36,7 +36,7 @@ fn build_check(catalog: &Catalog, site: Arc<Site>) -> CheckSite {
         let files = &catalog.dataset_files[&dataset.id];
         let file = files.files.last();
         let summary = files.summary.as_ref().or(file.and_then(|file| file.summary.as_ref()));
-        let sheet = files.sheet.as_ref().filter(|_| !dataset.queryable_columns.is_empty());
+        let sheet = files.sheet.as_ref().filter(|_| dataset.has_sheet_columns());
         let selected = (file.into_iter().flat_map(|file| [&file.data, &file.index]))
             .chain(summary.map(|summary| &summary.object))
             .chain(sheet.map(|sheet| &sheet.object));

@@ -60,7 +60,7 @@ pub(crate) enum CacheKey {
     },
     Sheet {
         min_cohort_size: u32,
-        declarations_hash: u64,
+        columns_hash: u64,
     },
     Window(CellKey, Detail),
     ShardTotals {

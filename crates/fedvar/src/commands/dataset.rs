@@ -93,6 +93,9 @@ struct Definition {
     /// The columns of the sample sheet by which researchers can select and group people, the most important first.
     #[arg(long, value_delimiter = ',', value_name = "COLUMN")]
     queryable_columns: Option<Vec<String>>,
+    /// The column of the sample sheet with male and female, which gives the ploidy on X and Y.
+    #[arg(long, value_name = "COLUMN")]
+    sex_column: Option<String>,
     /// Generalizes each combination of values that fewer people share; 1 shows every value [default: 5].
     #[arg(long, value_name = "COUNT")]
     min_cohort_size: Option<String>,
@@ -186,6 +189,7 @@ fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequ
             .map(|text| text.map(|text| text.parse()).transpose())
             .transpose()
             .map_err(|error| anyhow!("--min-cohort-size: {error}"))?,
+        sex_column: parse_text(definition.sex_column),
         trusted_groups: parse_list(definition.trusted_groups),
         name: parse_text(definition.name),
         description: parse_text(definition.description),
