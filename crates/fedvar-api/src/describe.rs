@@ -83,6 +83,7 @@ impl QueryRequest {
             ("transcript", format_field(&self.transcript)),
             ("pass_only", format_field(&self.pass_only)),
             ("calls", format_field(&self.calls)),
+            ("min_dosage", format_field(&self.min_dosage)),
             ("filter", format_field(&self.filter)),
             ("people", format_field(&self.people)),
             ("group_by", format_field(&self.group_by)),

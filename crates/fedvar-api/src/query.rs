@@ -133,6 +133,10 @@ pub struct QueryRequest {
     /// The default is `all`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub calls: Option<Calls>,
+    /// For the `count` of a region or a gene: a carrier needs this many alleles over its kept variants. A hemizygous
+    /// call counts as two.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_dosage: Option<u32>,
     /// The number of rows in the first page. The default is 1,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
@@ -362,7 +366,8 @@ pub struct QueryResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub faf95: Nullable<f64>,
-    /// The numerator and the denominator of `allele_frequency`, only if `off_target_carrier_count` is above 0.
+    /// The numerator and the denominator of `allele_frequency`, only if there are off-target carriers or unlisted
+    /// people with one copy of the contig.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub on_target_alleles: Option<AlleleFraction>,
     /// For a variant without a hit: the other existing variants that overlap its span.

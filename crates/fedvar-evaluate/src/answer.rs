@@ -11,6 +11,7 @@ use crate::baseline::Baseline;
 use crate::combination::LookupPeople;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
+use crate::dosages::RegionDosages;
 use crate::lookup_results::LookupResults;
 use crate::operation::Operation;
 use crate::row_batch::RowBatch;
@@ -164,6 +165,8 @@ pub struct RegionAnswer {
     pub saturated_intervals: Vec<Interval>,
     /// At some base, everybody who covers it is missing. Complete only without a hit.
     pub has_missing_base: bool,
+    /// For [`crate::EvaluationOptions::min_dosage`]. The sets of carriers then have everybody with an allele.
+    pub dosages: Option<Box<RegionDosages>>,
     /// The carriers whom only unknown values keep out of the query's people. `None` if they keep nobody out.
     pub unknown_value_carriers: Option<SampleSet>,
     /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
@@ -175,8 +178,27 @@ impl RegionAnswer {
         self.evidence.counts.has_hit()
     }
 
+    /// Applies `dosages` and does [`GroupTotals::count_people`]. The answer must hold all of a dataset's parts.
+    pub fn count_people(&mut self, is_existence_test: bool) {
+        if let Some(dosages) = self.dosages.take() {
+            for totals in &mut self.groups {
+                totals.covered_people.insert_all(&totals.carriers);
+                totals.allele_count = dosages.retain_carriers(&mut totals.carriers);
+                self.evidence.counts.has_carrier |= totals.allele_count > 0;
+            }
+            let allele_count = self.unknown_value_carriers.as_mut().map(|people| dosages.retain_carriers(people));
+            self.evidence.add_reason_if(allele_count > Some(0), Reason::UnknownValues);
+        }
+        self.groups.iter_mut().for_each(|totals| totals.count_people(is_existence_test));
+    }
+
+    pub fn add_dosages(&mut self, dosages: Option<Box<RegionDosages>>) {
+        dosages.into_iter().for_each(|dosages| self.dosages.get_or_insert_default().append(*dosages));
+    }
+
     /// Adds the answer of the same dataset for a later selection.
     pub fn append(&mut self, other: Self) {
+        self.add_dosages(other.dosages);
         self.has_missing_base |= other.has_missing_base;
         if let Some(carriers) = &other.unknown_value_carriers {
             self.unknown_value_carriers.get_or_insert_default().insert_all(carriers);
@@ -233,7 +255,7 @@ impl TaskAnswer {
             }
             Self::Region(answer) => {
                 let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
-                size_of::<RegionAnswer>() + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()
+                size_of::<RegionAnswer>() + answer.dosages.as_ref().map_or(0, |dosages| dosages.memory_size()) + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()
             }
         }
     }

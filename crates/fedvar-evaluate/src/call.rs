@@ -33,6 +33,17 @@ impl Genotype {
     pub const fn new(copy_count: u8, is_exclusive: bool, called_count: u8) -> Self {
         Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false, is_half_call: false, quality: CallQuality::Unknown, haplotype_index: None }
     }
+
+    /// Returns the call of a person with `ploidy`. Callers write `1/1` for one copy, and `0/0` for none. A carrier
+    /// stays one whatever their ploidy.
+    #[inline(always)]
+    pub(crate) fn apply_ploidy(self, ploidy: Option<u8>) -> Self {
+        let max_count = match ploidy {
+            Some(ploidy @ 0..2) => ploidy.max((self.copy_count > 0).into()),
+            _ => u8::MAX,
+        };
+        Self { copy_count: self.copy_count.min(max_count), called_count: self.called_count.min(max_count), ..self }
+    }
 }
 
 const IS_LISTED: u64 = 1;

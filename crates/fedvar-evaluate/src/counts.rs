@@ -65,6 +65,9 @@ declare_counts! {
     /// People whose every call with the variant has [`CallQuality::Low`], also if the blocks make those calls missing.
     low_quality_carrier_count,
     unknown_quality_carrier_count,
+    /// The unlisted people whose sex gives them one copy of the contig, and those whom it gives two.
+    unlisted_haploid_count,
+    unlisted_diploid_count,
 }
 
 impl VariantCounts {
@@ -81,11 +84,11 @@ impl VariantCounts {
     ) {
         let add = |field: &mut i32, factor: u8| *field = field.wrapping_add(person_count.wrapping_mul(factor.into()));
         let (listed_genotype, is_listed) = (call.get_genotype(pass_only), call.get_genotype(false).is_some());
-        let genotype = listed_genotype.unwrap_or_default();
+        let genotype = listed_genotype.unwrap_or_default().apply_ploidy(coverage.ploidy);
         // A reference call of the base must not stand for a call that `pass_only` leaves out.
         let is_filtered = pass_only && is_listed && (listed_genotype.is_none() || call.is_filtered_carrier());
         let (reference_ploidy, is_base_missing) = match callability.select_call(coverage.block_kinds) {
-            BaseCall::Reference { ploidy } => (ploidy, false),
+            BaseCall::Reference { ploidy } => (if coverage.ploidy == Some(1) { 1 } else { ploidy }, false),
             BaseCall::VariantLine => (0, false),
             BaseCall::NoCall => (0, coverage.has_missing_calls),
             BaseCall::Omitted => (0, coverage.requires_call),
@@ -103,6 +106,8 @@ impl VariantCounts {
             add(&mut self.missing_sample_count, 1);
         } else {
             add(&mut self.unlisted_sample_count, coverage.is_covered.into());
+            add(&mut self.unlisted_haploid_count, (coverage.is_covered && coverage.ploidy == Some(1)).into());
+            add(&mut self.unlisted_diploid_count, (coverage.is_covered && coverage.ploidy == Some(2)).into());
         }
         add(&mut self.filtered_carrier_count, call.is_filtered_carrier().into());
         add(&mut self.uncounted_evidence_count, genotype.is_uncounted_evidence.into());

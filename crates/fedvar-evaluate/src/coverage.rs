@@ -90,6 +90,8 @@ pub(crate) struct VariantCoverage {
     pub on_target_profiles: u8,
     /// Those of `on_target_profiles` whose files were split by type, and cover only the other small type.
     pub other_type_profiles: u8,
+    /// The people's copies of the contig at the variant's position, if their sex decides it.
+    pub ploidy: Option<u8>,
     /// Only the dataset's carriers are reliable, so it is in no frequency: they are off target, and all others missing.
     pub has_only_carriers: bool,
 }
@@ -104,6 +106,8 @@ pub struct ContigCoverage {
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
+    /// See [`Strata::ploidies`]. If there are any, the last of `interval_lists` has the pseudoautosomal regions.
+    ploidies: Vec<Option<u8>>,
     /// See [`VariantCoverage::has_only_carriers`].
     pub(crate) has_only_carriers: bool,
     /// See [`Strata::has_version_4_blocks`].
@@ -188,10 +192,32 @@ impl ContigCoverage {
             strata: stratum_files,
             sites_only_files,
             has_declared_types,
+            ploidies: Vec::new(),
             has_only_carriers: declarations.has_only_carriers,
             has_version_4_blocks: strata.has_version_4_blocks,
             structural_gaps,
         }
+    }
+
+    /// Applies the ploidies of `strata` outside the sorted `pseudoautosomal_intervals`.
+    pub fn with_ploidies(mut self, strata: &Strata, pseudoautosomal_intervals: Vec<Interval>) -> Self {
+        if strata.ploidies.iter().any(Option::is_some) {
+            self.ploidies.clone_from(&strata.ploidies);
+            self.interval_lists.push(pseudoautosomal_intervals);
+        }
+        self
+    }
+
+    /// Returns whether a count can differ from that of the calls as they are written.
+    #[inline]
+    pub fn has_ploidies(&self) -> bool {
+        !self.ploidies.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn find_ploidy(&self, stratum: u32, position: u64) -> Option<u8> {
+        let ploidy = (*self.ploidies.get(stratum as usize)?)?;
+        (!overlaps_any(self.interval_lists.last()?, Interval::new(position, position))).then_some(ploidy)
     }
 
     /// Returns whether the record of a structural variant at `position` can be in a missing shard.
@@ -230,6 +256,11 @@ impl ContigCoverage {
         is_selected: impl Fn(usize) -> bool,
     ) -> VariantCoverage {
         let mut coverage = VariantCoverage { has_only_carriers: self.has_only_carriers, ..VariantCoverage::default() };
+        coverage.ploidy = self.find_ploidy(stratum, span.start);
+        // Nobody is covered on a contig that they lack.
+        if coverage.ploidy == Some(0) {
+            return coverage;
+        }
         let (files, small_types) = (self.get_files(stratum), types.intersect(TypeSet::SMALL));
         let sections = files.split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
         for (index, &file) in sections.flat_map(|files| files.iter().enumerate()).filter(|entry| is_selected(entry.0)) {
@@ -291,7 +322,7 @@ impl ContigCoverage {
 
     /// Returns the types that `stratum` covers, if it covers them at every base of `interval`, and no others.
     pub(crate) fn get_uniform_types(&self, stratum: u32, interval: Interval) -> Option<TypeSet> {
-        let mut types = TypeSet::NONE;
+        let mut types = (!self.has_ploidies()).then_some(TypeSet::NONE)?;
         for &file in self.get_files(stratum) {
             let intervals = self.get_intervals(file);
             if let Some(next) = intervals.get(intervals.partition_point(|covered| covered.end < interval.start)) {
@@ -324,6 +355,7 @@ impl ContigCoverage {
             strata: self.strata.clone(),
             sites_only_files: self.sites_only_files.clone(),
             has_declared_types: self.has_declared_types,
+            ploidies: self.ploidies.clone(),
             has_only_carriers: self.has_only_carriers,
             has_version_4_blocks: self.has_version_4_blocks,
             structural_gaps: Vec::new(),

@@ -171,6 +171,8 @@ pub struct EvaluationOptions {
     pub pass_only: bool,
     /// The blocks must have been built for it.
     pub calls: CallFilter,
+    /// Above 1, a count returns [`crate::RegionAnswer::dosages`], and has no hit before [`crate::RegionAnswer::count_people`].
+    pub min_dosage: u32,
     pub filter: Option<Box<VariantFilter>>,
     /// Only for a region, and only beside `filter`, which has the variant types that it can keep.
     pub consequences: Option<Box<ConsequenceFilter>>,
@@ -197,6 +199,7 @@ impl EvaluationOptions {
             min_end,
             pass_only: _,
             calls: _,
+            min_dosage: _,
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,

@@ -25,6 +25,7 @@ impl EvaluationOptions {
         let Self {
             pass_only,
             calls,
+            min_dosage,
             filter,
             consequences,
             excluded_variants,
@@ -33,7 +34,7 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
         } = self;
-        if *calls != CallFilter::All {
+        if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
         }
         if filter.is_some() || consequences.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
@@ -49,6 +50,7 @@ impl EvaluationOptions {
         let Self {
             pass_only: _,
             calls,
+            min_dosage: _,
             filter: _,
             consequences: _,
             excluded_variants: _,
@@ -64,10 +66,7 @@ impl EvaluationOptions {
 impl Evaluator<'_> {
     /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
     pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
-        let Self { contig: _, sequence: _, strata: _, coverage: _, groups, options } = self;
-        match groups {
-            Some(_) => Err(Unsupported),
-            None => options.select_totals(),
-        }
+        let Self { contig: _, sequence: _, strata: _, coverage, groups, options } = self;
+        if groups.is_some() || coverage.has_ploidies() { Err(Unsupported) } else { options.select_totals() }
     }
 }

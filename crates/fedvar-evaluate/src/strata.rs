@@ -118,6 +118,8 @@ pub struct Strata {
     pub has_version_4_blocks: bool,
     /// They can also have several rows for one structural ALT, so stored totals can count a call twice.
     pub has_version_3_blocks: bool,
+    /// By stratum, outside the pseudoautosomal regions. It is empty unless they were divided by sex.
+    pub(crate) ploidies: Vec<Option<u8>>,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -153,6 +155,7 @@ impl TryFrom<StrataDefinition> for Strata {
             refinement: None,
             is_refined: false,
             has_version_4_blocks: false,
+            ploidies: Vec::new(),
             has_version_3_blocks: false,
             person_counts,
             number_count,
@@ -328,6 +331,27 @@ impl Strata {
             };
             self.refinement = Some(StrataRefinement { strata: strata.into(), intervals }.into());
         }
+    }
+
+    /// Returns strata whose people also have the same ploidy. `people_by_ploidy` has those for whom it is known.
+    pub fn divide_by_ploidy(&self, people_by_ploidy: &[(u8, SampleSet)]) -> Self {
+        let source = self.refinement.as_ref().map_or(self, |refinement| &*refinement.strata);
+        let mut definition = StrataDefinition { sites_only_profiles: source.sites_only_profiles().to_vec(), ..Default::default() };
+        let mut gaps = StrataGaps { strata: Vec::new(), sites_only: source.gaps.sites_only.clone() };
+        let (mut new_strata, mut ploidies) = (HashMap::from([((NO_STRATUM, None), NO_STRATUM)]), Vec::new());
+        for (person, stratum) in (0..).zip(source.iter_strata_by_person()) {
+            let entry = people_by_ploidy.iter().find(|(_, people)| stratum != NO_STRATUM && people.contains(person));
+            let ploidy = entry.map(|&(ploidy, _)| ploidy);
+            let new_stratum = *new_strata.entry((stratum, ploidy)).or_insert_with(|| {
+                definition.profiles.push(source.get_profiles(stratum).to_vec());
+                gaps.strata.push(source.gaps.strata.get(stratum as usize).cloned().unwrap_or_default());
+                ploidies.push(ploidy);
+                ploidies.len() as u32 - 1
+            });
+            definition.push_person(new_stratum);
+        }
+        let strata = definition.try_into().expect("both strata have the same people");
+        Self { gaps, ploidies, has_version_4_blocks: self.has_version_4_blocks, ..strata }
     }
 
     /// Returns the intervals that are gaps of a stratum, and not of one of its `parts`. Those are by stratum, part and profile.

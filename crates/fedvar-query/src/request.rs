@@ -82,6 +82,12 @@ fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
     if request.combine.is_some() && (request.kind != QueryKind::Count || request.variants.is_none()) {
         return refuse("combine requires kind \"count\" and variants");
     }
+    if request.min_dosage.is_some() && (request.kind != QueryKind::Count || request.variants.is_some()) {
+        return refuse("min_dosage requires kind \"count\" and a region or a gene");
+    }
+    if request.min_dosage == Some(0) {
+        return refuse("min_dosage is 0; it must be at least 1");
+    }
     if let Some(padding) = request.padding.filter(|&padding| padding > MAX_PADDING) {
         return refuse(&format!("padding {padding} is greater than {MAX_PADDING}; query a region"));
     }

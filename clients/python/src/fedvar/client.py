@@ -48,6 +48,7 @@ class QueryOptions(TypedDict, total=False):
     datasets: Sequence[str]
     pass_only: bool
     calls: Literal["all", "high_quality"]
+    min_dosage: int
     filter: dict[str, Any]
     people: dict[str, list[str] | dict[str, Any]]
     group_by: Sequence[str]

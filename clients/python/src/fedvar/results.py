@@ -32,6 +32,7 @@ SCOPE_FIELDS = (
     "transcript",
     "pass_only",
     "calls",
+    "min_dosage",
     "filter",
     "people",
     "group_by",

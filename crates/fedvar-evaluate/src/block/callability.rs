@@ -1,7 +1,7 @@
 //! Reads the callability of a block.
 
 use fedvar_genome::interval::{Interval, merge_intervals};
-use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32};
+use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
 
 use super::{Block, Detail};
 use crate::EvaluateError;
@@ -155,6 +155,25 @@ impl Block {
         let reader = ChangeReader { interval, states, is_started: false, visit };
         reader.read_changes(input, rows.input, self.interval.start).ok_or_else(|| self.describe_malformed())
     }
+}
+
+/// Appends the encoded changes of `input` with a copy of each set that they share with `encoded_rows`.
+pub(super) fn copy_changes(mut input: &[u8], encoded_rows: &[u8], output: &mut Vec<u8>) -> Option<()> {
+    while !input.is_empty() {
+        let (change, code) = (input, read_varint(&mut input)?);
+        Callability::decode(code as u8, &mut input)?;
+        output.extend(&change[..change.len() - input.len()]);
+        if code & IS_ONE_PERSON != 0 {
+            write_varint(read_varint(&mut input)?, output);
+            continue;
+        }
+        let mut set = read_byte_string(&mut input)?;
+        if set.is_empty() {
+            set = read_byte_string(&mut encoded_rows.get(usize::try_from(read_varint(&mut input)?).ok()?..)?)?;
+        }
+        write_byte_string(set, output);
+    }
+    Some(())
 }
 
 /// Follows each person's callability, and reports it only inside `interval`.

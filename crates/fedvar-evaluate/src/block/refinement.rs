@@ -3,6 +3,7 @@
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::varint::{write_byte_string, write_varint};
 
+use super::callability::copy_changes;
 use super::{Block, ClassMembers, Detail, Row};
 use crate::EvaluateError;
 use crate::build::RowDraft;
@@ -80,6 +81,7 @@ impl Block {
             return Err(EvaluateError::NeedsDetail(Detail::Calls));
         }
         let ((mut reader, callability), refined_strata) = (self.split_content()?, mapping.refined_strata);
+        let stored_rows = reader.input;
         let mut listed_counts = vec![0; refined_strata.person_counts().len()];
         let (mut position, mut content, mut encoded_rows) = (reader.position, Vec::new(), Vec::new());
         write_varint(self.interval.start - position, &mut content);
@@ -98,7 +100,7 @@ impl Block {
                 .encode(&mut position, &mut encoded_rows);
         }
         write_byte_string(&encoded_rows, &mut content);
-        content.extend(callability);
+        copy_changes(callability, stored_rows, &mut content).ok_or_else(|| self.describe_malformed())?;
         Ok(Self::new(self.interval, self.detail, content.into()))
     }
 }

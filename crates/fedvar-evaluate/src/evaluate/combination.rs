@@ -34,7 +34,7 @@ impl Evaluator<'_> {
             (LookupPeople { is_covered, ..LookupPeople::default() }, &mut SetDecoder::default());
         let is_coverage_enough = result.counts.missing_sample_count == 0
             && result.counts.count_samples().cast_unsigned() == result.covered_sample_count;
-        if is_coverage_enough && rows.len() <= 1 {
+        if is_coverage_enough && rows.len() <= 1 && !self.coverage.has_ploidies() {
             for row in rows {
                 row.visit_carriers(number_count, decoder, |call, members| {
                     members.for_each(|person| people.add_dosage(person, call.get_copy_count(pass_only)));
@@ -60,7 +60,7 @@ impl Evaluator<'_> {
             } else if counts.called_sample_count > 0 && !coverage.is_covered {
                 people.uncovered_people.insert(person);
             }
-            people.add_dosage(person, call.get_copy_count(pass_only));
+            people.add_dosage(person, counts.allele_count as u8);
         }
         Ok(people)
     }

@@ -7,9 +7,10 @@ use fedvar_genome::interval::{Interval, intersect_intervals};
 use super::table::CallTable;
 use super::{Evaluator, select_blocks, visit_rows};
 use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
-use crate::block::{Block, Row, Totals};
+use crate::block::{Block, ClassMembers, Detail, Row, Totals};
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
+use crate::dosages::RegionDosages;
 use crate::operation::{Operation, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
@@ -35,6 +36,7 @@ impl Evaluator<'_> {
         let selection = operation.get_selection().expect("a lookup has no region");
         let selected_blocks = select_blocks(blocks, selection.interval)?;
         match operation {
+            Operation::Count(_) if self.options.min_dosage > 1 => self.sum_dosages(selection, selected_blocks, answer)?,
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
             Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
             _ => self.find_carrier(selection, selected_blocks, answer)?,
@@ -208,6 +210,33 @@ impl Evaluator<'_> {
         Ok(())
     }
 
+    /// A person's other alleles can be in another part, so this finds no hit.
+    fn sum_dosages(&self, selection: Selection, blocks: &[Block], answer: &mut RegionAnswer) -> Result<(), EvaluateError> {
+        let (mut dosages, mut carriers) = (RegionDosages::new(self.options.min_dosage), SampleSet::default());
+        let decoder = &mut SetDecoder::default();
+        visit_rows(blocks, selection, |row| {
+            if !self.options.keeps_variant(&row.key, self.sequence) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            // A record without a genotype can be anybody's, in any number of copies.
+            let has_uncounted_evidence = self.count_row(&row, decoder)?.counts.has_uncounted_evidence();
+            answer.evidence.add_reason_if(has_uncounted_evidence, Reason::RelatedVariants);
+            self.insert_carriers(&row, decoder, &mut carriers)?;
+            row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
+                let genotype = class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
+                if let (Some(genotype), ClassMembers::Known(people)) = (genotype, members) {
+                    let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
+                    dosages.add_carriers(genotype.apply_ploidy(ploidy), people);
+                }
+                Ok(())
+            })?;
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.distribute_carriers(&carriers, answer);
+        answer.add_dosages(Some(dosages.into()));
+        Ok(())
+    }
+
     #[inline]
     fn add_alleles(
         &self,
@@ -219,7 +248,8 @@ impl Evaluator<'_> {
         answer.evidence.counts.has_uncounted_evidence |= row.sites_only_evidence.is_visible(pass_only);
         for (group, totals) in self.list_groups().zip(&mut answer.groups) {
             row.count_classes(group, self.strata, decoder, |class, person_count| {
-                let genotype = class.call.get_genotype(pass_only).unwrap_or_default();
+                let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
+                let genotype = class.call.get_genotype(pass_only).unwrap_or_default().apply_ploidy(ploidy);
                 let allele_count = u64::from(genotype.copy_count) * u64::from(person_count as u32);
                 totals.allele_count = totals.allele_count.saturating_add(allele_count);
                 answer.evidence.counts.has_carrier |= allele_count > 0;

@@ -35,8 +35,10 @@ impl Evaluator<'_> {
         overlapping_rows: &[Row<'_>],
     ) -> Result<bool, EvaluateError> {
         let get_genotype = |class: &CallClass| class.call.get_genotype(self.options.pass_only).unwrap_or_default();
-        let has_complete_call =
-            |class: &CallClass| get_genotype(class).called_count > 0 && !get_genotype(class).is_half_call;
+        let has_complete_call = |class: &CallClass| {
+            let genotype = get_genotype(class).apply_ploidy(self.coverage.find_ploidy(class.stratum, key.span.start));
+            genotype.called_count > 0 && !genotype.is_half_call
+        };
         if self.count_people(own_rows, &has_complete_call)? > 0 {
             return Ok(true);
         }

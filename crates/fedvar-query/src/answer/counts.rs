@@ -59,7 +59,7 @@ impl VariantTotals {
         AlleleFraction {
             numerator: self.allele_count.saturating_sub(self.off_target_allele_count),
             denominator: (self.allele_number + 2 * self.unlisted_sample_count)
-                .saturating_sub(self.off_target_allele_number),
+                .saturating_sub(self.off_target_allele_number + self.unlisted_haploid_count),
         }
     }
 
@@ -84,7 +84,7 @@ impl VariantTotals {
             carrier_frequency: Some(self.compute_carrier_frequency()),
             allele_frequency: Some(divide(alleles.numerator, alleles.denominator).filter(|_| is_known)),
             alleles: (alleles.numerator, alleles.denominator),
-            on_target_alleles: (self.off_target_carrier_count > 0).then_some(alleles),
+            on_target_alleles: (self.off_target_carrier_count + self.unlisted_haploid_count > 0).then_some(alleles),
         }
     }
 }

@@ -137,6 +137,7 @@ impl ColumnEncoder {
             totals.off_target_carrier_count,
             totals.off_target_allele_count,
             totals.off_target_allele_number,
+            totals.unlisted_haploid_count,
         ];
         flags |= HAS_RESIDUALS * u8::from(write_sparse(residuals, &mut columns[OTHER]));
         columns[FLAGS].push(flags);
@@ -234,7 +235,7 @@ impl<'a> ColumnDecoder<'a> {
         let missing_count =
             u64::from(*columns[MISSING_LOW].split_off_first()?) | read_varint(&mut columns[MISSING_HIGH])? << 8;
         let called_sample_count = sample_count.checked_sub(missing_count + unlisted_sample_count)?;
-        let residuals: [u64; 7] = if flags & HAS_RESIDUALS != 0 { read_sparse(&mut columns[OTHER])? } else { [0; 7] };
+        let residuals: [u64; 8] = if flags & HAS_RESIDUALS != 0 { read_sparse(&mut columns[OTHER])? } else { [0; 8] };
         let totals = VariantTotals {
             carrier_count,
             homozygous_count,
@@ -250,6 +251,7 @@ impl<'a> ColumnDecoder<'a> {
             off_target_carrier_count: residuals[4],
             off_target_allele_count: residuals[5],
             off_target_allele_number: residuals[6],
+            unlisted_haploid_count: residuals[7],
         };
         Some(DecodedRow { contig_index: contig_index as u32, span: (self.position, end), alleles, totals })
     }
@@ -284,6 +286,7 @@ mod tests {
                 off_target_carrier_count: draw_count(),
                 off_target_allele_count: draw_count(),
                 off_target_allele_number: draw_count(),
+                unlisted_haploid_count: draw_count(),
                 has_unknown_ploidy: draw_count() == 1,
             };
             let variant =

@@ -84,14 +84,14 @@ impl DatasetTotals {
 
     pub(super) fn finish_region(&mut self, kind: QueryKind) {
         let region = self.region.get_or_insert_default();
+        region.count_people(kind == QueryKind::Exists);
         (self.coverage, self.evidence) = (region.coverage, std::mem::take(&mut region.evidence));
         self.has_possible_hit = self.evidence.has_possible_hit();
         if region.has_missing_base && !self.evidence.counts.has_hit() {
             self.coverage = self.coverage.min(Some(Coverage::Part));
         }
         self.unknown_value_carrier_count = region.unknown_value_carriers.take().unwrap_or_default().count_samples();
-        for mut totals in std::mem::take(&mut region.groups) {
-            totals.count_people(kind == QueryKind::Exists);
+        for totals in std::mem::take(&mut region.groups) {
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
                 (counts.carrier_count, counts.allele_count) = (totals.carrier_count, totals.allele_count);

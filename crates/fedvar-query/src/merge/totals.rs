@@ -25,7 +25,9 @@ pub(crate) struct VariantTotals {
     pub off_target_carrier_count: u64,
     pub off_target_allele_count: u64,
     pub off_target_allele_number: u64,
-    /// The variant is outside the autosomes and the pseudoautosomal regions.
+    /// The unlisted people whose sex gives them one allele.
+    pub unlisted_haploid_count: u64,
+    /// The variant is outside the autosomes and the pseudoautosomal regions, and an unlisted person has no known sex.
     pub has_unknown_ploidy: bool,
 }
 
@@ -47,7 +49,9 @@ impl VariantTotals {
             off_target_carrier_count: convert(counts.off_target_carrier_count),
             off_target_allele_count: convert(counts.off_target_allele_count),
             off_target_allele_number: convert(counts.off_target_allele_number),
-            has_unknown_ploidy,
+            unlisted_haploid_count: convert(counts.unlisted_haploid_count),
+            has_unknown_ploidy: has_unknown_ploidy
+                && counts.unlisted_haploid_count.wrapping_add(counts.unlisted_diploid_count) != counts.unlisted_sample_count,
         }
     }
 }

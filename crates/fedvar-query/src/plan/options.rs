@@ -10,6 +10,7 @@ pub(crate) fn select_hot_totals(request: &QueryRequest) -> Result<TotalsKey, Uns
     let QueryRequest {
         pass_only,
         // Blocks cannot answer with these.
+        min_dosage,
         calls,
         filter,
         people,
@@ -40,7 +41,7 @@ pub(crate) fn select_hot_totals(request: &QueryRequest) -> Result<TotalsKey, Uns
         site_detail: _,
         wait_for_sites: _,
     } = request;
-    let needs_people = people.is_some() || group_by.is_some() || combine.is_some();
+    let needs_people = people.is_some() || group_by.is_some() || combine.is_some() || *min_dosage > Some(1);
     if needs_people || *calls == Some(Calls::HighQuality) || filter.is_some() || dataset_limit.is_some() {
         return Err(Unsupported);
     }
@@ -76,6 +77,7 @@ pub(super) fn build_frequency_request(request: &QueryRequest) -> Option<(QueryRe
         people: _,
         group_by: _,
         combine: _,
+        min_dosage: _,
         limit: _,
         include_datasets: _,
         dataset_limit: _,

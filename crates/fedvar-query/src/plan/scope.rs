@@ -133,6 +133,7 @@ impl ScopeKey {
             ("people", request.people.is_some()),
             ("group_by", request.group_by.is_some()),
             ("combine", request.combine.is_some()),
+            ("min_dosage", request.min_dosage > Some(1)),
             (
                 "max_carrier_frequency",
                 request.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some()),

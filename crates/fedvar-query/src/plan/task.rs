@@ -183,6 +183,7 @@ impl Plan {
         let (filter, excluded_variants) = self.build_task_filter(task_index);
         EvaluationOptions {
             pass_only: self.echo.pass_only,
+            min_dosage: self.echo.min_dosage.unwrap_or(1),
             calls: match self.echo.calls.unwrap_or_default() {
                 fedvar_api::query::Calls::All => fedvar_evaluate::CallFilter::All,
                 fedvar_api::query::Calls::HighQuality => fedvar_evaluate::CallFilter::HighQuality,

@@ -6,13 +6,18 @@ use fedvar_evaluate::{
     ContigCoverage, Declarations, FileColumns, FileProfile, Group, SampleNumbering, SampleSet, Strata, StrataBuilder,
 };
 use fedvar_formats::summary::{PagedSummary, TargetSets};
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::file::FileEntry;
 use foldhash::HashMap;
+
+/// Each number of copies of a contig that a sex gives, with its people.
+pub(crate) type Ploidies = Vec<(u8, SampleSet)>;
 
 pub(crate) struct ContigPeople {
     pub strata: Arc<Strata>,
@@ -29,7 +34,7 @@ pub(crate) struct ContigPeople {
 
 impl ContigPeople {
     /// Blocks are built from files as they are needed, so their strata simply leave the withdrawn people out.
-    pub fn from_files(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey) -> Self {
+    pub fn from_files(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey, ploidies: &Ploidies) -> Self {
         let identify_file = |file: &FileEntry| {
             let has_records = file.contigs.iter().any(|file_contig| file_contig.key == *contig);
             let (content, is_single_sample, targets) = (file.content, file.is_single_sample(), file.targets);
@@ -57,7 +62,10 @@ impl ContigPeople {
                 None => builder.add_sites_only_file_with_gaps(profile, &create_gaps()),
             }
         }
-        let strata = builder.finish(&files.withdrawn.iter().copied().collect());
+        let mut strata = builder.finish(&files.withdrawn.iter().copied().collect());
+        if !ploidies.is_empty() {
+            strata = strata.divide_by_ploidy(ploidies);
+        }
         for (&(profile, samples, _), columns) in &mut columns_by_identity {
             let (numbering, column_count) = match samples {
                 _ if !profile.has_records => continue,
@@ -83,9 +91,15 @@ impl ContigPeople {
         contig: &ContigKey,
         summary: &PagedSummary,
         remaining_strata: Option<Strata>,
+        ploidies: &Ploidies,
     ) -> Self {
         let stored_strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata);
-        let strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        let mut strata = remaining_strata.map_or_else(|| stored_strata.clone(), Arc::new);
+        if !ploidies.is_empty() {
+            let mut divided_strata = strata.divide_by_ploidy(ploidies);
+            divided_strata.is_refined = true;
+            strata = divided_strata.into();
+        }
         Self::from_strata(dataset, files, contig, &summary.targets, strata)
     }
 
@@ -139,5 +153,9 @@ fn create_coverage(
         has_only_carriers: dataset.has_only_carriers(),
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
+    // The records of these regions on Y have moved to X.
+    let assembly = HumanAssembly::from_name(&dataset.assembly).filter(|_| contig.as_str() == "X");
+    let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
     ContigCoverage::new(strata, declarations, |digest| find_targets(digest).map_or(&[], Vec::as_slice))
+        .with_ploidies(strata, regions.map(|region| region.on_x).collect())
 }

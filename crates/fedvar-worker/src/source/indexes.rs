@@ -87,15 +87,23 @@ impl DatasetAccess {
             Some(summary) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
             None => None,
         };
+        // Those of males and of females.
+        let sex_ploidies = match self.dataset.contigs[contig_number as usize].key.as_str() {
+            "X" => Some([1, 2]),
+            "Y" => Some([1, 0]),
+            _ => None,
+        };
+        let sexes = if sex_ploidies.is_some() { Box::pin(super::sheet::get_sexes(self)).await? } else { None };
+        let ploidies = Vec::from_iter(sex_ploidies.into_iter().flatten().zip(sexes.into_iter().flatten()));
         let dataset = self.dataset.clone();
         let derive_people = move || {
             let (definition, files, contig) =
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
                 Some(summary) => {
-                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata).into()
+                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata, &ploidies).into()
                 }
-                None => ContigPeople::from_files(definition, files, &contig.key).into(),
+                None => ContigPeople::from_files(definition, files, &contig.key, &ploidies).into(),
             });
             people.clone()
         };

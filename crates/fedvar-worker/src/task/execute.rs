@@ -200,7 +200,7 @@ impl Execution<'_> {
     /// A stored stratum has the gaps of all its people, so genotypes that it shows need no refinement either.
     async fn find_unrefined_hit(&self, context: &TaskContext) -> Result<Option<PartAnswer>, TaskError> {
         let operation = &self.task.operation;
-        if !context.people.strata.is_refined || matches!(operation, Operation::Rows(_)) {
+        if !context.people.strata.is_refined || context.people.coverage.has_ploidies() || matches!(operation, Operation::Rows(_)) {
             return Ok(None);
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
@@ -282,7 +282,7 @@ impl Execution<'_> {
         }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
         if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {
-            answer.groups.iter_mut().for_each(|totals| totals.count_people(matches!(operation, Operation::Exists(_))));
+            answer.count_people(matches!(operation, Operation::Exists(_)));
         }
         Ok(answer)
     }

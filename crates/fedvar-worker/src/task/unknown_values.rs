@@ -49,5 +49,6 @@ fn add_to_region(answer: &mut RegionAnswer, undecided: RegionAnswer) {
     answer.evidence.add_reason_if(counts.has_carrier, Reason::UnknownValues);
     answer.evidence.add_reason_if(counts.has_uncounted_evidence && !answer.has_hit(), Reason::RelatedVariants);
     answer.evidence.reasons |= undecided.evidence.reasons;
+    answer.add_dosages(undecided.dosages);
     answer.unknown_value_carriers = Some(undecided.groups.into_iter().next().unwrap_or_default().carriers);
 }

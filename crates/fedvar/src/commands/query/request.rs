@@ -62,6 +62,9 @@ pub struct RequestArguments {
     /// With high_quality, a call is missing unless it has GQ >= 20, DP >= 10 and an allele balance of at least 0.2.
     #[arg(long, value_name = "all|high_quality", value_parser = parse_api_name::<fedvar_api::query::Calls>)]
     calls: Option<fedvar_api::query::Calls>,
+    /// Counts only the people with this many alleles in the region or the gene. A hemizygous call counts as two.
+    #[arg(long, value_name = "COUNT")]
+    min_dosage: Option<u32>,
     /// Counts only the variants that meet a condition of the API's filter, such as consequences=lof, max_carrier_frequency=0.01 or
     /// variant_types=DEL,DUP. It can be repeated, or be a JSON object.
     #[arg(long, value_name = "FIELD=VALUE", value_parser = parse_conditions)]
@@ -132,6 +135,7 @@ impl RequestArguments {
             datasets: self.datasets,
             pass_only: self.pass_only,
             calls: self.calls,
+            min_dosage: self.min_dosage,
             filter,
             people: Some(people).filter(|people| !people.is_empty()),
             group_by: self.group_by,

@@ -1,0 +1,71 @@
+//! The alleles of each carrier of a region, for a count that needs a least number of them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Genotype;
+use crate::sample_set::{Members, SampleSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct PersonDosage {
+    person: u32,
+    allele_count: u32,
+    /// As `allele_count`, with two for a hemizygous call.
+    dosage: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionDosages {
+    min_dosage: u32,
+    /// A person can have several.
+    entries: Vec<PersonDosage>,
+    /// The length of `entries` when each person last had one.
+    merged_count: usize,
+}
+
+impl RegionDosages {
+    pub(crate) fn new(min_dosage: u32) -> Self {
+        Self { min_dosage, ..Self::default() }
+    }
+
+    pub(crate) fn add_carriers(&mut self, genotype: Genotype, carriers: Members<'_>) {
+        let allele_count = u32::from(genotype.copy_count);
+        let dosage = if genotype.is_exclusive { allele_count.max(2) } else { allele_count };
+        carriers.for_each(|person| self.entries.push(PersonDosage { person, allele_count, dosage }));
+        // It bounds the memory by the number of people.
+        if self.entries.len() > 4 * self.merged_count {
+            self.merge_entries();
+        }
+    }
+
+    /// Adds the alleles of other variants or people.
+    pub fn append(&mut self, mut other: Self) {
+        self.min_dosage = other.min_dosage;
+        self.entries.append(&mut other.entries);
+        self.merge_entries();
+    }
+
+    fn merge_entries(&mut self) {
+        self.entries.sort_by_key(|entry| entry.person);
+        self.entries.dedup_by(|entry, kept| {
+            if entry.person == kept.person {
+                kept.allele_count = kept.allele_count.saturating_add(entry.allele_count);
+                kept.dosage = kept.dosage.saturating_add(entry.dosage);
+            }
+            entry.person == kept.person
+        });
+        self.merged_count = self.entries.len();
+    }
+
+    /// Removes from `people` those below the least dosage, and returns the alleles of the others.
+    pub(crate) fn retain_carriers(&self, people: &mut SampleSet) -> u64 {
+        assert_eq!(self.merged_count, self.entries.len(), "each person has one entry");
+        let entries = self.entries.iter().filter(|entry| entry.dosage >= self.min_dosage && people.contains(entry.person));
+        let allele_count = entries.clone().map(|entry| u64::from(entry.allele_count)).sum();
+        *people = entries.map(|entry| entry.person).collect();
+        allele_count
+    }
+
+    pub(crate) fn memory_size(&self) -> usize {
+        size_of_val(&*self.entries)
+    }
+}
