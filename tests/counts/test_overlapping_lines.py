@@ -61,12 +61,14 @@ def test_row_of_a_deletion_that_reaches_into_a_target_counts_uncalled_people(fed
         repeat_until_hot(federation, check_answers, ["chr1:90-110"])
 
 
-def test_reference_call_inside_an_uncalled_line(federation):
+def test_uncalled_line_overrides_a_reference_call_of_its_file(federation):
     records = [format_snv(10), format_line(118, "CCAA .", "./."), format_line(120, "A .", "0/0")]
     records += [format_line(200, "A .", "0"), format_line(200, "AAC .", "./.")]
     records += [format_line(299, "A .", "0/0"), format_line(300, "AA .", "./."), format_line(300, "A .", "0/0/0")]
-    called, missing, unlisted = [2, 0, 0, 0.5], [1, 1, 0, 1.0, 2], [1, 0, 1, 0.5, 2]
-    expected = {120: [*called, 4], 121: missing, 200: [*called, 3], 201: missing, 299: unlisted, 300: [*called, 5]}
+    records += [format_line(350, "A .", "0"), format_line(360, "A .", "0/0/0")]
+    called, missing = [2, 0, 0, 0.5], [1, 1, 0, 1.0, 2]
+    expected = dict.fromkeys([120, 121, 200, 201], missing) | {299: [*called, 4], 300: missing}
+    expected |= {350: [*called, 3], 360: [*called, 5]}
     names = [federation.write_vcf("A", "A", map(format_snv, expected)), federation.write_vcf("B", "B", records)]
 
     def check_answers():
@@ -75,7 +77,7 @@ def test_reference_call_inside_an_uncalled_line(federation):
             for counts in (row, federation.get_result(variant=f"chr1:{position}:A:G")):
                 assert [counts[field] for field in [*COUNT_FIELDS, "allele_number"]] == expected_counts, (source, row)
         result = federation.get_result(kind="records", region="chr1:120-400", filter={"max_carrier_frequency": 0.6})
-        assert [row["position"] for row in result["records"]] == [120, 200, 299, 300], source
+        assert [row["position"] for row in result["records"]] == [299, 350, 360], source
 
     for source in write_sources(federation, names):
         assert register_source(federation, source).returncode == 0
@@ -85,8 +87,8 @@ def test_reference_call_inside_an_uncalled_line(federation):
 def test_reference_call_beside_an_uncalled_indel(federation):
     records = [format_line(200, "A .", "0/0 0/0"), format_line(200, "AC A")]
     records += [format_line(300, "AAA GCC"), format_line(301, "A .", "0/0 0/0")]
-    check_snv_verdicts(federation, records, {200: "absent", 301: "absent", 302: "inconclusive"})
-    for request in ({"variant": "chr1:200:AC:A"}, {"region": "chr1:200-200"}):
+    check_snv_verdicts(federation, records, {200: "absent", 301: "inconclusive", 302: "inconclusive"})
+    for request in ({"variant": "chr1:200:AC:A"}, {"region": "chr1:201-201"}):
         assert federation.get_result(**request)["verdict"] == "inconclusive"
 
 
@@ -95,7 +97,8 @@ def test_uncalled_line_whose_allele_is_also_listed_without_genotype(federation):
     other_records = [format_snv(100), *(f"chr1 {position} . A G . PASS . DP 30" for position in (600, 700))]
     names = [federation.write_vcf("A", "A", records), federation.write_vcf("B", "B", other_records)]
     federation.write_table("samples.tsv", "sample role", "A case", "B control")
-    cases = [(600, "case", "inconclusive"), (600, "control", "absent"), (600, None, "absent"), (700, "case", "absent")]
+    cases = [(600, "case", "inconclusive"), (600, "control", "absent"), (600, None, "absent")]
+    cases += [(700, "case", "inconclusive"), (700, "control", "absent")]
     for source in write_sources(federation, names):
         options = ["--samples", "samples.tsv", "--min-cohort-size=1", "--queryable-columns", "role"]
         assert register_source(federation, source, *options).returncode == 0
@@ -121,15 +124,15 @@ def test_uncalled_segment_inside_a_called_segment(federation):
     ]
     other_records = [format_segment(54000, 59000, "DEL", "0/0"), format_segment(70000, 79000, "DEL", "./.")]
     names = [federation.write_vcf("first", "P1", records), federation.write_vcf("second", "P1", other_records)]
-    expected = dict.fromkeys([15000, 45000, 47001, 48000], ("inconclusive", 0, 1)) | {19000: ("absent", 0, 0)}
-    expected |= dict.fromkeys([44999, 46000, 48001, 55000], ("absent", 1, 0))
+    expected = dict.fromkeys([15000, 45000, 46000, 47001, 48000], ("inconclusive", 0, 1)) | {19000: ("absent", 0, 0)}
+    expected |= dict.fromkeys([44999, 48001, 55000], ("absent", 1, 0))
     for source in write_sources(federation, names):
         assert register_source(federation, source).returncode == 0
         for position, expected_result in expected.items():
             result = federation.get_result(variant=f"chr1:{position}:A:<DEL>")
             actual = result["verdict"], result["called_sample_count"], result["missing_sample_count"]
             assert actual == expected_result, (source, position)
-        for region, verdict in {"chr1:45000-45999": "inconclusive", "chr1:45000-46000": "absent"}.items():
+        for region, verdict in {"chr1:45000-48000": "inconclusive", "chr1:45000-48001": "absent"}.items():
             result = federation.get_result(region=region, filter={"variant_types": ["SV"]})
             assert result["verdict"] == verdict, (source, region)
 
@@ -162,7 +165,7 @@ def test_uncalled_line_with_a_spanning_deletion_allele(federation):
 def test_snv_inside_an_uncalled_deletion(federation):
     records = [format_line(200, "CAAAA C"), format_line(202, "A .", "0/0 0/0"), format_line(203, "A G", "0/0 ./.")]
     records.append(format_line(300, "CAA C", "0/0 ./."))
-    expected = dict.fromkeys([201, 204], "inconclusive") | dict.fromkeys([202, 203, 205, 301], "absent")
+    expected = dict.fromkeys([201, 202, 203, 204], "inconclusive") | dict.fromkeys([200, 205, 301], "absent")
     check_snv_verdicts(federation, records, expected)
 
 
@@ -195,7 +198,7 @@ def test_call_of_a_spanning_deletion_beside_an_uncalled_snv(federation):
     records = [format_line(200, "A G"), format_line(200, "A *", "0/1 ./.")]
     records += [format_line(300, "A G"), format_line(300, "A *", "0/1 0/1")]
     records += [format_line(400, "A G", "0/0 ./."), format_line(400, "A *")]
-    check_snv_verdicts(federation, records, {200: "inconclusive", 300: "inconclusive", 400: "absent"})
+    check_snv_verdicts(federation, records, dict.fromkeys([200, 300, 400], "inconclusive") | {401: "absent"})
 
 
 def test_region_of_uncalled_lines_with_a_spanning_deletion_allele(federation):
@@ -203,7 +206,7 @@ def test_region_of_uncalled_lines_with_a_spanning_deletion_allele(federation):
     records += [format_line(position, "A *") for position in (201, 202, 203)]
 
     def check_answers():
-        for region, expected in {"201-203": "inconclusive", "200-203": "inconclusive", "201-204": "absent"}.items():
+        for region, expected in {"201-203": "inconclusive", "200-203": "absent", "201-204": "absent"}.items():
             for kind in ("exists", "count", "records"):
                 result = federation.get_result(kind=kind, region=f"chr1:{region}")
                 assert result["verdict"] == expected, (source, kind, region)

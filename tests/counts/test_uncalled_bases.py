@@ -22,7 +22,7 @@ def list_counts(result):
 
 
 def test_uncalled_line_without_alternate_allele_beside_a_carrier_is_missing(federation):
-    uncalled_records = [f"chr1 {position} . A . . . . GT:DP ./.:0 0/0:0" for position in (500, 600)]
+    uncalled_records = [f"chr1 {position} . A . . . . GT:DP ./.:0 0/0:0" for position in (500, 602)]
     names = [
         federation.write_vcf("case", "A", [format_snv(100), format_snv(500), "chr1 600 . ACGT A . PASS . GT 0/1"]),
         federation.write_vcf("controls", "B C", [format_snv(100, "0/1 0/1"), *uncalled_records]),
@@ -102,12 +102,12 @@ def test_beacon_wildcard_at_an_uncalled_line_of_another_allele(federation):
     check_beacon_wildcards(federation, names, {500: None, 501: False, 600: None, 700: None, 800: False, 900: False})
 
 
-def test_beacon_wildcard_at_an_uncalled_base_of_one_dataset(federation):
+def test_beacon_wildcard_has_a_witness_in_another_dataset(federation):
     records = [format_snv(100), "chr1 600 . A T . PASS . GT 0/0", "chr1 700 . A T . PASS . GT 0/1"]
     federation.add_dataset(federation.write_vcf("X", "X", records), dataset_id="other")
     records = [format_snv(100), *(f"chr1 {position} . AA . . . . GT ./." for position in (500, 600, 700))]
     names = [federation.write_vcf("A", "A", [*records, format_snv(800, "./.")])]
-    check_beacon_wildcards(federation, names, {500: None, 501: None, 502: False, 600: False, 700: True, 800: False})
+    check_beacon_wildcards(federation, names, dict.fromkeys([500, 501, 502, 600, 800], False) | {700: True})
 
 
 def test_beacon_wildcard_at_a_called_base_beside_an_uncalled_indel(federation):

@@ -251,7 +251,7 @@ def test_missing_call_without_alternate_allele_is_not_reference(federation):
         format_snv(100, "0/1 0/0"),
         *(f"chr1 {position} . A . . LowQual . GT {text}" for position, text in calls),
     ]
-    expected = dict.fromkeys(["chr1:500:A:G", "chr1:500:AC:A", "chr1:500-500"], "inconclusive")
+    expected = dict.fromkeys(["chr1:500:A:G", "chr1:499:CA:C", "chr1:500-500"], "inconclusive")
     expected |= dict.fromkeys(["chr1:501:A:G", "chr1:600:A:G", "chr1:700:A:G", "chr1:400-900"], "absent")
     check_verdicts(federation, [federation.write_vcf("cohort", "A B", records)], expected)
     assert federation.get_result(variant="chr1:600:A:G", pass_only=True)["missing_sample_count"] == 1

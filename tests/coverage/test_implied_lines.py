@@ -137,7 +137,7 @@ def test_row_counts_the_lines_without_alternate_allele_of_another_dataset(federa
         assert register_source(federation, source, "--variant-types", "SNV").returncode == 0
         for request in ({}, {"filter": {"variant_types": ["SNV", "INS"]}}):
             rows = federation.get_result(kind="records", region="chr1:400-600", **request)["records"]
-            assert [row["missing_sample_count"] for row in rows] == [0, 2, 1, 2, 0], source
+            assert [row["missing_sample_count"] for row in rows] == [0, 2, 1, 3, 0], source
             for row in rows:
                 result = federation.get_result(variant="chr1:{position}:{ref}:{alt}".format(**row))
                 assert [row[field] for field in fields] == [result[field] for field in fields], (source, row)

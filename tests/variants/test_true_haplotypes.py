@@ -1,6 +1,6 @@
 """Checks verdicts against true haplotypes and true callable bases, from files and from summaries.
 
-`FEDVAR_HAPLOTYPE_SEEDS="$(seq 101 120)" pytest -n 4 tests/variants/test_true_haplotypes.py` runs all 40 pipelines for
+`FEDVAR_HAPLOTYPE_SEEDS="$(seq 101 120)" pytest -n 4 tests/variants/test_true_haplotypes.py` runs every pipeline for
 each of those seeds.
 """
 
@@ -10,7 +10,7 @@ from itertools import product
 
 import pytest
 from support.federation import start_federation
-from support.haplotypes.datasets import LAYOUTS, list_registrations, render_dataset
+from support.haplotypes.datasets import LAYOUTS, REFERENCE_CALL_LAYOUTS, list_registrations, render_dataset
 from support.haplotypes.loci import (
     LOCUS_COUNT,
     LOCUS_SPACING,
@@ -20,17 +20,21 @@ from support.haplotypes.loci import (
     generate_reference,
 )
 from support.haplotypes.sequences import format_alleles
+from support.haplotypes.structural import REPRESENTATIONS, generate_events, write_events
 from support.sample_data import write_reference
 
 # A target of any other class is carried, or cannot be called.
-UNCARRIED_CLASSES = ["nearby", "distant"]
-MAX_INCONCLUSIVE_SHARES = {"nearby": 0.15, "distant": 0.02}
+UNCARRIED_CLASSES = ["nearby", "distant", "callable_variant"]
+MAX_INCONCLUSIVE_SHARES = {"nearby": 0.15, "distant": 0.02, "callable_variant": 0}
+
+
+SEEDS = list(map(int, os.environ.get("FEDVAR_HAPLOTYPE_SEEDS", "").split()))
 
 
 def list_runs():
     """Returns the seed, the spelling and the layout of each test."""
-    if seeds := os.environ.get("FEDVAR_HAPLOTYPE_SEEDS"):
-        return list(product(map(int, seeds.split()), SPELLINGS, LAYOUTS))
+    if SEEDS:
+        return list(product(SEEDS, SPELLINGS, LAYOUTS))
     return [(seed, SPELLINGS[seed % len(SPELLINGS)], layout) for seed, layout in enumerate(LAYOUTS)]
 
 
@@ -58,8 +62,9 @@ def count_visible_carriers(result):
 def test_answers_agree_with_the_true_haplotypes(federation, seed, spelling, layout):
     generator, service = random.Random(seed), federation.service
     reference = generate_reference(generator)
-    loci = [generate_locus(generator, reference, index * LOCUS_SPACING + 60) for index in range(LOCUS_COUNT)]
-    variants, regions, carrier_counts = generate_queries(generator, reference, loci)
+    starts = [index * LOCUS_SPACING + 60 for index in range(LOCUS_COUNT)]
+    loci = [generate_locus(generator, reference, start, layout in REFERENCE_CALL_LAYOUTS) for start in starts]
+    variants, regions, carrier_counts, called_counts = generate_queries(generator, reference, loci)
     assembly = f"{seed}-{spelling}-{layout}"
     directory = federation.directory / assembly
     directory.mkdir()
@@ -84,9 +89,35 @@ def test_answers_agree_with_the_true_haplotypes(federation, seed, spelling, layo
             failures.append(f"{query_class} {text} is absent")
         if query_class == "haplotype" and count_visible_carriers(result) < carrier_counts[target]:
             failures.append(f"{text} shows fewer than its {carrier_counts[target]} carriers")
+        if target in called_counts and result["called_sample_count"] != called_counts[target]:
+            failures.append(f"{text} has {result['called_sample_count']} called people, not {called_counts[target]}")
         failures += [f"{text} differs with {name}" for name in answers if answers[name][target] != result]
     for query_class, max_share in MAX_INCONCLUSIVE_SHARES.items():
         verdicts = [results[edit]["verdict"] for edit in variants if variants[edit] == query_class]
         if verdicts.count("inconclusive") > max_share * len(verdicts):
             failures.append(f"{verdicts.count('inconclusive')} of {len(verdicts)} {query_class} edits are inconclusive")
+    assert not failures, "\n".join(failures)
+
+
+@pytest.mark.parametrize("representation", REPRESENTATIONS)
+@pytest.mark.parametrize("seed", SEEDS or [0])
+def test_carried_structural_variant_is_absent_in_no_representation(federation, seed, representation):
+    reference, events = generate_events(random.Random(seed))
+    assembly = f"{seed}-{representation}"
+    directory = federation.directory / assembly
+    directory.mkdir()
+    reference_path = directory / "reference.fa"
+    federation.service.register_resource(
+        f"assemblies/{assembly}", {"reference_url": write_reference(reference_path, "chr1", reference)}
+    )
+    path = write_events(directory, reference, [event for event in events if event.is_carried], representation)
+    failures = []
+    for name, fields in list_registrations(federation.directory, [path], reference_path, len(reference), ()).items():
+        body = {"site": "a", "assembly": assembly, "whole_genome": True} | fields
+        with federation.service.register_temporarily({"datasets/lab": body}):
+            for event in events:
+                for request in event.list_requests(reference):
+                    verdict = federation.get_result(assembly=assembly, **request)["verdict"]
+                    if (verdict == "absent") == event.is_carried:
+                        failures.append(f"{event} is {verdict} with {name} as {str(request)[:100]}")
     assert not failures, "\n".join(failures)

@@ -183,7 +183,7 @@ impl RegionAnswer {
         if let Some(dosages) = self.dosages.take() {
             for totals in &mut self.groups {
                 totals.covered_people.insert_all(&totals.carriers);
-                totals.allele_count = dosages.retain_carriers(&mut totals.carriers);
+                totals.allele_count += dosages.retain_carriers(&mut totals.carriers);
                 self.evidence.counts.has_carrier |= totals.allele_count > 0;
             }
             let allele_count = self.unknown_value_carriers.as_mut().map(|people| dosages.retain_carriers(people));

@@ -13,6 +13,7 @@ JOINT_COMMANDS = {
     "norm_atomize": ["norm", "-a", "-f", "{reference}"],
 }
 LAYOUTS = [*JOINT_COMMANDS, "trimmed", "gvcf", "all_sites", "plain", "merged"]
+REFERENCE_CALL_LAYOUTS = ["gvcf", "all_sites"]
 HEADER = """##fileformat=VCFv4.2
 ##contig=<ID=chr1,length={length}>
 ##INFO=<ID=END,Number=1,Type=Integer,Description="End">
@@ -101,11 +102,15 @@ def render_dataset(directory, reference, reference_path, loci, spelling, layout)
     paths = []
     for person in PEOPLE:
         records = render_records(reference, loci, [person], spelling)
-        if layout in ("gvcf", "all_sites"):
-            records += render_reference_calls(reference, records, uncallable_bases, layout == "gvcf")
+        if layout in REFERENCE_CALL_LAYOUTS:
+            own_bases = {base for locus in loci for base in locus.own_uncallable_bases.get(person, [])}
+            records += render_reference_calls(reference, records, uncallable_bases | own_bases, layout == "gvcf")
         paths.append(write_vcf(directory / f"{person}.vcf", reference, [person], records))
     if layout == "merged":
         paths = [run_bcftools(directory / "cohort.vcf.gz", "merge", "-m", "none", "--missing-to-ref", *paths)]
+    else:
+        # A failed run leaves such a file, whose person must be no witness where the others are not.
+        paths.append(write_vcf(directory / "empty.vcf", reference, ["EMPTY"], []))
     return paths, uncallable_bases if layout in ("plain", "merged") else set()
 
 

@@ -24,6 +24,7 @@ class Locus:
     end: int
     haplotypes: dict  # The two sequences of each person.
     uncallable_bases: range = range(0)  # Applies to all of PEOPLE.
+    own_uncallable_bases: dict = field(default_factory=dict)  # By person, in a locus without variants.
     edits: dict = field(default_factory=dict)  # The edits of each pair of a spelling and a sequence.
 
     @property
@@ -56,13 +57,18 @@ def generate_reference(generator):
     return "".join(segments)
 
 
-def generate_locus(generator, reference, start):
+def generate_locus(generator, reference, start, has_own_callability):
     end = start + WINDOW_LENGTH
     window, deletion = reference[start:end], (start + 12, start + 20, "")
     if generator.random() < 0.25 and len(list_placements(reference, deletion)) == 1:
         substitution = (start + 11, start + 12, generator.choice("ACGT".replace(reference[start + 11], "")))
         pair = [apply_edits(reference, start, end, [edit]) for edit in (deletion, substitution)]
         locus = Locus(start, end, dict.fromkeys(PEOPLE, [window] * 2) | {EXCLUDED_PERSON: pair}, range(*deletion[:2]))
+    elif has_own_callability and generator.random() < 0.25:
+        locus = Locus(start, end, dict.fromkeys([*PEOPLE, EXCLUDED_PERSON], [window] * 2))
+        for person in PEOPLE:
+            first_base = start + generator.randrange(28, 36)
+            locus.own_uncallable_bases[person] = range(first_base, first_base + generator.randrange(1, 5))
     else:
         sequences, sequence_count = [window, window], generator.choice([3, 3, 4])
         while len(sequences) < sequence_count:
@@ -81,8 +87,10 @@ def generate_locus(generator, reference, start):
 
 
 def generate_queries(generator, reference, loci):
-    """Returns the class of each edit and of each region, and the number of exact carriers of each haplotype."""
-    variants, regions, carrier_counts = {}, {}, {}
+    """Returns the class of each edit and of each region, the number of exact carriers of each haplotype, and that of
+    the callable people of each edit whose people differ in that.
+    """
+    variants, regions, carrier_counts, called_counts = {}, {}, {}, {}
     for locus in loci:
         variants[generate_edit(generator, reference, locus.end + generator.randrange(20, 40))] = "distant"
         if bases := locus.uncallable_bases:
@@ -93,6 +101,15 @@ def generate_queries(generator, reference, loci):
                 if bases.start <= start - margin and end + margin <= bases.stop:
                     variants[edit] = "uncallable_variant"
             regions[bases.start + 2, bases.stop - 2] = "uncallable_region"
+            continue
+        if locus.own_uncallable_bases:
+            edits = [generate_edit(generator, reference, locus.start + generator.randrange(26, 40)) for _ in range(6)]
+            for edit in [(locus.start + 29, locus.start + 36, ""), *edits]:
+                start, end = get_ambiguity_interval(reference, edit)
+                margin = edit[0] == edit[1]
+                bases = set(range(start - margin, end + margin))
+                called_counts[edit] = sum(bases.isdisjoint(own) for own in locus.own_uncallable_bases.values())
+                variants[edit] = "callable_variant" if called_counts[edit] else "uncallable_variant"
             continue
         window = reference[locus.start : locus.end]
         carried_sequences = sorted({item for person in PEOPLE for item in locus.haplotypes[person]} - {window})
@@ -107,4 +124,4 @@ def generate_queries(generator, reference, loci):
         for _ in range(4):
             edit = generate_edit(generator, reference, locus.start + generator.randrange(22, 46))
             variants.setdefault(list_placements(reference, edit)[0], "nearby")
-    return variants, regions, carrier_counts
+    return variants, regions, carrier_counts, called_counts
