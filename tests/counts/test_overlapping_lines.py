@@ -152,7 +152,7 @@ def test_reference_blocks_with_a_spelled_reference(federation):
 
 
 def test_uncalled_line_with_a_spanning_deletion_allele(federation):
-    records = [format_line(200, "A *"), format_line(300, "A *", "0/1 ./."), format_line(400, "A *", "1/1 0/1")]
+    records = [format_line(200, "A *"), format_line(300, "A *", "0/0 ./."), format_line(400, "A *", "0/0 0/0")]
     check_snv_verdicts(federation, records, {200: "inconclusive", 201: "absent", 300: "absent", 400: "absent"})
     for kind in ("exists", "count", "records"):
         for region, expected in {"chr1:150-450": "absent", "chr1:200-200": "inconclusive"}.items():

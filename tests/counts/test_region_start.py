@@ -35,7 +35,11 @@ def test_row_that_starts_before_its_region_at_an_uncalled_base(federation, has_b
     alleles = {498: "ACGT A", 5000: f"{'A' * 900} {'C' * 900}", 32_767: "ACGTC A"}
     records = [f"chr1 {position} . {pair} . PASS . GT 0/1" for position, pair in alleles.items()]
     federation.add_dataset(federation.write_vcf("P", "P", records), dataset_id="other")
-    records = [format_snv(100), *(f"chr1 {position + 1} . A . . . . GT ./." for position in alleles), format_snv(90_000)]
+    records = [
+        format_snv(100),
+        *(f"chr1 {position + 1} . A . . . . GT ./." for position in alleles),
+        format_snv(90_000),
+    ]
     names = [federation.write_vcf("A", "A", records)]
     if has_blocks:
         names.append(federation.write_vcf("G", "G", [format_snv(10), "chr1 11 . A <NON_REF> . PASS END=50000 GT 0/0"]))

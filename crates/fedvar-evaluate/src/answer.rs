@@ -255,7 +255,11 @@ impl TaskAnswer {
             }
             Self::Region(answer) => {
                 let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
-                size_of::<RegionAnswer>() + answer.dosages.as_ref().map_or(0, |dosages| dosages.memory_size()) + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()
+                size_of::<RegionAnswer>()
+                    + answer.dosages.as_ref().map_or(0, |dosages| dosages.memory_size())
+                    + sets_size
+                    + answer.rows.byte_count()
+                    + answer.baseline.byte_count()
             }
         }
     }

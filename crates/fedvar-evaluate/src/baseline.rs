@@ -121,24 +121,37 @@ impl BaselineView<'_> {
         let mut total = VariantCounts::default();
         let last_position =
             if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
-        let Some(index) = cursor.index.filter(|_| last_position < u64::MAX) else {
+        if last_position == u64::MAX {
             self.count_strata(std::iter::empty(), certain_interval, types).for_each(|counts| total += counts);
             return Ok((total, last_position));
-        };
-        let (bases, mut is_malformed) = (find_counted_bases(key, types, self.coverage.has_version_4_blocks), false);
-        let people = cursor.cursors.iter_mut().map(|cursor| {
-            let person_count = cursor.count_people(&self.tracks[index], position, bases);
-            is_malformed |= person_count.is_none();
-            (cursor.stratum, cursor.callability, person_count.unwrap_or(0))
-        });
-        self.count_strata(people, certain_interval, types).for_each(|counts| total += counts);
-        if is_malformed {
-            return Err(EvaluateError::Malformed { position });
         }
+        let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
+        self.count_bases(cursor, position, bases, (certain_interval, types), |counts| total += counts)?;
         // Different people can make up a constant number, unless it is 0.
         let is_one_base = types == VariantClass::Snv.into() || !TypeSet::SMALL.contains(types);
         let is_constant = is_one_base || cursor.cursors.iter().all(|cursor| cursor.person_count == 0);
         Ok((total, if is_constant { last_position } else { 0 }))
+    }
+
+    /// Visits the counts of each stratum over `bases`, for a variant that is covered as `span` and `types` are.
+    /// `cursor` is at `position`.
+    #[inline]
+    fn count_bases(
+        &self,
+        cursor: &mut TracksCursor,
+        position: u64,
+        bases: Interval,
+        (span, types): (Interval, TypeSet),
+        visit: impl FnMut(VariantCounts),
+    ) -> Result<(), EvaluateError> {
+        let (tracks, mut is_malformed) = (cursor.index.map(|index| &self.tracks[index]), false);
+        let people = cursor.cursors.iter_mut().map(|cursor| {
+            let person_count = tracks.and_then(|tracks| cursor.count_people(tracks, position, bases));
+            is_malformed |= person_count.is_none();
+            (cursor.stratum, cursor.callability, person_count.unwrap_or(0))
+        });
+        self.count_strata(people, span, types).for_each(visit);
+        if is_malformed { Err(EvaluateError::Malformed { position }) } else { Ok(()) }
     }
 
     /// Visits the first base of each part of `interval` with constant counts for `types`, and those counts by stratum.
@@ -170,18 +183,28 @@ impl BaselineView<'_> {
         types: TypeSet,
         excluded_count: i64,
     ) -> Result<Option<bool>, EvaluateError> {
-        // By stratum, the number of such people if different people are missing at each base, and if the same are.
+        // By stratum, the number of such people if different people are missing in each part, and if the same are.
         let mut bounds = Vec::from_iter(self.person_counts.iter().map(|&count| (i64::from(count), i64::from(count))));
-        self.visit_runs(bases, types, |_, counts| {
-            for (((min_count, max_count), counts), &person_count) in
-                bounds.iter_mut().zip(counts).zip(self.person_counts)
-            {
-                let genotyped_count = i64::from(counts.called_sample_count) + i64::from(counts.unlisted_sample_count);
-                *min_count = 0.max(*min_count + genotyped_count - i64::from(person_count));
-                *max_count = genotyped_count.min(*max_count);
-            }
-            ControlFlow::Continue(())
-        })?;
+        let (mut start, mut cursor) = (bases.start, TracksCursor::default());
+        while start <= bases.end.min(MAX_POSITION) {
+            let end = bases.end.min(self.coverage.find_next_edge(start)).min(start + MAX_COUNTED_BASE_COUNT - 1);
+            let mut strata = bounds.iter_mut().zip(self.person_counts);
+            self.seek_position(&mut cursor, start)?;
+            self.count_bases(
+                &mut cursor,
+                start,
+                Interval::new(start, end),
+                (Interval::new(start, start), types),
+                |counts| {
+                    let ((min_count, max_count), &person_count) = strata.next().expect("each stratum has counts");
+                    let genotyped_count =
+                        i64::from(counts.called_sample_count) + i64::from(counts.unlisted_sample_count);
+                    *min_count = 0.max(*min_count + genotyped_count - i64::from(person_count));
+                    *max_count = genotyped_count.min(*max_count);
+                },
+            )?;
+            start = end + 1;
+        }
         let has_witness = bounds.iter().map(|&(min_count, _)| min_count).sum::<i64>() > excluded_count;
         Ok((has_witness || bounds.iter().all(|&(_, max_count)| max_count <= 0)).then_some(has_witness))
     }

@@ -31,7 +31,15 @@ impl Genotype {
     pub const HEMIZYGOUS: Self = Self::new(1, true, 1);
 
     pub const fn new(copy_count: u8, is_exclusive: bool, called_count: u8) -> Self {
-        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false, is_half_call: false, quality: CallQuality::Unknown, haplotype_index: None }
+        Self {
+            copy_count,
+            is_exclusive,
+            called_count,
+            is_uncounted_evidence: false,
+            is_half_call: false,
+            quality: CallQuality::Unknown,
+            haplotype_index: None,
+        }
     }
 
     /// Returns the call of a person with `ploidy`. Callers write `1/1` for one copy, and `0/0` for none. A carrier
@@ -197,7 +205,8 @@ impl Call {
     pub fn merge(&self, other: &Self) -> Self {
         let union = self.bits | other.bits;
         let mut merged = Self::from_bits(
-            union & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER | HAPLOTYPE_MASK),
+            union
+                & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER | HAPLOTYPE_MASK),
         );
         for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
             merged.bits |= (self.bits & mask).max(other.bits & mask);
@@ -367,7 +376,11 @@ fn compress_bits(bits: u64) -> u64 {
 fn split_code(code: u64) -> Option<(usize, CallQuality, Option<u8>)> {
     let (index, variant) = ((code >> 1 & 15) as usize, usize::try_from(code >> 5).ok()?);
     let haplotype_index = *HAPLOTYPE_INDEXES.get(variant / QUALITIES.len())?;
-    (code & 1 == 0 && index < FREQUENT_CALLS.len()).then_some((index, QUALITIES[variant % QUALITIES.len()], haplotype_index))
+    (code & 1 == 0 && index < FREQUENT_CALLS.len()).then_some((
+        index,
+        QUALITIES[variant % QUALITIES.len()],
+        haplotype_index,
+    ))
 }
 
 #[inline(always)]

@@ -59,7 +59,8 @@ impl RegionDosages {
     /// Removes from `people` those below the least dosage, and returns the alleles of the others.
     pub(crate) fn retain_carriers(&self, people: &mut SampleSet) -> u64 {
         assert_eq!(self.merged_count, self.entries.len(), "each person has one entry");
-        let entries = self.entries.iter().filter(|entry| entry.dosage >= self.min_dosage && people.contains(entry.person));
+        let entries =
+            self.entries.iter().filter(|entry| entry.dosage >= self.min_dosage && people.contains(entry.person));
         let allele_count = entries.clone().map(|entry| u64::from(entry.allele_count)).sum();
         *people = entries.map(|entry| entry.person).collect();
         allele_count

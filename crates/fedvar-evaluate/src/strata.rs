@@ -336,7 +336,8 @@ impl Strata {
     /// Returns strata whose people also have the same ploidy. `people_by_ploidy` has those for whom it is known.
     pub fn divide_by_ploidy(&self, people_by_ploidy: &[(u8, SampleSet)]) -> Self {
         let source = self.refinement.as_ref().map_or(self, |refinement| &*refinement.strata);
-        let mut definition = StrataDefinition { sites_only_profiles: source.sites_only_profiles().to_vec(), ..Default::default() };
+        let mut definition =
+            StrataDefinition { sites_only_profiles: source.sites_only_profiles().to_vec(), ..Default::default() };
         let mut gaps = StrataGaps { strata: Vec::new(), sites_only: source.gaps.sites_only.clone() };
         let (mut new_strata, mut ploidies) = (HashMap::from([((NO_STRATUM, None), NO_STRATUM)]), Vec::new());
         for (person, stratum) in (0..).zip(source.iter_strata_by_person()) {

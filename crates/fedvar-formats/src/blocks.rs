@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use fedvar_evaluate::sample_set::{Members, count_set_bits};
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, Call, CallFilter, CallQuality, CallSpans, ClassMembers, Detail, EvaluateError, FileColumns, Genotype,
-    Line, LineFact, RowKey, SampleSet, SitesOnlyEvidence, Strata,
+    Block, BlockBuilder, BlockOptions, Call, CallFilter, CallQuality, CallSpans, ClassMembers, Detail, EvaluateError,
+    FileColumns, Genotype, Line, LineFact, RowKey, SampleSet, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
@@ -317,14 +317,18 @@ impl<'a> ClassSplitter<'a> {
             return (quality.min(CallQuality::Unknown), None, None);
         }
         let alleles = phased_alleles.filter(|_| genotype.copy_count == 1);
-        let haplotype_index = (0..2).find(|&index| alleles.is_some_and(|alleles| alleles[usize::from(index)] == self.allele_index));
+        let haplotype_index =
+            (0..2).find(|&index| alleles.is_some_and(|alleles| alleles[usize::from(index)] == self.allele_index));
         (quality, haplotype_index, haplotype_index.and(phase_set))
     }
 
     #[inline]
     fn list_other_low_quality_columns(&self) -> Vec<u32> {
         let annotations = self.annotations.iter().zip(&self.is_visited).filter(|(_, is_visited)| !**is_visited);
-        annotations.filter(|(annotation, _)| annotation.quality == CallQuality::Low).map(|entry| entry.0.column).collect()
+        annotations
+            .filter(|(annotation, _)| annotation.quality == CallQuality::Low)
+            .map(|entry| entry.0.column)
+            .collect()
     }
 }
 

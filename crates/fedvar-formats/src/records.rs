@@ -5,14 +5,16 @@ mod possible_rows;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
+use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
-use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallAnnotation, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
+use crate::genotypes::{
+    CALL_CLASS_COUNT, CARRIER_CLASSES, CallAnnotation, CallClass, Carrier, Dosage, Genotypes, PolyploidCall,
+};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.

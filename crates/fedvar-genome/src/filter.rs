@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::Interval;
-use crate::normalize::{get_symbolic_id};
+use crate::normalize::get_symbolic_id;
 use crate::possible_interval::{Placement, PossibleInterval};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{

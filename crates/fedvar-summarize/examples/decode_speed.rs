@@ -79,7 +79,10 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
             let start = (offset - range.start.block_offset()) as usize;
             for piece in splitter.push_bytes(bytes.slice(start..bytes.len().min(start + READ_SIZE)))? {
                 assembler.push_piece(&decoder, decoder.decode_piece(piece))?;
-                consume(&SortedLines::new([FileRecords { records: &assembler.take_records(), file: &columns }], Default::default()));
+                consume(&SortedLines::new(
+                    [FileRecords { records: &assembler.take_records(), file: &columns }],
+                    Default::default(),
+                ));
             }
         }
         Ok(())

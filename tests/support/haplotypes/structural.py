@@ -37,7 +37,10 @@ class Event:
             "DUP": [(anchor + 1, f"]chr1:{end}]N"), (end, f"N[chr1:{anchor + 1}[")],
             "INV": [(anchor, f"N]chr1:{end}]"), (end, f"N]chr1:{anchor}]")],
         }[self.kind]
-        return [(position, reference[position - 1], text.replace("N", reference[position - 1]), ".") for position, text in pairs]
+        return [
+            (position, reference[position - 1], text.replace("N", reference[position - 1]), ".")
+            for position, text in pairs
+        ]
 
     def list_requests(self, reference):
         """Returns the queries for it: each representation as a variant, and a region inside it."""

@@ -206,7 +206,9 @@ impl Evaluator<'_> {
             indexes.iter().for_each(|&index| totals[index].0 += person_count);
             // A record without genotypes can be anybody's.
             if indexes.is_empty() && !uncounted_alleles.is_empty() {
-                let other_alleles = uncounted_alleles.iter().filter(|allele| carried_alleles.iter().all(|other| other.allele_index != allele.allele_index));
+                let other_alleles = uncounted_alleles
+                    .iter()
+                    .filter(|allele| carried_alleles.iter().all(|other| other.allele_index != allele.allele_index));
                 indexes = search.find_related_alleles(carried_alleles.iter().chain(other_alleles).copied().collect());
                 let is_withdrawn = indexes.iter().any(|index| withdrawn_indexes.contains(index));
                 composites.has_withdrawn_evidence |= is_withdrawn;

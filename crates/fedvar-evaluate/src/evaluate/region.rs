@@ -36,7 +36,9 @@ impl Evaluator<'_> {
         let selection = operation.get_selection().expect("a lookup has no region");
         let selected_blocks = select_blocks(blocks, selection.interval)?;
         match operation {
-            Operation::Count(_) if self.options.min_dosage > 1 => self.sum_dosages(selection, selected_blocks, answer)?,
+            Operation::Count(_) if self.options.min_dosage > 1 => {
+                self.sum_dosages(selection, selected_blocks, answer)?
+            }
             Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
             Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
             _ => self.find_carrier(selection, selected_blocks, answer)?,
@@ -211,7 +213,12 @@ impl Evaluator<'_> {
     }
 
     /// A person's other alleles can be in another part, so this finds no hit.
-    fn sum_dosages(&self, selection: Selection, blocks: &[Block], answer: &mut RegionAnswer) -> Result<(), EvaluateError> {
+    fn sum_dosages(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
         let (mut dosages, mut carriers) = (RegionDosages::new(self.options.min_dosage), SampleSet::default());
         let decoder = &mut SetDecoder::default();
         visit_rows(blocks, selection, |row| {
@@ -223,7 +230,8 @@ impl Evaluator<'_> {
             answer.evidence.add_reason_if(has_uncounted_evidence, Reason::RelatedVariants);
             self.insert_carriers(&row, decoder, &mut carriers)?;
             row.visit_members(Detail::Carriers, self.strata.number_count(), decoder, |class, _, members| {
-                let genotype = class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
+                let genotype =
+                    class.call.get_genotype(self.options.pass_only).filter(|genotype| genotype.copy_count > 0);
                 if let (Some(genotype), ClassMembers::Known(people)) = (genotype, members) {
                     let ploidy = self.coverage.find_ploidy(class.stratum, row.key.span.start);
                     dosages.add_carriers(genotype.apply_ploidy(ploidy), people);
@@ -311,7 +319,11 @@ impl Evaluator<'_> {
                 }
             };
             // A hot block must know of a line that `pass_only` hides.
-            if is_listed || counts != VariantCounts::default() || row.sites_only_evidence.is_visible(false) || row.has_uncounted_evidence(false)? {
+            if is_listed
+                || counts != VariantCounts::default()
+                || row.sites_only_evidence.is_visible(false)
+                || row.has_uncounted_evidence(false)?
+            {
                 answer.rows.push_row(&row.key, counts);
             }
             answer.evidence.counts.has_carrier |= counts.carrier_count > 0;

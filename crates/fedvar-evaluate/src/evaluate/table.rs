@@ -4,12 +4,12 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
 
 use super::{Evaluator, RowCounter};
-use crate::{CallQuality, SitesOnlyEvidence};
 use crate::block::Row;
 use crate::call::{Call, CallClass, FREQUENT_CALLS};
 use crate::callability::Callability;
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::coverage::{ContigCoverage, VariantCoverage};
+use crate::{CallQuality, SitesOnlyEvidence};
 
 /// The counts of one person, padded to whole vectors. The last element is 1 if the person is on a visible line.
 type Factors = [i32; (FIELD_COUNT + 1).next_multiple_of(4)];
@@ -71,7 +71,11 @@ impl<'a> CallTable<'a> {
                 let carrier_count = (carrier_count > 0).then_some(person_count as i32)?;
                 let low_quality_carrier_count = if quality == CallQuality::Low { carrier_count } else { 0 };
                 let unknown_quality_carrier_count = carrier_count.wrapping_neg();
-                judged += VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, ..VariantCounts::default() };
+                judged += VariantCounts {
+                    low_quality_carrier_count,
+                    unknown_quality_carrier_count,
+                    ..VariantCounts::default()
+                };
             }
         }
         judged += VariantCounts::from_array(*sums.first_chunk()?);

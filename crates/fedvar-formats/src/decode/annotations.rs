@@ -50,14 +50,21 @@ pub(super) fn annotate_calls<S: SampleFields>(samples: &S, judges_reference_call
 
 /// Returns whether GQ and the depth meet their thresholds, as far as they have values.
 #[inline]
-fn check_depth_and_quality([_, quality, depth, min_depth, ..]: &[impl FieldValue; 9], is_haploid: bool) -> [Option<bool>; 2] {
+fn check_depth_and_quality(
+    [_, quality, depth, min_depth, ..]: &[impl FieldValue; 9],
+    is_haploid: bool,
+) -> [Option<bool>; 2] {
     let threshold = if is_haploid { MIN_HAPLOID_DEPTH } else { MIN_DIPLOID_DEPTH };
     let depth = min_depth.get_number(0).or_else(|| depth.get_number(0));
     [quality.get_number(0).map(|quality| quality >= MIN_GENOTYPE_QUALITY), depth.map(|depth| depth >= threshold)]
 }
 
 #[inline]
-fn annotate_reference_call(column: u32, values: &[impl FieldValue; 9], genotypes: &Genotypes) -> Option<CallAnnotation> {
+fn annotate_reference_call(
+    column: u32,
+    values: &[impl FieldValue; 9],
+    genotypes: &Genotypes,
+) -> Option<CallAnnotation> {
     let called_count = genotypes.get_called_count(column as usize);
     let is_haploid = called_count == 1 && genotypes.half_called_columns.binary_search(&column).is_err();
     let is_low = called_count > 0 && check_depth_and_quality(values, is_haploid).contains(&Some(false));

@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
 use super::fields::{
-    FieldValue, MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
+    FieldValue, MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number,
+    to_position,
 };
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
@@ -255,7 +256,9 @@ impl<'a> SampleFields for BcfSamples<'a> {
     type Value = BcfValue<'a>;
 
     fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N] {
-        keys.map(|key| self.layout.get_bcf_key(key).and_then(|key| self.fields.iter().position(|field| field.key == key)))
+        keys.map(|key| {
+            self.layout.get_bcf_key(key).and_then(|key| self.fields.iter().position(|field| field.key == key))
+        })
     }
 
     fn for_each_sample<const N: usize>(
@@ -268,10 +271,16 @@ impl<'a> SampleFields for BcfSamples<'a> {
         let sample_count = self.fields.iter().find_map(|field| field.values.len().checked_div(get_size(field)));
         for column in (0..sample_count.unwrap_or(0)).filter(|&column| is_selected(column as u32)) {
             let get_value = |field: &FormatField| {
-                BcfValue(field.value_type, &self.bytes[field.values.start + column * get_size(field)..][..get_size(field)])
+                BcfValue(
+                    field.value_type,
+                    &self.bytes[field.values.start + column * get_size(field)..][..get_size(field)],
+                )
             };
             let missing_value = || BcfValue(ValueType::Missing, &[]);
-            visit(column as u32, &fields.map(|index| index.map_or_else(missing_value, |index| get_value(&self.fields[index]))));
+            visit(
+                column as u32,
+                &fields.map(|index| index.map_or_else(missing_value, |index| get_value(&self.fields[index]))),
+            );
         }
     }
 

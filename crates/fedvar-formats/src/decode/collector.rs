@@ -453,7 +453,8 @@ impl<'a> RecordCollector<'a> {
     fn annotate_calls(&mut self, samples: &impl SampleFields) {
         let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
         let is_small = |variant| TypeSet::SMALL.contains(RowKey::new(variant, Default::default()).classify());
-        let has_small_calls = !self.record.has_symbolic_allele || alleles.iter().any(|allele| is_small(&allele.variant));
+        let has_small_calls =
+            !self.record.has_symbolic_allele || alleles.iter().any(|allele| is_small(&allele.variant));
         if has_small_calls && !self.is_mitochondrial && self.decoder.has_people {
             annotate_calls(samples, self.decoder.judges_reference_calls, self.genotypes);
         }
@@ -562,7 +563,10 @@ impl<'a> RecordCollector<'a> {
             let index = annotations.binary_search_by_key(&(column as u32), |annotation| annotation.column);
             let has_low_quality = ploidy > 0 && index.is_ok_and(|index| annotations[index].quality == CallQuality::Low);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
-                Some(last) if (last.kind, last.ploidy, last.has_low_quality) == (kind, ploidy, has_low_quality) && span.start <= last.span.end + 1 => {
+                Some(last)
+                    if (last.kind, last.ploidy, last.has_low_quality) == (kind, ploidy, has_low_quality)
+                        && span.start <= last.span.end + 1 =>
+                {
                     last.span.end = last.span.end.max(span.end);
                 }
                 _ => {

@@ -130,7 +130,9 @@ impl ReadSupport {
     #[inline]
     pub fn add_value(&mut self, key: FieldKey, is_zero: bool) {
         match key {
-            FieldKey::AlleleDepths | FieldKey::LocalAlleleDepths => self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero)),
+            FieldKey::AlleleDepths | FieldKey::LocalAlleleDepths => {
+                self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero))
+            }
             FieldKey::GenotypeProbabilities | FieldKey::ImputedDosage => self.is_imputed = true,
             _ => self.has_zero |= is_zero,
         }

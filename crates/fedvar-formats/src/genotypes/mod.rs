@@ -136,7 +136,8 @@ impl Genotypes {
 
     /// Returns a bitmap of the samples that carry any ALT.
     pub fn build_carrier_bitmap(&self) -> smallvec::SmallVec<[u64; 4]> {
-        let unite_classes = |index| CARRIER_CLASSES.iter().fold(0, |word, &(class, _)| word | self.get_bitmap(class)[index]);
+        let unite_classes =
+            |index| CARRIER_CLASSES.iter().fold(0, |word, &(class, _)| word | self.get_bitmap(class)[index]);
         let mut words: smallvec::SmallVec<_> = (0..self.sample_count.div_ceil(64)).map(unite_classes).collect();
         self.carriers.iter().for_each(|carrier| words[carrier.column as usize / 64] |= 1 << (carrier.column % 64));
         words

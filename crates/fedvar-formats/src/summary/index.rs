@@ -33,7 +33,8 @@ pub enum Section {
 
 pub(super) const SECTION_COUNT: usize = 6;
 /// By [`Section`].
-const SECTION_NAMES: [&str; SECTION_COUNT] = ["keys", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls"];
+const SECTION_NAMES: [&str; SECTION_COUNT] =
+    ["keys", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls"];
 const TOTALS_NAME: &str = "totals";
 const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
 

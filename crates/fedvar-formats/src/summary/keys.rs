@@ -72,7 +72,8 @@ fn encode_chunk(start: u64, keys: &[Key<'_>], output: &mut Vec<u8>) {
     distances.sort_unstable();
     let median = distances.get(distances.len() / 2).copied().unwrap_or(0);
     let distance_width = (median + median / 3).max(1).ilog2().min(MAX_DISTANCE_WIDTH);
-    for value in [keys.len() as u64, start - position, u64::from(distance_width) | HAS_CLUSTER_MARKS | HAS_TRACK_MARKS] {
+    for value in [keys.len() as u64, start - position, u64::from(distance_width) | HAS_CLUSTER_MARKS | HAS_TRACK_MARKS]
+    {
         write_varint(value, output);
     }
     let pack_marks = |get_mark: fn(&Key<'_>) -> bool| {
@@ -80,7 +81,10 @@ fn encode_chunk(start: u64, keys: &[Key<'_>], output: &mut Vec<u8>) {
     };
     output.extend(pack_marks(|key| key.2));
     let track_marks = pack_marks(|key| key.3);
-    write_byte_string(&track_marks[..track_marks.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)], output);
+    write_byte_string(
+        &track_marks[..track_marks.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)],
+        output,
+    );
     let (mut writer, mut other_keys) = (BitWriter::default(), Vec::new());
     for (key, bits, ..) in keys {
         writer.write_rice(key.span.start - std::mem::replace(&mut position, key.span.start), distance_width);
@@ -167,8 +171,8 @@ pub fn find_keys(
 fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut Vec<ListedKey>) -> Option<()> {
     let (key_count, mut position) = (read_varint(&mut chunk)?, start.checked_sub(read_varint(&mut chunk)?)?);
     let width_code = read_varint(&mut chunk)?;
-    let distance_width =
-        Some(width_code & !(HAS_CLUSTER_MARKS | HAS_TRACK_MARKS)).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
+    let distance_width = Some(width_code & !(HAS_CLUSTER_MARKS | HAS_TRACK_MARKS))
+        .filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
     let marks =
         chunk.split_off(..if width_code & HAS_CLUSTER_MARKS == 0 { 0 } else { key_count.div_ceil(8) as usize })?;
     let track_marks = if width_code & HAS_TRACK_MARKS == 0 { None } else { Some(read_byte_string(&mut chunk)?) };
@@ -196,7 +200,13 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
         let key = match code {
             DELETION | INSERTION => {
                 if let Some(variant) = read_indel(&mut reader, position, code == DELETION, selection)? {
-                    keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered, may_have_tracks });
+                    keys.push(ListedKey {
+                        variant,
+                        attributes: Default::default(),
+                        bits,
+                        may_be_clustered,
+                        may_have_tracks,
+                    });
                 }
                 continue;
             }
@@ -207,7 +217,13 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
             }
         };
         if selection.selects(key.span) {
-            keys.push(ListedKey { variant: key.to_variant(), attributes: key.attributes, bits, may_be_clustered, may_have_tracks });
+            keys.push(ListedKey {
+                variant: key.to_variant(),
+                attributes: key.attributes,
+                bits,
+                may_be_clustered,
+                may_have_tracks,
+            });
         }
     }
     Some(())
@@ -290,13 +306,21 @@ mod tests {
                 Variant { position, reference: reference.into(), alternate: alternate.into(), end: position + length };
             let bits =
                 if random.random() { *KeyBits::FREQUENT.choose(random).unwrap() } else { KeyBits(random.random()) };
-            keys.push(ListedKey { variant, attributes: Default::default(), bits, may_be_clustered: random.random(), may_have_tracks: random.random() });
+            keys.push(ListedKey {
+                variant,
+                attributes: Default::default(),
+                bits,
+                may_be_clustered: random.random(),
+                may_have_tracks: random.random(),
+            });
         }
         let pages = encode_pages(
             0,
             &keys
                 .iter()
-                .map(|key| (RowKey::new(&key.variant, key.attributes), key.bits, key.may_be_clustered, key.may_have_tracks))
+                .map(|key| {
+                    (RowKey::new(&key.variant, key.attributes), key.bits, key.may_be_clustered, key.may_have_tracks)
+                })
                 .collect::<Vec<_>>(),
         );
         assert!(pages.len() > 2);

@@ -60,7 +60,13 @@ impl EncodedPart {
         spans: &CallSpans,
         add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
     ) -> Result<Self, E> {
-        Self::build_with_page_sizes([COUNTS_PAGE_SIZE, compute_calls_page_size(strata)], strata, interval, spans, add_rows)
+        Self::build_with_page_sizes(
+            [COUNTS_PAGE_SIZE, compute_calls_page_size(strata)],
+            strata,
+            interval,
+            spans,
+            add_rows,
+        )
     }
 
     /// Takes the arguments of [`Self::build`] again, with `spans` for [`fedvar_evaluate::CallFilter::HighQuality`].
@@ -114,8 +120,14 @@ impl EncodedPart {
         // With blocks, every miss is read. Otherwise the keys must show where the tracks can change an answer.
         let track_intervals = if strata.has_blocks() { Vec::new() } else { Block::list_track_intervals(&self.counts)? };
         visit_all_rows(&self.counts, Selection::overlapping(self.interval), |row| {
-            let (bits, may_be_clustered) = (KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false));
-            keys.push((row.key, bits, may_be_clustered, bits.may_have_tracks(&row.key) && overlaps_any(&track_intervals, row.key.span)));
+            let (bits, may_be_clustered) =
+                (KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false));
+            keys.push((
+                row.key,
+                bits,
+                may_be_clustered,
+                bits.may_have_tracks(&row.key) && overlaps_any(&track_intervals, row.key.span),
+            ));
             Ok(ControlFlow::Continue(()))
         })?;
         let spans =

@@ -77,7 +77,8 @@ impl ContigWriter {
             self.counts.push_page(&[Section::Counts], block.interval.start, block.content);
         }
         let shares_pages = part.high_quality_calls.is_empty();
-        let sections: &[_] = if shares_pages { &[Section::Calls, Section::HighQualityCalls] } else { &[Section::Calls] };
+        let sections: &[_] =
+            if shares_pages { &[Section::Calls, Section::HighQualityCalls] } else { &[Section::Calls] };
         let (earlier_dosages, mut first_index) = (self.dosages.clone(), 0);
         for checkpoint in part.checkpoints {
             let blocks = &part.calls[std::mem::replace(&mut first_index, checkpoint.page_index)..first_index];

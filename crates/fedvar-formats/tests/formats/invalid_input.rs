@@ -46,8 +46,11 @@ fn count_alleles(records: &Records) -> u64 {
     let strata = Strata::from_file(FileProfile::COHORT, 2);
     let file = &FileColumns::new(SampleNumbering::Consecutive { first_number: 0 }, 2, FileProfile::COHORT, &strata);
     let options = BlockOptions { has_totals: true, ..BlockOptions::undivided(Detail::Counts) };
-    let blocks =
-        SortedLines::new([FileRecords { records, file }], Default::default()).build_blocks(&strata, Interval::WHOLE_CONTIG, options);
+    let blocks = SortedLines::new([FileRecords { records, file }], Default::default()).build_blocks(
+        &strata,
+        Interval::WHOLE_CONTIG,
+        options,
+    );
     blocks[0].totals.as_ref().unwrap()[0].allele_count
 }
 

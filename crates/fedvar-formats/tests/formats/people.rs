@@ -84,7 +84,10 @@ pub fn build_strata(files: &[(FileProfile, Vec<u32>)], excluded: &SampleSet) -> 
 }
 
 fn sort_lines<'a>(records: &'a [Records], columns: &'a [FileColumns]) -> SortedLines<'a> {
-    SortedLines::new(records.iter().zip(columns).map(|(records, file)| FileRecords { records, file }), Default::default())
+    SortedLines::new(
+        records.iter().zip(columns).map(|(records, file)| FileRecords { records, file }),
+        Default::default(),
+    )
 }
 
 fn summarize(random: &mut ChaCha8Rng, files: &[(FileProfile, Vec<u32>)], records: &[Records]) -> (Arc<Strata>, Bytes) {

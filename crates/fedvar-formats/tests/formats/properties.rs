@@ -132,7 +132,8 @@ impl TestDataset {
                 query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
             let parts: Vec<(Records, _)> =
                 read_interval(random, interval.extend_right(fedvar_evaluate::MAX_COUNTED_BASE_COUNT));
-            let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }), Default::default());
+            let lines =
+                SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }), Default::default());
             for layout in [(200, true), (usize::MAX, false)] {
                 self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
             }

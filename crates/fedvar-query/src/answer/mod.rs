@@ -7,8 +7,8 @@
 
 mod consequence_columns;
 mod counts;
-mod filtering_frequency;
 mod document_codec;
+mod filtering_frequency;
 mod format_2;
 mod list_datasets;
 mod render;

@@ -325,7 +325,8 @@ impl<'a> Renderer<'a> {
                 true => add_unknown_counts(result),
                 false => {
                     add_variant_counts(result, &variant.totals, has_hit, has_denominator);
-                    (result.low_quality_carrier_count, result.unknown_quality_carrier_count) = variant.quality_counts.unzip();
+                    (result.low_quality_carrier_count, result.unknown_quality_carrier_count) =
+                        variant.quality_counts.unzip();
                 }
             }
             result.groups = self.render_groups(&variant.groups, has_denominator);

@@ -178,7 +178,10 @@ impl HotView<'_> {
     fn look_up(&self, variant: &Variant, merger: &mut Merger) {
         let [UsableBlock { block, part_indexes, .. }] = &self.blocks[..] else { return };
         let contig = &self.plan.target.contigs[self.plan.target.loci[0].contig_index as usize].key;
-        let Some(mut results) = block.merged.look_up(contig, self.get_sequence(), variant, self.plan.echo.pass_only) else { return };
+        let Some(mut results) = block.merged.look_up(contig, self.get_sequence(), variant, self.plan.echo.pass_only)
+        else {
+            return;
+        };
         for (dataset_index, part_index) in part_indexes.iter().enumerate() {
             if let Some(part_index) = *part_index {
                 merger.accept_lookup(dataset_index, std::mem::take(&mut results[part_index]));

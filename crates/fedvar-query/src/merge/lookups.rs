@@ -7,8 +7,8 @@ use fedvar_evaluate::{Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Rea
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{GroupValues, LookupResult};
 use serde::{Deserialize, Serialize};
 
@@ -289,7 +289,9 @@ impl VariantBuilder {
         let VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, .. } = self.totals.counts;
         let quality_counts = [low_quality_carrier_count, unknown_quality_carrier_count];
         VariantAnswer {
-            quality_counts: Some(quality_counts.map(|count| if is_judged { count.cast_unsigned().into() } else { 0 }).into()),
+            quality_counts: Some(
+                quality_counts.map(|count| if is_judged { count.cast_unsigned().into() } else { 0 }).into(),
+            ),
             decision,
             is_excluded,
             reasons: self.evidence.reasons,

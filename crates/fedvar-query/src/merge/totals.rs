@@ -51,7 +51,8 @@ impl VariantTotals {
             off_target_allele_number: convert(counts.off_target_allele_number),
             unlisted_haploid_count: convert(counts.unlisted_haploid_count),
             has_unknown_ploidy: has_unknown_ploidy
-                && counts.unlisted_haploid_count.wrapping_add(counts.unlisted_diploid_count) != counts.unlisted_sample_count,
+                && counts.unlisted_haploid_count.wrapping_add(counts.unlisted_diploid_count)
+                    != counts.unlisted_sample_count,
         }
     }
 }

@@ -121,7 +121,9 @@ impl Planner<'_> {
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
         let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
         if request.min_dosage.is_some() && target.loci.iter().any(|locus| locus.variant.is_some()) {
-            return Err(QueryError::malformed("min_dosage requires a region or a gene; a variant has homozygous_count"));
+            return Err(QueryError::malformed(
+                "min_dosage requires a region or a gene; a variant has homozygous_count",
+            ));
         }
         let matcher = build_matcher(&echo, &target)?;
         let mut plan = self.create_empty_plan(scope, echo, &target, &matcher);

@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, CallFilter, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey, Selection,
-    SitesOnlyEvidence, visit_all_rows,
+    Block, BlockBuilder, CallFilter, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey,
+    Selection, SitesOnlyEvidence, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
 use fedvar_genome::contig::ContigKey;
@@ -53,7 +53,8 @@ impl Part<'_> {
             Ok((EncodedPart::build(strata, self.interval, spans, add_rows)?, spans.has_low_quality_calls()))
         })?;
         let previous_index = self.contig.previous.map(|(_, previous)| &previous.index);
-        if has_low_quality_calls || previous_index.is_some_and(|index| index.count_pages(Section::HighQualityCalls) > 0) {
+        if has_low_quality_calls || previous_index.is_some_and(|index| index.count_pages(Section::HighQualityCalls) > 0)
+        {
             self.merge_sources(&contents, CallFilter::HighQuality, |spans, add_rows| {
                 part.add_high_quality_calls(strata, spans, add_rows)
             })?;
@@ -78,7 +79,8 @@ impl Part<'_> {
         build: impl FnOnce(&CallSpans, &mut dyn FnMut(&mut BlockBuilder<'_>) -> Result<()>) -> Result<T>,
     ) -> Result<T> {
         let blocks = self.read_previous_blocks(call_filter)?;
-        let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks, call_filter)?);
+        let (previous_rows, mut spans) =
+            (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks, call_filter)?);
         let mut rows: Vec<SourceRow<'_>> =
             previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
         for (entry, content) in self.chunks.iter().zip(contents) {

@@ -2,11 +2,11 @@
 
 use std::cell::RefCell;
 
+use fedvar_evaluate::CalledSpan;
 use fedvar_evaluate::sample_set::{Members, SetDecoder, encode_list};
 use fedvar_evaluate::{
     Call, CallClass, ClassMembers, Detail, EvaluateError, FileColumns, Line, RowKey, SampleSet, SitesOnlyEvidence,
 };
-use fedvar_evaluate::CalledSpan;
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
@@ -136,5 +136,14 @@ pub fn decode_span(input: &mut &[u8], position: &mut u64) -> Option<(u32, Called
     let span = Interval::new(*position, *position + read_varint(input)?);
     let (file_number, code) = (read_varint_u32(input)?, read_varint(input)?);
     let kind = *SPAN_KINDS.get(code as usize & 3)?;
-    Some((file_number, CalledSpan { column: (code >> 11) as u32, span, kind, ploidy: (code >> 3) as u8, has_low_quality: code & 4 != 0 }))
+    Some((
+        file_number,
+        CalledSpan {
+            column: (code >> 11) as u32,
+            span,
+            kind,
+            ploidy: (code >> 3) as u8,
+            has_low_quality: code & 4 != 0,
+        },
+    ))
 }

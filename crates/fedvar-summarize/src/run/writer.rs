@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use fedvar_coverage::survey::DatasetSurvey;
-use fedvar_evaluate::{Line, SitesOnlyEvidence};
 use fedvar_evaluate::CalledSpan;
+use fedvar_evaluate::{Line, SitesOnlyEvidence};
 use fedvar_formats::FileRecords;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;

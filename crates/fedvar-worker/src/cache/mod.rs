@@ -256,7 +256,8 @@ mod tests {
         let interactive_keys = || (0..50).map(|offset| CacheKey::SummaryPage { file_number: 0, offset });
         interactive_keys().for_each(|key| insert_entry(key, WorkClass::Interactive));
         for file_number in 1..1000 {
-            let shard = CellKey { contig_number: 0, cell: file_number.into(), right_margin: 0, calls: Default::default() };
+            let shard =
+                CellKey { contig_number: 0, cell: file_number.into(), right_margin: 0, calls: Default::default() };
             for key in [
                 CacheKey::ShardRows(shard),
                 CacheKey::Index { file_number },

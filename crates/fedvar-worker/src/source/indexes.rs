@@ -101,7 +101,8 @@ impl DatasetAccess {
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
                 Some(summary) => {
-                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata, &ploidies).into()
+                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata, &ploidies)
+                        .into()
                 }
                 None => ContigPeople::from_files(definition, files, &contig.key, &ploidies).into(),
             });

@@ -62,11 +62,20 @@ struct SheetView {
     min_cohort_size: u32,
 }
 
-pub(crate) async fn get_sheet(access: &DatasetAccess, query: &PeopleQuery, max_age_ms: &AtomicU64) -> Result<Arc<SheetColumns>, TaskError> {
+pub(crate) async fn get_sheet(
+    access: &DatasetAccess,
+    query: &PeopleQuery,
+    max_age_ms: &AtomicU64,
+) -> Result<Arc<SheetColumns>, TaskError> {
     let (dataset, mut declarations) = (&access.dataset.definition, query.declarations.clone());
     declarations.retain(|name, _| dataset.queryable_columns.contains(name));
     let min_cohort_size = dataset.get_min_cohort_size(&query.user_groups);
-    get_view(access, SheetView { columns: dataset.queryable_columns.clone(), declarations, min_cohort_size }, max_age_ms).await
+    get_view(
+        access,
+        SheetView { columns: dataset.queryable_columns.clone(), declarations, min_cohort_size },
+        max_age_ms,
+    )
+    .await
 }
 
 /// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
@@ -75,13 +84,22 @@ pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSe
     let Some(column) = &access.dataset.definition.sex_column else { return Ok(None) };
     let declaration = ColumnDeclaration::Category { values: SEXES.map(String::from).into() };
     let declarations = [(column.clone(), declaration.into())].into();
-    let sheet = get_view(access, SheetView { columns: vec![column.clone()], declarations, min_cohort_size: 1 }, &AtomicU64::default()).await?;
+    let sheet = get_view(
+        access,
+        SheetView { columns: vec![column.clone()], declarations, min_cohort_size: 1 },
+        &AtomicU64::default(),
+    )
+    .await?;
     let groups = sheet.table.group_classes(&Vec::from_iter(0..sheet.table.count_classes()), &[column.to_string()]);
     let list_classes = |sex: &str| groups.get(&vec![Some(sex.to_owned())]).map_or(&[][..], Vec::as_slice);
     Ok(Some(SEXES.map(|sex| sheet.collect_people(list_classes(sex)))))
 }
 
-async fn get_view(access: &DatasetAccess, view: SheetView, max_age_ms: &AtomicU64) -> Result<Arc<SheetColumns>, TaskError> {
+async fn get_view(
+    access: &DatasetAccess,
+    view: SheetView,
+    max_age_ms: &AtomicU64,
+) -> Result<Arc<SheetColumns>, TaskError> {
     let (worker, dataset) = (&access.site.worker, &access.dataset);
     let digest = blake3::hash(&codec::encode(&(&view.columns, &view.declarations)));
     let columns_hash = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"));

@@ -200,7 +200,10 @@ impl Execution<'_> {
     /// A stored stratum has the gaps of all its people, so genotypes that it shows need no refinement either.
     async fn find_unrefined_hit(&self, context: &TaskContext) -> Result<Option<PartAnswer>, TaskError> {
         let operation = &self.task.operation;
-        if !context.people.strata.is_refined || context.people.coverage.has_ploidies() || matches!(operation, Operation::Rows(_)) {
+        if !context.people.strata.is_refined
+            || context.people.coverage.has_ploidies()
+            || matches!(operation, Operation::Rows(_))
+        {
             return Ok(None);
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);

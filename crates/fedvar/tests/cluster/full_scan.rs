@@ -89,8 +89,11 @@ pub fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
 pub fn lacks_reads(columns: &[&str], sample_index: usize) -> bool {
     let get_value = |key| get_sample_field(columns, sample_index, key).filter(|&value| value != ".");
     let has_zero = ["DP", "GQ", "MIN_DP"].map(get_value).contains(&Some("0"))
-        || get_value("DP").is_none() && get_value("AD").is_some_and(|depths| depths.split(',').all(|depth| depth == "0"));
-    has_zero && ["CN", "GP", "DS"].map(get_value) == [None; 3] && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
+        || get_value("DP").is_none()
+            && get_value("AD").is_some_and(|depths| depths.split(',').all(|depth| depth == "0"));
+    has_zero
+        && ["CN", "GP", "DS"].map(get_value) == [None; 3]
+        && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
 }
 
 /// Returns a sample's CN and the dosage that follows from it, if `alternate` is a change of copy number.

@@ -175,7 +175,18 @@ fn encode_parts(
             Assay::Exome | Assay::Panel => cohort.list_targets(0),
         };
         for (person, person_calls) in (0..).zip(calls.transpose_records()) {
-            let mut add_span = |span, kind| spans.add_column((person, file), &fedvar_evaluate::CalledSpan { column: person, span, kind, ploidy: DIPLOID, has_low_quality: false });
+            let mut add_span = |span, kind| {
+                spans.add_column(
+                    (person, file),
+                    &fedvar_evaluate::CalledSpan {
+                        column: person,
+                        span,
+                        kind,
+                        ploidy: DIPLOID,
+                        has_low_quality: false,
+                    },
+                )
+            };
             person_calls.iter().for_each(|(allele, _)| add_span(allele.get_span(), SpanKind::Line));
             for block in calls.list_blocks(person, &person_calls, &targets) {
                 add_span(block, SpanKind::ReferenceBlock);
