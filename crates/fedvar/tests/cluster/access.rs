@@ -67,7 +67,8 @@ async fn every_route_refuses_a_missing_unknown_expired_or_revoked_token() {
     admin.fetch_document(&format!("DELETE /v1/tokens/{}", created["id"].as_str().unwrap()), NO_BODY).await;
 
     let sessions = [revoked, expired, admin.with_token(None), admin.with_token(Some("fedvar_unknown"))];
-    let beacon_operations = ["GET /beacon/v2/g_variants", "POST /beacon/v2/g_variants", "GET /beacon/v2/datasets"];
+    let beacon_operations =
+        ["GET /beacon/v2/g_variants", "POST /beacon/v2/g_variants", "GET /beacon/v2/datasets", "GET /vlm/match"];
     for (operation, is_open) in
         list_operations(&admin).await.into_iter().chain(beacon_operations.map(|name| (name.into(), false)))
     {
@@ -133,6 +134,11 @@ async fn every_route_admits_only_its_roles() {
         ("GET /v1/assemblies/{id}/examples", "other", NO_BODY, allow_all(200)),
         ("GET /v1/assemblies/{id}/genes?name=A", "other", NO_BODY, allow_all(404)),
         ("DELETE /v1/assemblies/{id}", "other", NO_BODY, allow_admin(204)),
+        ("PUT /v1/columns/{id}", "age", json!({"type": "number"}), allow_admin(201)),
+        ("GET /v1/columns", "", NO_BODY, allow_all(200)),
+        ("GET /v1/columns/{id}", "age", NO_BODY, allow_all(200)),
+        ("GET /v1/columns/{id}/terms?search=a", "age", NO_BODY, allow_all(404)),
+        ("DELETE /v1/columns/{id}", "age", NO_BODY, allow_admin(204)),
         ("PUT /v1/sites/{id}", "s1", site_body, allow_steward(200)),
         ("PATCH /v1/sites/{id}", "s1", json!({"cache_ttl_s": 5}), allow_steward(200)),
         ("GET /v1/sites", "", NO_BODY, allow_all(200)),

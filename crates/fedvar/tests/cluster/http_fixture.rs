@@ -48,7 +48,7 @@ impl Session {
         let response = request.send().await.unwrap();
         let (status, content) = (response.status().as_u16(), response.bytes().await.unwrap());
         let document = serde_json::from_slice(&content).unwrap_or_else(|_| json!(String::from_utf8_lossy(&content)));
-        if status >= 400 && !path.starts_with("/beacon") {
+        if status >= 400 && !path.starts_with("/beacon") && !path.starts_with("/vlm") {
             let error = &document["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{route}: {status} {document}");
         }
