@@ -132,8 +132,8 @@ def test_clients_send_only_the_expected_entries(
             assert request_path.startswith("/v1/queries?"), client_name
             assert json.loads(body)[field] == case["entries"], client_name
             assert [text for text in PRIVATE_TEXTS if text in request_path + body] == [], client_name
-        # A client repeats a request after a busy response.
-        document = proxy.exchanges[-1][2]
+        # A client repeats a request after a busy response, and the page also asks for the rows of regions.
+        document = [response for _, body, response in proxy.exchanges if json.loads(body)["kind"] == "count"][-1]
         if "id" in document:
             document = service.send_request("GET", f"/v1/queries/{document['id']}?wait=60", token=proxy.token).json()
         result = document.get("result", {})
@@ -198,7 +198,7 @@ def test_titles_apply_to_every_row_of_a_long_list(client, tmp_path):
     assert set(client.read_variants(tmp_path / "list.csv")) == {"17-500-GCA-G (GRCh37)"}
 
 
-def test_page_attributes_no_rows_and_no_pasted_text_to_another_list(page):
+def test_page_attributes_rows_and_pasted_text_to_their_own_list(page):
     page.get_by_text("Paste several variants").click()
     for text, state in [("Variant\n17-101-A-G\n17-101-C-G", "1 present, 1 error"), ("17-101-A-C", "1 absent")]:
         page.get_by_label("Pasted variants").fill(text)
@@ -206,9 +206,9 @@ def test_page_attributes_no_rows_and_no_pasted_text_to_another_list(page):
         expect(page.locator("#verdict h2 .state")).to_have_text(state)
     page.go_back()
     expect(page.locator("#list")).to_contain_text("Row 3,")
-    expect(page.get_by_label("Pasted variants")).to_have_value("")
+    expect(page.get_by_label("Pasted variants")).to_have_value("17-101-A-G\n17-101-C-G")
     # Another tab lacks these notes.
-    page.evaluate("for (const key in {...sessionStorage}) if (key.startsWith('upload:')) delete sessionStorage[key]")
+    page.evaluate("for (const key in {...sessionStorage}) if (key.endsWith(':upload')) delete sessionStorage[key]")
     page.reload()
     expect(page.locator("#list")).to_contain_text("Entry 2,")
 

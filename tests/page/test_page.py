@@ -1,6 +1,7 @@
 """Every view by keyboard, at the width of a desktop and of a phone."""
 
 import gzip
+import re
 from contextlib import contextmanager
 
 import pytest
@@ -82,9 +83,9 @@ def test_table_sorts_and_filters_all_rows_and_links_to_the_same_counts(page):
     page.get_by_role("button", name="Next").press("Enter")
     expect(records).to_contain_text("Rows 101 to 200")
     records.get_by_role("button", name="Carriers").press("Enter")
-    expect(records.locator("tbody tr").first).to_contain_text("chr17:101 A>G3 / 9")
+    expect(records.locator("tbody tr").first).to_contain_text("chr17:101 A>GABC1p.Thr3Alamissense3 / 9")
     page.get_by_label("Filter rows").fill("2,997")
-    expect(records.locator("tbody tr")).to_contain_text(["chr17:2,997 A>C1 / 7"])
+    expect(records.locator("tbody tr")).to_contain_text([re.compile("chr17:2,997 A>C.*1 / 7")])
     records.get_by_role("link").press("Enter")
     expect(page.locator("#verdict")).to_contain_text("1 carrier among 7 covered people")
 

@@ -1,4 +1,4 @@
-"""The pickers of declared columns."""
+"""The pickers of declared columns, and the options on calls."""
 
 from playwright.sync_api import expect
 from support.browser import search_target, sign_in
@@ -42,3 +42,21 @@ def test_pickers_select_by_a_category_a_number_and_a_term(federation, browser):
         page.get_by_label("Only people whose status is").fill("afected")
         search_target(page, "chr1:100:A:G")
         expect(page.get_by_role("alert")).to_contain_text("afected")
+
+
+def test_variant_shows_its_quality_and_the_form_selects_high_quality_calls(federation, browser):
+    calls = "0/1:99:30:15,15 1/1:99:30:0,30 1/1:9:3:0,3 0/0:99:30:30,0"
+    federation.add_dataset(
+        federation.write_vcf("cohort", "p1 p2 p3 p4", [f"chr1 100 . A G . PASS . GT:GQ:DP:AD {calls}"])
+    )
+    with browser.new_page() as page:
+        page.goto(federation.service.url)
+        sign_in(page, federation.service.token)
+        verdict = search_target(page, "chr1:100:A:G")
+        for text in ("3 carriers", "Low-quality carriers1", "Filtering allele frequency"):
+            expect(verdict).to_contain_text(text)
+        page.get_by_label("High-quality calls").check()
+        expect(search_target(page, "chr1:100:A:G")).to_contain_text("2 carriers")
+        page.get_by_text("Filters and groups").click()
+        page.get_by_label("Carriers of a gene or region").select_option("2")
+        expect(search_target(page, "chr1:1-200")).to_contain_text("1 carrier")

@@ -86,7 +86,8 @@ def start_cluster(directory, *options):
 
 def kill_node(node):
     os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
+    # A restarted node stays a zombie until its context ends, but has no executable any more.
+    wait_until(lambda: not Path(f"/proc/{node['pid']}/exe").exists())
 
 
 @contextmanager

@@ -55,7 +55,8 @@ def test_export_keeps_the_end(service, client, tmp_path, export_format):
 def test_page_keeps_the_end(page):
     expect(search_target(page, RELATED_DELETION)).to_contain_text("inconclusive", ignore_case=True)
     page.reload()
-    expect(page.get_by_label("Variant, region or gene")).to_have_value("chr17:1050:C:<DEL> END=1500")
+    expect(page.get_by_label("Variant, region or gene")).to_have_value(RELATED_DELETION)
+    expect(page.locator("#verdict h2")).to_contain_text("chr17:1050:C:<DEL> END=1500")
     search_target(page, "chr17:1300-1310")
     page.locator("#records a", has_text="<DEL>").click()
     expect(page.get_by_label("Variant, region or gene")).to_have_value("chr17-1201-A-<DEL> END=1500")

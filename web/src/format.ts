@@ -95,6 +95,8 @@ export function listScope(query: QueryRequest): string[] {
   const options = [
     query.feature && FEATURE_LABELS[query.feature],
     query.pass_only && "PASS only",
+    query.calls === "high_quality" && "high-quality calls",
+    query.min_dosage && `at least ${query.min_dosage} alleles in a carrier`,
     query.padding && `${query.padding} bases around exons`,
     query.combine && `carriers of ${query.combine} of the variants`,
   ];

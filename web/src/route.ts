@@ -8,8 +8,8 @@ export const buildQueryLink = (ids: string[]) => `#${new URLSearchParams(ids.map
 
 // Returns the options that select the people and the records of a search, whatever its target.
 export function pickSearchOptions(scope: Omit<QueryRequest, "kind">) {
-  const { assembly, pass_only, people, group_by, sites, exclude_sites, datasets } = scope;
-  return { assembly, pass_only, people, group_by, sites, exclude_sites, datasets };
+  const { assembly, pass_only, calls, people, group_by, sites, exclude_sites, datasets } = scope;
+  return { assembly, pass_only, calls, people, group_by, sites, exclude_sites, datasets };
 }
 
 // Links to a search for `target` among the same people and records as `scope`.

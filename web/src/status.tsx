@@ -12,7 +12,7 @@ type Load = Pick<SiteStatus, "permits_in_use" | "permit_count" | "queued_read_co
 type NodeStatus = Partial<CoordinatorStatus & WorkerStatus>;
 
 const REFRESH_INTERVAL_MS = 2000;
-const HEALTH_ORDER = ["failing", "unassigned", "paused", "draining", "healthy"];
+const HEALTH_ORDER = ["failing", "stale", "slow", "unassigned", "paused", "draining", "healthy"];
 
 const rankHealth = ({ health }: { health: string }) => HEALTH_ORDER.indexOf(health);
 

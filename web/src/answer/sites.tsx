@@ -1,7 +1,7 @@
 // The answer of each site, and whom to contact about a hit.
 
 import { useState } from "preact/hooks";
-import { formatCount } from "../format";
+import { formatCount, formatNames } from "../format";
 import { type Column, Table } from "../table";
 import type { Catalog, QueryDocument, QueryResult, SiteResult } from "../types";
 import { Card } from "../widgets";
@@ -25,6 +25,13 @@ export function PartialWarning({ document }: { document: QueryDocument }) {
       ))}
     </div>
   );
+}
+
+export function StaleWarning({ document }: { document: QueryDocument }) {
+  const sites = document.stale_sites?.map(({ id, data_age_s: ageS }) => `${id} (${formatCount(ageS)} s)`);
+  return sites?.length ? (
+    <p class="warning">These sites are down, and are counted as of their last confirmation: {formatNames(sites)}.</p>
+  ) : null;
 }
 
 // Returns the label of a site and the fraction of its bar that is filled. Only the whole answer has a verdict.

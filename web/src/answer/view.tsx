@@ -25,7 +25,7 @@ import { describeConsequence } from "./consequences";
 import { countVerdicts, ListCard } from "./list";
 import { listCoverageNotes, listReasons } from "./notes";
 import { RecordsCard } from "./records";
-import { ContactsCard, PartialWarning, SitesCard } from "./sites";
+import { ContactsCard, PartialWarning, SitesCard, StaleWarning } from "./sites";
 
 // The counts that are shown only above 0.
 const CARRIER_LABELS = [
@@ -34,6 +34,8 @@ const CARRIER_LABELS = [
   ["hemizygous_count", "Hemizygous"],
   ["filtered_carrier_count", "Carriers failing FILTER"],
   ["unknown_value_carrier_count", "Carriers with unknown values"],
+  ["low_quality_carrier_count", "Low-quality carriers"],
+  ["unknown_quality_carrier_count", "Carriers of unknown quality"],
   ["off_target_carrier_count", "Off target, in no frequency"],
 ] as const;
 
@@ -54,8 +56,26 @@ function getCarrierFrequency({
 
 const GROUP_COLUMNS: Column<GroupResult>[] = [
   { title: "Carriers", getValue: (group) => group.carrier_count, render: formatCarriers },
-  { title: "Frequency", getValue: getCarrierFrequency, render: (group) => formatPercent(getCarrierFrequency(group)) },
+  {
+    title: "Carrier frequency",
+    getValue: getCarrierFrequency,
+    render: (group) => formatPercent(getCarrierFrequency(group)),
+    isSecondary: true,
+  },
   { title: "Alleles", getValue: (group) => group.allele_count, isSecondary: true },
+  {
+    title: "Allele frequency",
+    getValue: (group) => group.allele_frequency,
+    render: (group) => formatPercent(group.allele_frequency),
+    isOptional: true,
+  },
+  {
+    title: "faf95",
+    getValue: (group) => group.faf95,
+    render: (group) => formatPercent(group.faf95),
+    isSecondary: true,
+    isOptional: true,
+  },
   { title: "Homozygous", getValue: (group) => group.homozygous_count, isSecondary: true, isOptional: true },
 ];
 
@@ -99,6 +119,8 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
   ].map(([field, label]) => [label, formatCount(result[field])]);
   if (result.carrier_count && "allele_frequency" in result)
     counts.unshift(["Allele frequency", formatAlleleFrequency(result)]);
+  if (result.carrier_count && result.faf95 != null)
+    counts.splice(1, 0, ["Filtering allele frequency (95%)", formatPercent(result.faf95)]);
   return (
     <>
       <p class="finding">{describeFinding(result)}</p>
@@ -167,6 +189,7 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
         <PartialWarning document={first} />
+        <StaleWarning document={first} />
         {documents.some((document) => document.state === "partial") && (
           <button type="button" onClick={onWait}>
             Wait for these sites

@@ -33,6 +33,10 @@ const FREQUENCIES = [
   ["0.0001", "0.01%"],
 ];
 const PADDINGS = ["0", "2", "8", "20", "75"].map((value) => [value]);
+const DOSAGES = [
+  ["", "One allele or more"],
+  ["2", "Two alleles or more"],
+];
 const OVERLAPS = [
   ["", "Any"],
   ["0.5", "50%"],
@@ -51,12 +55,13 @@ function FilterFields(props: FieldProps) {
   const columns = catalog.columns.filter((column) => column.dataset_count > 0);
   const changeFilter = (fields: QueryRequest["filter"]) =>
     onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
-  const conditions = listScope({ ...form, feature: undefined, pass_only: false });
+  const conditions = listScope({ ...form, feature: undefined, pass_only: false, calls: undefined });
   const resetFilters = () =>
     onChange({
       filter: undefined,
       people: undefined,
       combine: undefined,
+      min_dosage: undefined,
       sites: undefined,
       exclude_sites: undefined,
       datasets: undefined,
@@ -94,6 +99,12 @@ function FilterFields(props: FieldProps) {
           value={String(form.filter?.min_reciprocal_overlap ?? "")}
           options={OVERLAPS}
           onChange={(value) => changeFilter({ min_reciprocal_overlap: value ? Number(value) : undefined })}
+        />
+        <Select
+          label="Carriers of a gene or region"
+          value={String(form.min_dosage ?? "")}
+          options={DOSAGES}
+          onChange={(value) => onChange({ min_dosage: value ? Number(value) : undefined })}
         />
         <Select
           label="Of a list"
@@ -229,6 +240,14 @@ export function SearchForm(
             onChange={(event) => onChange({ pass_only: event.currentTarget.checked })}
           />{" "}
           PASS only
+        </label>
+        <label>
+          <input
+            type="checkbox"
+            checked={form.calls === "high_quality"}
+            onChange={(event) => onChange({ calls: event.currentTarget.checked ? "high_quality" : undefined })}
+          />{" "}
+          High-quality calls
         </label>
         <label>
           Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />

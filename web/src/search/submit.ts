@@ -33,6 +33,7 @@ export async function submitSearch(
     include_consequences: assembly?.has_annotation && assembly.matching === "normalized",
     group_by: isCount ? form.group_by : undefined,
     combine: isCount && form.variants ? form.combine : undefined,
+    min_dosage: isCount && !form.variants ? form.min_dosage : undefined,
     include_datasets: !form.variants,
   };
   // Only the service can tell whether the text is a gene.
@@ -44,6 +45,9 @@ export async function submitSearch(
   if (form.kind !== "records" || first.query.variant || first.query.variants) return [first];
   return [
     first,
-    await submitQuery({ ...request, kind: "records", group_by: undefined, include_datasets: false }, signal),
+    await submitQuery(
+      { ...request, kind: "records", group_by: undefined, min_dosage: undefined, include_datasets: false },
+      signal,
+    ),
   ];
 }

@@ -58,6 +58,7 @@ function restoreForm(
     filter: omitEmptyFields(filter),
     padding: feature && query.padding,
     combine: query.combine,
+    min_dosage: query.min_dosage,
     kind,
     target,
     feature,
