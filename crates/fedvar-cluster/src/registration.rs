@@ -78,8 +78,20 @@ pub async fn register_federation(
     let datasets = federation.sites.iter().flat_map(|site| &site.datasets);
     progress.set_length(datasets.map(|dataset| dataset.files.len().max(1) as u64).sum());
     progress.set_position(0);
-    let registrations: Vec<_> =
-        federation.sites.iter().map(|site| register_site(client, description, federation, site, progress)).collect();
+    let sites: Vec<_> = federation.sites.iter().map(|site| register_site(client, description, site)).collect();
+    stream::iter(sites).buffer_unordered(MAX_CONCURRENT_REGISTRATIONS).try_collect::<()>().await?;
+
+    // The datasets of each site are spread over the whole order, so that a large site is never the only one left.
+    let mut datasets = Vec::new();
+    for site in &federation.sites {
+        let fractions = (0..site.datasets.len()).map(|index| index as f64 / site.datasets.len() as f64);
+        datasets.extend(fractions.zip(&site.datasets).map(|(fraction, dataset)| (fraction, site, dataset)));
+    }
+    datasets.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let registrations: Vec<_> = datasets
+        .iter()
+        .map(|&(_, site, dataset)| register_dataset(client, federation, site, dataset, progress))
+        .collect();
     stream::iter(registrations).buffer_unordered(MAX_CONCURRENT_REGISTRATIONS).try_collect().await
 }
 
@@ -112,29 +124,30 @@ pub(crate) async fn switch_sites_to_https(description: &ClusterDescription) -> R
     Ok(())
 }
 
-async fn register_site(
-    client: &Client,
-    description: &ClusterDescription,
-    federation: &Federation,
-    site: &FederationSite,
-    progress: &ProgressBar,
-) -> Result<()> {
+async fn register_site(client: &Client, description: &ClusterDescription, site: &FederationSite) -> Result<()> {
     let node = description.iter_nodes(Role::Site).find(|node| node.id == site.id);
     let node = node.with_context(|| format!("site {} is not in the cluster", site.id))?;
     let request = build_site_request(site, &node.url, description.ca_file.as_deref());
-    client.put_site(&site.id, &request).await.with_context(|| format!("cannot register site {}", site.id))?;
-    for dataset in &site.datasets {
-        let reported_count = AtomicU64::new(0);
-        let report_count = |file_count: u64| {
-            progress.inc(file_count.saturating_sub(reported_count.fetch_max(file_count, Ordering::Relaxed)));
-        };
-        let report_progress = |document: &DatasetDocument| {
-            report_count(document.progress.as_ref().map_or(0, |progress| progress.validated_file_count));
-        };
-        let request = build_dataset_request(&federation.assembly, &site.id, dataset);
-        let result = client.register_dataset(&dataset.id, &request, report_progress).await;
-        result.with_context(|| format!("cannot register dataset {}", dataset.id))?;
-        report_count(dataset.files.len().max(1) as u64);
-    }
+    client.put_site(&site.id, &request).await.map(drop).with_context(|| format!("cannot register site {}", site.id))
+}
+
+async fn register_dataset(
+    client: &Client,
+    federation: &Federation,
+    site: &FederationSite,
+    dataset: &FederationDataset,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let reported_count = AtomicU64::new(0);
+    let report_count = |file_count: u64| {
+        progress.inc(file_count.saturating_sub(reported_count.fetch_max(file_count, Ordering::Relaxed)));
+    };
+    let report_progress = |document: &DatasetDocument| {
+        report_count(document.progress.as_ref().map_or(0, |progress| progress.validated_file_count));
+    };
+    let request = build_dataset_request(&federation.assembly, &site.id, dataset);
+    let result = client.register_dataset(&dataset.id, &request, report_progress).await;
+    result.with_context(|| format!("cannot register dataset {}", dataset.id))?;
+    report_count(dataset.files.len().max(1) as u64);
     Ok(())
 }

@@ -67,6 +67,8 @@ use crate::validation::check_list_length;
 
 const MAX_SITE_DATASET_COUNT: usize = 10_000;
 const MAX_SITE_FILE_COUNT: usize = 1_000_000;
+/// The catalog holds only some hashes of a file that a dataset's summary replaces.
+const MAX_SITE_SUMMARIZED_FILE_COUNT: usize = 10_000_000;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub enum RegistrationOutcome {
@@ -147,14 +149,20 @@ fn check_attempt(catalog: &Catalog, id: &str, attempt: u64) -> ApiResult<()> {
     }
 }
 
-/// Checks that `site` has room for dataset `id` with `file_count` files.
-fn check_site_quota(catalog: &Catalog, site: &Name, id: &Name, file_count: u32) -> ApiResult<()> {
+/// Checks that `site` has room for dataset `id`, and for the files of `dataset` if it is known.
+fn check_site_quota(catalog: &Catalog, site: &Name, id: &Name, dataset: Option<&Dataset>) -> ApiResult<()> {
     let others = catalog.datasets.values().filter(|dataset| dataset.site == site && dataset.id != id);
     let registrations = catalog.registrations.iter().filter(|(key, entry)| entry.site == site && *key != id);
     let dataset_count = others.clone().count() + registrations.count() + 1;
     check_list_length(&format!("the dataset list of site {site:?}"), dataset_count, MAX_SITE_DATASET_COUNT)?;
-    let file_count = others.map(|dataset| dataset.file_count as usize).sum::<usize>() + file_count as usize;
-    check_list_length(&format!("the file list of site {site:?}"), file_count, MAX_SITE_FILE_COUNT)
+    let has_summary = dataset.is_some_and(|dataset| dataset.summary_path.is_some());
+    let (subject, max_file_count) = match has_summary {
+        true => ("summarized file", MAX_SITE_SUMMARIZED_FILE_COUNT),
+        false => ("file", MAX_SITE_FILE_COUNT),
+    };
+    let datasets = others.map(Arc::as_ref).chain(dataset).filter(|other| other.summary_path.is_some() == has_summary);
+    let file_count = datasets.map(|other| other.file_count as usize).sum();
+    check_list_length(&format!("the {subject} list of site {site:?}"), file_count, max_file_count)
 }
 
 async fn validate_dataset(
@@ -271,7 +279,7 @@ impl ValidatedDataset {
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
             check_exclusive_sources(catalog, dataset, sources)?;
             FileContigLimit::new(catalog, dataset).check_files(files)?;
-            check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
+            check_site_quota(catalog, &site.id, &dataset.id, Some(dataset))
         };
         let changes = vec![
             CatalogChange::PutDataset(dataset.clone(), files.clone()),
@@ -294,7 +302,7 @@ pub async fn register_dataset(
         check_ownership(catalog, &id, caller)?;
         resolve_site(catalog, &site)?;
         resolve_assembly(catalog, &assembly)?;
-        check_site_quota(catalog, &site, &id, 0)
+        check_site_quota(catalog, &site, &id, None)
     };
     check_request(&caller.catalog)?;
     let request = std::mem::take(&mut definition.stored_request);

@@ -1,0 +1,42 @@
+# Generating 20 million people
+
+## Problem
+
+`consortium` needs 3,000 different summaries at real density, with exact expected answers. The method of `full` does not carry over.
+Its oracle computes each answer from all calls, with a bitset of all people and an alignment of every nearby haplotype. That is
+milliseconds at 3 million people and a variant in 8 bases, and here a region of 50 kb has 200 million calls.
+
+## The model
+
+- One period of 131,072 bases repeats, and holds one gene. That gives 1,170 genes in a twentieth of the genome. A panel is a set of periods.
+- Each base has three substitutions and sometimes a deletion, with frequencies whose tail is `2.76e-4 / sqrt(f)` a base. That one
+  constant gives both of the design's figures: half singletons, and 1.5 billion variants times the square root of (genomes / 490,000).
+  Variants below 1% belong to one of five ancestry groups.
+- Every dataset has its own calls. A pool of whole datasets would have been 30 times cheaper to generate, but its singletons would occur in
+  every copy, and merged rows are what the target stresses.
+
+## Expected answers
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| A variant's counts | Regenerate the calls; **store each dataset's totals for each variant and base** | The generator writes them from the calls, beside the summary's template. |
+| Distinct carriers of a region | Regenerate (0.3 s for 10 kb); let common variants follow a few lineages; **align queried regions to 256 bases** | A person is counted in the first cell in which they carry a variant, so a histogram of the distance to their previous cell answers any run of cells. A hot gene still has about 100,000 distinct regions. |
+| Related haplotypes | Align them (about 10 ms a query); accept either verdict; forbid clusters; **allow clusters of two substitutions** | Two substitutions cost at most 6, and a gap pair at least 8, so none is related to a third. Keys are still marked as clustered, and the service still reads their carriers. Forbidding clusters would have hidden that cost. |
+
+Only the `related_variants` of a deletion, and that reason in a region without a hit, are accepted unchecked.
+
+## Cost
+
+`fedvar synth --profile consortium --scale 0.25` took 64 s on 12 threads (514 CPU seconds) and 13 GB, and wrote 1.9 GB. The scale hardly
+changes that, because one period dominates.
+
+## What it does not model
+
+- Insertions, longer deletions, structural variants, failing lines, and haploid contigs.
+- A gene's Keys are a page of their own, where `fedvar summarize` would put about 50 genes of an exome on one.
+- There are no source files. The test writes them for six small datasets, and compares every row and call with `fedvar summarize`.
+
+## The first finding
+
+The target did not register. The largest site has 1.7 million gVCFs, and a site could have 1 million files, although a file behind
+a dataset's summary costs the catalog a tenth of a listed one. Those now have their own limit.
