@@ -17,6 +17,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [cohort-size](cohort-size.md): No query isolates a person by their values
 - [commit-cost](commit-cost.md): The cost of a commit
 - [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants
+- [consortium](consortium.md): Generating 20 million people
 - [control-plane](control-plane.md): Keeping overload away from the control plane
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
@@ -47,6 +48,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-format](ledger-format.md): The encoding of the ledger
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
+- [load-driver](load-driver.md): A load driver for 50,000 queries/s
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload

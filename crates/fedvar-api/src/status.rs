@@ -63,7 +63,7 @@ pub struct CoordinatorStatus {
     pub message: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerStatus {
     pub rpc_address: String,
     pub is_reachable: bool,
@@ -73,6 +73,8 @@ pub struct WorkerStatus {
     pub warnings: Vec<String>,
     #[serde(default)]
     pub failure_domain: String,
+    #[serde(default)]
+    pub resident: ResidentStatus,
     /// The sites for which the worker holds permits.
     pub site_count: u32,
     pub permit_count: u32,
@@ -115,7 +117,20 @@ pub struct SiteStatus {
     pub latency_p50_ms: Option<f64>,
     /// The highest 99th percentile of the site's readers; `null` before the first read.
     pub latency_p99_ms: Option<f64>,
+    #[serde(default)]
+    pub resident: ResidentStatus,
     /// Why the site is failing.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+}
+
+/// The keys and counts of dataset summaries that are in the workers' memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ResidentStatus {
+    /// The memory of all copies.
+    pub byte_count: u64,
+    /// The part of the data that should be resident of which there is a copy; `null` if none should be. The rest is read.
+    pub fraction: Option<f64>,
+    /// Some dataset is still being loaded, so `fraction` can be too high.
+    pub is_loading: bool,
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_api::admin::Resident;
 use serde::{Deserialize, Serialize};
 
 pub const MANIFEST_FILE_NAME: &str = "federation.json";
@@ -36,6 +37,10 @@ pub struct FederationSite {
     pub max_concurrent_reads: u32,
     pub max_read_duration_s: u32,
     pub cache_ttl_s: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_if_error_s: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resident: Option<Resident>,
     /// The median of the log-normal read latency; 0 for none.
     pub latency_median_ms: f64,
     pub latency_p99_ms: f64,

@@ -34,6 +34,8 @@ pub fn build_site_request(site: &FederationSite, url: &str, ca_file: Option<&Pat
         max_concurrent_reads: site.max_concurrent_reads,
         max_read_duration_s: Some(Some(site.max_read_duration_s.into())),
         cache_ttl_s: Some(Some(site.cache_ttl_s.into())),
+        stale_if_error_s: site.stale_if_error_s.map(|duration_s| Some(duration_s.into())),
+        resident: site.resident.map(Some),
         ca_file: ca_file.map(|path| path.display().to_string()),
         ..SiteRequest::default()
     }

@@ -60,10 +60,19 @@ impl Coordinator {
     {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
         let _guard = timeout_at(deadline, self.catalog_lock.write()).await.map_err(|_| report_contention())?;
+        // A commit shows that its catalog was current, so only a refusal or a conflict needs the barrier.
+        let mut local_catalog = Some(self.ledger.get_local_catalog());
         while Instant::now() < deadline {
-            let previous = self.ledger.read_catalog().await?;
-            check_request_token(&previous)?;
-            let staged = stage_changes(&previous)?.await?;
+            let is_confirmed = local_catalog.is_none();
+            let previous = match local_catalog.take() {
+                Some(catalog) => catalog,
+                None => self.ledger.read_catalog().await?,
+            };
+            let staging = match check_request_token(&previous).and_then(|()| stage_changes(&previous)) {
+                Err(_) if !is_confirmed => continue,
+                result => result?,
+            };
+            let staged = staging.await?;
             match self.ledger.commit_staged_changes(Some(previous.version), &staged).await {
                 Err(LedgerError::VersionConflict { .. }) => {
                     sleep(Duration::from_millis(rand::random_range(0..MAX_CONFLICT_DELAY_MS))).await;

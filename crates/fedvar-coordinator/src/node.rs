@@ -108,6 +108,7 @@ pub async fn run_coordinator(
         audit_export_budget: Budget::new("exports of the audit log", 4, 2),
         pending_refusals: Default::default(),
         attempts: Default::default(),
+        source_comparer: Default::default(),
         catalog_lock: Default::default(),
         shutdown,
     });

@@ -19,7 +19,7 @@ use crate::auth::Authenticator;
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
 use crate::http::BodyBudgets;
-use crate::registration::RunningAttempts;
+use crate::registration::{RunningAttempts, SourceComparer};
 
 pub struct Coordinator {
     pub ledger: Ledger,
@@ -40,6 +40,7 @@ pub struct Coordinator {
     pub audit_export_budget: Arc<Budget<Name>>,
     pub pending_refusals: PendingRefusals,
     pub attempts: RunningAttempts,
+    pub source_comparer: SourceComparer,
     /// Held exclusively for a compare-and-set and shared for other changes of the catalog, so that
     /// the changes of this node do not make each other retry.
     pub catalog_lock: RwLock<()>,

@@ -45,6 +45,17 @@ pub struct Site {
     /// During an outage of the site, derived data is used until its last confirmation is this old.
     #[serde(default)]
     pub stale_if_error_ms: u64,
+    #[serde(default)]
+    pub resident: Residency,
+}
+
+/// What workers load of a site's dataset summaries before any query needs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Residency {
+    #[default]
+    Keys,
+    /// The keys, and the counts and denominators of the rows.
+    Counts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

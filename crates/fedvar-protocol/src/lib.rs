@@ -21,6 +21,7 @@ pub mod person_directory;
 pub mod placement;
 pub mod protocol;
 pub mod request_order;
+pub mod resident;
 pub mod site_access;
 pub mod task;
 mod task_error;

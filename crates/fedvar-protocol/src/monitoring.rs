@@ -1,9 +1,12 @@
 //! The calls with which coordinators monitor workers. Both are unary.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
 use crate::method::Method;
+use crate::resident::ResidentReport;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchWorkerReport;
@@ -12,6 +15,8 @@ pub struct FetchWorkerReport;
 pub struct WorkerReport {
     pub is_draining: bool,
     pub sites: Vec<SiteReport>,
+    /// By site.
+    pub resident: BTreeMap<Name, ResidentReport>,
 }
 
 /// One worker's reads of one site.

@@ -1,4 +1,4 @@
-//! Which reader of a site has which part of a dataset. Coordinators send tasks by it, and workers load keys by it.
+//! Which reader of a site has which part of a dataset. Coordinators send tasks by it, and workers load resident data by it.
 //!
 //! A contig is divided into aligned *runs*, and rendezvous hashing gives each run to one reader.
 
@@ -8,16 +8,21 @@ use fedvar_genome::contig::ContigKey;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
-use crate::dataset::{DatasetContig, DatasetVersion};
+use crate::dataset::{Dataset, DatasetContig};
 use crate::grants::WorkerId;
 use crate::hash::mix_hash;
 use crate::method::Method;
+use crate::tuning::{Placement, QueryTuning};
 
 /// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.
 const MAX_RUN_COUNT: u64 = 32;
 /// A larger contig has more runs of this size, so that a region of wide files spreads over the workers.
 const LARGE_RUN_SIZE: u64 = 16 << 20;
 const MAX_LARGE_RUN_COUNT: u64 = 4096;
+/// With [`Placement::Range`], the runs of every dataset's summary have this many bases.
+const RANGE_SHIFT: u32 = 22;
+/// The readers with the highest ranks hold the resident data of a run.
+pub const COPY_COUNT: usize = 2;
 
 impl DatasetContig {
     /// Returns the smallest shift at which the contig has about `piece_count` aligned pieces or fewer.
@@ -26,7 +31,7 @@ impl DatasetContig {
         piece_length.next_power_of_two().ilog2().max(self.shard_shift.into())
     }
 
-    pub fn compute_run_shift(&self, run_size_kib: u64) -> u32 {
+    fn compute_run_shift(&self, run_size_kib: u64) -> u32 {
         let run_count = (self.compressed_size / (run_size_kib << 10).max(1)).min(MAX_RUN_COUNT);
         self.compute_shift(run_count.max((self.compressed_size / LARGE_RUN_SIZE).min(MAX_LARGE_RUN_COUNT)))
     }
@@ -41,8 +46,35 @@ pub fn hash_text(text: &str) -> u64 {
     text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))
 }
 
-pub fn compute_run_key(dataset: DatasetVersion, contig: &ContigKey, run_index: u64) -> u64 {
-    mix_hash(mix_hash(dataset, hash_text(contig.as_str())), run_index)
+/// The settings that divide datasets into runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunLayout {
+    placement: Placement,
+    run_size_kib: u64,
+}
+
+impl From<&QueryTuning> for RunLayout {
+    fn from(tuning: &QueryTuning) -> Self {
+        Self { placement: tuning.placement, run_size_kib: tuning.run_size_kib }
+    }
+}
+
+impl RunLayout {
+    fn has_shared_runs(self, dataset: &Dataset) -> bool {
+        self.placement == Placement::Range && dataset.summary_path.is_some()
+    }
+
+    pub fn compute_run_shift(self, dataset: &Dataset, contig: &DatasetContig) -> u32 {
+        if self.has_shared_runs(dataset) { RANGE_SHIFT } else { contig.compute_run_shift(self.run_size_kib) }
+    }
+
+    pub fn compute_run_key(self, dataset: &Dataset, contig: &ContigKey, run_index: u64) -> u64 {
+        if self.placement == Placement::Site {
+            return hash_text(&dataset.site);
+        }
+        let dataset_key = if self.has_shared_runs(dataset) { 0 } else { dataset.version };
+        mix_hash(mix_hash(dataset_key, hash_text(contig.as_str())), run_index)
+    }
 }
 
 /// A run belongs to the reader with the highest rank.
@@ -50,14 +82,22 @@ pub fn rank_reader(run_key: u64, reader: WorkerId) -> u64 {
     mix_hash(run_key, reader)
 }
 
+/// Returns how many of `readers` have a higher rank for a run than `reader`.
+pub fn count_higher_readers(run_key: u64, reader: WorkerId, readers: impl Iterator<Item = WorkerId>) -> usize {
+    let rank = rank_reader(run_key, reader);
+    readers.filter(|&other| rank_reader(run_key, other) > rank).count()
+}
+
 /// Fetches what a worker needs to find its runs. Unary; served by every coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchPlacement;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderPlacement {
     pub readers_by_site: BTreeMap<Name, Vec<WorkerId>>,
-    pub run_size_kib: u64,
+    /// The RPC address of each reader.
+    pub addresses: BTreeMap<WorkerId, String>,
+    pub layout: RunLayout,
 }
 
 impl Method for FetchPlacement {

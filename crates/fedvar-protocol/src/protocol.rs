@@ -86,6 +86,8 @@ pub struct WorkerCapacity {
     /// The time for which interactive work waits for a network thread.
     pub queue_delay: Duration,
     pub sites: BTreeMap<Name, SiteCondition>,
+    /// The sites that are new to this worker, and whose resident data it is still loading.
+    pub warming_sites: Vec<Name>,
 }
 
 impl Method for PingWorker {

@@ -40,8 +40,6 @@ pub enum WorkerFailure {
     ReferenceUnavailable { assembly: String },
     #[error("a worker cannot read the ontology of a queryable column")]
     OntologyUnavailable,
-    #[error("cannot fetch the readers: {cause}")]
-    PlacementUnavailable { cause: String },
     #[error("cannot fetch dataset version {version}: {cause}")]
     DatasetUnavailable { version: DatasetVersion, cause: String },
     #[error("no worker holds a permit")]

@@ -172,11 +172,16 @@ pub struct QueryTuning {
 }
 
 /// Which of a site's readers gets a task (journal/placement.md).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Placement {
     /// Each run of shards has its own reader, so a query can use all of the site's permits.
+    #[default]
     Window,
+    /// As `Window`, but the summaries of all datasets have the same runs, so a small query needs the fewest workers.
+    /// It is off because one worker then does all of a query's work, and that of a hot gene; select it if there are many
+    /// more sites than workers, and most queries are variants (journal/memory-by-range.md).
+    Range,
     /// One reader gets all of a site's tasks, and the others stand by. Each index is then cached
     /// once. It is off because only that reader's permits and threads are used; select it if
     /// indexes fill the caches and there are many more sites than workers.

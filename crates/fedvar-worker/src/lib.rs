@@ -10,6 +10,7 @@ mod error;
 mod inspect;
 mod metrics;
 mod node;
+mod resident;
 mod schedule;
 mod source;
 mod task;

@@ -28,6 +28,8 @@ pub(crate) struct WorkerMetrics {
     pub cache_bytes: Gauge,
     pub key_hits: Counter,
     pub key_bytes: Gauge,
+    pub resident_page_hits: Counter,
+    pub resident_count_bytes: Gauge,
 }
 
 /// Registers one series for each of the `values` of `label`.
@@ -68,6 +70,13 @@ impl WorkerMetrics {
         let (key_hits, key_bytes) = (Counter::default(), Gauge::default());
         registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
         registry.register("key_bytes", "The part of the cache that resident keys hold", key_bytes.clone());
+        let (resident_page_hits, resident_count_bytes) = (Counter::default(), Gauge::default());
+        registry.register("resident_page_hits", "Pages taken from resident counts", resident_page_hits.clone());
+        registry.register(
+            "resident_count_bytes",
+            "The part of the cache that resident counts hold",
+            resident_count_bytes.clone(),
+        );
         let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);
         let [tasks, failed_tasks, requested_bytes, decode_microseconds] = [
             ("tasks", "Tasks received"),
@@ -94,6 +103,8 @@ impl WorkerMetrics {
             cache_bytes,
             key_hits,
             key_bytes,
+            resident_page_hits,
+            resident_count_bytes,
         }
     }
 }

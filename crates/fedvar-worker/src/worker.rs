@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 
 use crate::WorkerConfig;
 use crate::cache::Cache;
+use crate::cache::loading::LoadingDatasets;
 use crate::dataset::store::DatasetStore;
 use crate::metrics::WorkerMetrics;
 use crate::schedule::decode_pool::DecodePool;
@@ -51,6 +52,7 @@ pub(crate) struct Worker {
     pub window_loads: WindowLoads,
     pub shard_jobs: ShardJobs,
     pub shared_requests: SharedRequests,
+    pub loading_datasets: LoadingDatasets,
     pub metrics: WorkerMetrics,
 }
 
@@ -86,6 +88,7 @@ impl Worker {
             window_loads: WindowLoads::default(),
             shard_jobs: ShardJobs::default(),
             shared_requests: SharedRequests::default(),
+            loading_datasets: LoadingDatasets::default(),
             metrics,
             tuning,
         })

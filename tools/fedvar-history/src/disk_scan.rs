@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_formats::summary::{PagedSummary, Section};
 use fedvar_testkit::bench::workload::Target;
 use fedvar_testkit::model::Model;
 use fedvar_testkit::oracle::Oracle;
@@ -78,6 +79,22 @@ impl Fragments {
         Ok(())
     }
 
+    /// Adds the pages of a summary that can be resident.
+    fn add_summary(&mut self, path: &Path) -> Result<()> {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for contig in PagedSummary::parse(&bytes, bytes.len() as u64)?.contigs.values() {
+            for page in
+                [Section::Keys, Section::Counts].into_iter().flat_map(|section| contig.index.iter_pages(section, 0))
+            {
+                self.add_data(
+                    &bytes[page.location.range.start as usize..page.location.range.end as usize],
+                    "resident data",
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Adds each dataset's carriers of the first queries, in the encoding that workers send and as a bitmap.
     fn add_carrier_sets(&mut self, model: &Model) {
         let oracle = Oracle::new(model, &[]);
@@ -132,8 +149,11 @@ pub fn scan_disks(directory: &Path, seed: u64, paths: &[PathBuf]) -> Result<Disk
     let (federation_directory, federation) = prepare_federation(directory, seed)?;
     let mut fragments = Fragments::default();
     for site in &federation.sites {
+        let site_directory = federation_directory.join(&site.directory);
+        for path in site.datasets.iter().filter_map(|dataset| dataset.summary_path.as_ref()) {
+            fragments.add_summary(&site_directory.join(path))?;
+        }
         for file in site.datasets.iter().flat_map(|dataset| &dataset.files) {
-            let site_directory = federation_directory.join(&site.directory);
             fragments.add_file(&site_directory.join(&file.path), "source bytes")?;
             fragments.add_file(&site_directory.join(&file.index_path), "index bytes")?;
         }

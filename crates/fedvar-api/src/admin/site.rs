@@ -26,6 +26,10 @@ pub struct SiteRequest {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub stale_if_error_s: Nullable<f64>,
+    /// What workers keep in memory of the site's dataset summaries. The default is `keys`.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Resident>)]
+    pub resident: Nullable<Resident>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub max_bytes_per_second: Nullable<u64>,
@@ -80,6 +84,10 @@ pub struct SiteUpdate {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub stale_if_error_s: Nullable<f64>,
+    /// What workers keep in memory of the site's dataset summaries. The default is `keys`.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Resident>)]
+    pub resident: Nullable<Resident>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub max_bytes_per_second: Nullable<u64>,
@@ -116,6 +124,8 @@ pub struct SiteDocument {
     pub cache_ttl_s: f64,
     #[serde(default)]
     pub stale_if_error_s: f64,
+    #[serde(default)]
+    pub resident: Resident,
     pub max_bytes_per_second: Option<u64>,
     pub max_bytes_per_day: Option<u64>,
     pub paused: bool,
@@ -140,4 +150,14 @@ pub struct SiteDocument {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteList {
     pub sites: Vec<SiteDocument>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Resident {
+    /// The variants, without counts.
+    #[default]
+    Keys,
+    /// Also the counts and denominators of each variant, but no carriers.
+    Counts,
 }

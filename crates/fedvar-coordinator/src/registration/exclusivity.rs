@@ -1,17 +1,26 @@
 //! Refuses files that another dataset of the same site and assembly has, directly or in its summary.
 
-use std::collections::HashSet;
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity, list_matching_identities};
+use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
-use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::person_directory::Pseudonym;
+use foldhash::HashSet;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 
 use super::record::RegistrationRecord;
 use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
 use crate::error::ApiResult;
+
+/// About 16 bytes each.
+const MAX_CACHED_PSEUDONYM_COUNT: u64 = 16 << 20;
+/// With few items the cache has one shard, so that an entry can take any part of its capacity.
+const TYPICAL_DATASET_COUNT: usize = 32;
 
 /// Identifies the files and the people of a dataset. The catalog holds these hashes only under each dataset's key.
 #[derive(Default)]
@@ -68,43 +77,140 @@ pub fn iter_comparable_datasets<'a>(
         .filter(|other| (&other.site, &other.assembly) == (&dataset.site, &dataset.assembly) && other.id != dataset.id)
 }
 
-/// Compares `dataset` with each other one, where either has a summary.
+/// The files in a dataset's record. Decoding the whole record takes milliseconds, and a site can have hundreds.
+struct FilePseudonyms {
+    /// It has only its key.
+    record: RegistrationRecord,
+    paths: HashSet<Pseudonym>,
+    identities: Option<HashSet<Pseudonym>>,
+}
+
+#[derive(Clone)]
+struct PseudonymWeighter;
+
+impl Weighter<DatasetKey, Arc<FilePseudonyms>> for PseudonymWeighter {
+    fn weight(&self, _: &DatasetKey, files: &Arc<FilePseudonyms>) -> u64 {
+        (1 + files.paths.len() + files.identities.as_ref().map_or(0, HashSet::len)) as u64
+    }
+}
+
+/// A dataset's ID and version.
+pub type DatasetKey = (Name, DatasetVersion);
+
+/// Compares a dataset with the others of its site, where either has a summary.
 ///
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
 /// compared by the end of the path, the size and index where possible, and the datasets must also share a person
 /// or the sample names of a file. The people of a restored dataset are unknown, so a new file alone decides.
-pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<()> {
-    let identities = sources.identities.as_deref().map(list_matching_identities);
-    let own_hashes: HashSet<_> = identities.as_ref().unwrap_or(&sources.paths).iter().collect();
-    for other in iter_comparable_datasets(catalog, dataset) {
-        let Some(files) = catalog.dataset_files.get(&other.id) else { continue };
-        let lists_own_file = || hash_files(files, sources.identities.is_some()).any(|hash| own_hashes.contains(&hash));
-        if files.summary.is_none() && (dataset.summary_path.is_none() || !lists_own_file()) {
-            continue;
-        }
-        let record = RegistrationRecord::decode(&files.registration_record);
-        let lacks_people = record.as_ref().is_some_and(|record| record.lacks_people(other));
-        // Version 0.1 stored no record.
-        let is_duplicate = record.is_none_or(|record| {
-            let (pseudonyms, hashes) =
-                record.file_identities.as_ref().zip(identities.as_ref()).unwrap_or((&record.paths, &sources.paths));
-            let has_no_people = record.people.is_empty() && sources.people.is_empty() && !lacks_people;
-            (files.summary.is_none() || contains_any(&record, pseudonyms, hashes))
-                && (has_no_people
-                    || (lacks_people && !sources.adds_no_file)
-                    || contains_any(&record, &record.people, &sources.people)
-                    || contains_any(&record, &record.header_hashes, &sources.header_hashes))
-        });
-        if is_duplicate {
-            let note = match lacks_people {
-                true => ". If the files only have equal names, first register that restored dataset again, unchanged",
-                false => "",
-            };
-            return Err(reject_dataset(format!(
-                "one of the files is already in dataset {:?}\n{DOUBLE_COUNT_REMEDY}{note}",
-                other.id
-            )));
-        }
+pub struct SourceComparer(Cache<DatasetKey, Arc<FilePseudonyms>, PseudonymWeighter>);
+
+impl Default for SourceComparer {
+    fn default() -> Self {
+        Self(Cache::with_weighter(TYPICAL_DATASET_COUNT, MAX_CACHED_PSEUDONYM_COUNT, PseudonymWeighter))
     }
-    Ok(())
+}
+
+impl SourceComparer {
+    /// Returns the datasets of `catalog` that share no file with `dataset`.
+    ///
+    /// It can take a second at a large site, so it runs before the catalog is locked.
+    pub fn list_disjoint_datasets(
+        &self,
+        catalog: &Catalog,
+        dataset: &Dataset,
+        sources: &SourceHashes,
+    ) -> HashSet<DatasetKey> {
+        let comparison = Comparison::new(self, catalog, dataset, sources);
+        let others = iter_comparable_datasets(catalog, dataset).filter(|other| comparison.check_dataset(other).is_ok());
+        others.map(|other| (other.id.clone(), other.version)).collect()
+    }
+
+    /// Fails if a dataset of `catalog` that is not among `disjoint_datasets` shares a file with `dataset`.
+    pub fn check_exclusive_sources(
+        &self,
+        catalog: &Catalog,
+        dataset: &Dataset,
+        sources: &SourceHashes,
+        disjoint_datasets: &HashSet<DatasetKey>,
+    ) -> ApiResult<()> {
+        let comparison = LazyCell::new(|| Comparison::new(self, catalog, dataset, sources));
+        iter_comparable_datasets(catalog, dataset)
+            .filter(|other| !disjoint_datasets.contains(&(other.id.clone(), other.version)))
+            .try_for_each(|other| comparison.check_dataset(other))
+    }
+
+    /// Returns `None` for a dataset of version 0.1, which stored no record.
+    fn get_file_pseudonyms(&self, dataset: &Dataset, files: &DatasetFiles) -> Option<Arc<FilePseudonyms>> {
+        let decode_record = || {
+            let record = RegistrationRecord::decode(&files.registration_record).ok_or(())?;
+            Ok::<_, ()>(Arc::new(FilePseudonyms {
+                record: RegistrationRecord::new(Some(&record), ""),
+                paths: record.paths.into_iter().collect(),
+                identities: record.file_identities.map(HashSet::from_iter),
+            }))
+        };
+        self.0.get_or_insert_with(&(dataset.id.clone(), dataset.version), decode_record).ok()
+    }
+}
+
+struct Comparison<'a> {
+    comparer: &'a SourceComparer,
+    catalog: &'a Catalog,
+    dataset: &'a Dataset,
+    sources: &'a SourceHashes,
+    identities: Option<Vec<NameHash>>,
+    /// `identities`, or else the paths.
+    own_hashes: HashSet<NameHash>,
+}
+
+impl<'a> Comparison<'a> {
+    fn new(
+        comparer: &'a SourceComparer,
+        catalog: &'a Catalog,
+        dataset: &'a Dataset,
+        sources: &'a SourceHashes,
+    ) -> Self {
+        let identities = sources.identities.as_deref().map(list_matching_identities);
+        let own_hashes = identities.as_ref().unwrap_or(&sources.paths).iter().copied().collect();
+        Self { comparer, catalog, dataset, sources, identities, own_hashes }
+    }
+
+    fn shares_file(&self, other: &Dataset, files: &DatasetFiles) -> bool {
+        if files.summary.is_none() {
+            return self.dataset.summary_path.is_some()
+                && hash_files(files, self.identities.is_some()).any(|hash| self.own_hashes.contains(&hash));
+        }
+        let Some(other_files) = self.comparer.get_file_pseudonyms(other, files) else { return true };
+        let FilePseudonyms { record, paths, identities } = &*other_files;
+        let (pseudonyms, hashes) =
+            identities.as_ref().zip(self.identities.as_ref()).unwrap_or((paths, &self.sources.paths));
+        hashes.iter().any(|hash| pseudonyms.contains(&record.create_pseudonym(hash)))
+    }
+
+    fn check_dataset(&self, other: &Dataset) -> ApiResult<()> {
+        let Some(files) = self.catalog.dataset_files.get(&other.id).filter(|files| self.shares_file(other, files))
+        else {
+            return Ok(());
+        };
+        let (record, sources) = (RegistrationRecord::decode(&files.registration_record), self.sources);
+        let lacks_people = record.as_ref().is_some_and(|record| record.lacks_people(other));
+        let is_duplicate = record.is_none_or(|record| {
+            let has_no_people = record.people.is_empty() && sources.people.is_empty() && !lacks_people;
+            has_no_people
+                || (lacks_people && !sources.adds_no_file)
+                || contains_any(&record, &record.people, &sources.people)
+                || contains_any(&record, &record.header_hashes, &sources.header_hashes)
+        });
+        if !is_duplicate {
+            return Ok(());
+        }
+        let note = match lacks_people {
+            true => ". If the files only have equal names, first register that restored dataset again, unchanged",
+            false => "",
+        };
+        Err(reject_dataset(format!(
+            "one of the files is already in dataset {:?}\n{DOUBLE_COUNT_REMEDY}{note}",
+            other.id
+        )))
+    }
 }

@@ -48,7 +48,8 @@ pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
 pub use self::call_sets::{describe_call_set, suggest_declaration};
 pub use self::definition::Definition;
 use self::definition::extract_settings;
-use self::exclusivity::{SourceHashes, check_exclusive_sources};
+pub use self::exclusivity::SourceComparer;
+use self::exclusivity::{DatasetKey, SourceHashes};
 use self::file_contigs::FileContigLimit;
 pub use self::outdated::read_outdated_datasets;
 use self::readers::SiteReaders;
@@ -81,6 +82,8 @@ struct ValidatedDataset {
     dataset: Arc<Dataset>,
     files: Arc<DatasetFiles>,
     sources: SourceHashes,
+    /// The datasets that are known to have none of `sources`.
+    disjoint_datasets: foldhash::HashSet<DatasetKey>,
     site: Arc<Site>,
     assembly: Arc<Assembly>,
     /// Those of the replaced dataset, when the registration started.
@@ -207,11 +210,18 @@ async fn validate_dataset(
         error.message += withdrawals.get_refusal_note();
         error
     })?;
-    let files = Arc::new(DatasetFiles { arrival, ..files });
+    let (dataset, files) = (Arc::new(dataset), Arc::new(DatasetFiles { arrival, ..files }));
+    let compared_dataset = dataset.clone();
+    let compare_sources = move || {
+        let catalog = state.ledger.get_local_catalog();
+        (state.source_comparer.list_disjoint_datasets(&catalog, &compared_dataset, &sources), sources)
+    };
+    let (disjoint_datasets, sources) = tokio::task::spawn_blocking(compare_sources).await?;
     Ok(ValidatedDataset {
-        dataset: Arc::new(dataset),
+        dataset,
         files,
         sources,
+        disjoint_datasets,
         site,
         assembly,
         inherited_restrictions,
@@ -277,7 +287,7 @@ impl ValidatedDataset {
             }
             check(catalog)?;
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
-            check_exclusive_sources(catalog, dataset, sources)?;
+            state.source_comparer.check_exclusive_sources(catalog, dataset, sources, &self.disjoint_datasets)?;
             FileContigLimit::new(catalog, dataset).check_files(files)?;
             check_site_quota(catalog, &site.id, &dataset.id, Some(dataset))
         };

@@ -1,8 +1,8 @@
 //! The conversion between a site's request fields and its catalog entry.
 
-use fedvar_api::admin::{SiteRequest, SiteUpdate};
+use fedvar_api::admin::{Resident, SiteRequest, SiteUpdate};
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::Site;
+use fedvar_protocol::catalog::{Residency, Site};
 
 use super::site_access::{check_absolute_path, parse_access_options, parse_credentials, parse_secure_url};
 use crate::error::{ApiError, ApiResult};
@@ -37,6 +37,7 @@ pub fn parse_site(id: Name, previous: Option<&Site>, request: &SiteRequest) -> A
         max_read_duration_s: request.max_read_duration_s,
         cache_ttl_s: request.cache_ttl_s,
         stale_if_error_s: request.stale_if_error_s,
+        resident: request.resident,
         max_bytes_per_second: request.max_bytes_per_second,
         max_bytes_per_day: request.max_bytes_per_day,
         paused: request.paused,
@@ -64,6 +65,11 @@ pub fn apply_update(mut site: Site, update: &SiteUpdate) -> ApiResult<Site> {
         let duration = seconds.map(|value| parse_seconds("stale_if_error_s", value, 0.0..=MAX_STALE_IF_ERROR_S));
         site.stale_if_error_ms = duration.transpose()?.map_or(0, |value| value.as_millis() as u64);
     }
+    site.resident = match update.resident.map(Option::unwrap_or_default) {
+        None => site.resident,
+        Some(Resident::Keys) => Residency::Keys,
+        Some(Resident::Counts) => Residency::Counts,
+    };
     for (field, new_text, text) in [
         ("name", &update.name, &mut site.name),
         ("description", &update.description, &mut site.description),

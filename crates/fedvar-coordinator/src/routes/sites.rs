@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
-use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
+use fedvar_api::admin::{Resident, SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Residency, Role, Site};
 use fedvar_protocol::grants::PoolKey;
 use fedvar_protocol::network::are_urls_overlapping;
 use utoipa_axum::routes;
@@ -48,6 +48,10 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
         max_read_duration_s: site.max_read_duration_ms as f64 / 1000.0,
         cache_ttl_s: site.cache_ttl_ms as f64 / 1000.0,
         stale_if_error_s: site.stale_if_error_ms as f64 / 1000.0,
+        resident: match site.resident {
+            Residency::Keys => Resident::Keys,
+            Residency::Counts => Resident::Counts,
+        },
         max_bytes_per_second: site.max_bytes_per_second,
         max_bytes_per_day: site.max_bytes_per_day,
         paused: site.paused,

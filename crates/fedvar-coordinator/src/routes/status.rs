@@ -6,11 +6,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use fedvar_api::admin::CoordinatorRole;
-use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteHealth, SiteStatus, WorkerStatus};
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus, ResidentStatus, SiteHealth, SiteStatus, WorkerStatus};
 use fedvar_ledger::{MemberRole, MemberStatus, Settings};
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::{GrantTable, Reader};
 use fedvar_protocol::monitoring::{FetchWorkerReport, SiteReport, WorkerReport};
+use fedvar_protocol::resident::ResidentReport;
 use fedvar_rpc::{Lane, Method};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -68,6 +69,17 @@ fn describe_coordinator(member: MemberStatus, settings: Settings) -> Coordinator
     }
 }
 
+fn describe_resident_data<'a>(reports: impl Iterator<Item = &'a ResidentReport>) -> ResidentStatus {
+    let (mut status, mut assigned_size, mut loaded_size) = (ResidentStatus::default(), 0, 0);
+    for report in reports {
+        status.byte_count += report.byte_count;
+        status.is_loading |= report.loading_dataset_count > 0;
+        assigned_size += report.assigned_size;
+        loaded_size += report.loaded_size;
+    }
+    ResidentStatus { fraction: (assigned_size > 0).then(|| loaded_size as f64 / assigned_size as f64), ..status }
+}
+
 fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: &WorkerReports) -> SiteStatus {
     let find_report = |reader: &Reader| reports.get(&reader.rpc_address)?.as_ref();
     let worker_reports = reports.values().flatten();
@@ -106,6 +118,7 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
         quarantined_permit_count,
         permits_in_use: site_reports.iter().map(|report| report.permits_in_use).sum(),
         queued_read_count,
+        resident: describe_resident_data(reports.values().flatten().filter_map(|report| report.resident.get(&site.id))),
         latency_p50_ms: find_max(|report| report.latency_p50_ms),
         latency_p99_ms: find_max(|report| report.latency_p99_ms),
         error,
@@ -128,6 +141,7 @@ fn describe_worker(
         is_draining: report.is_some_and(|report| report.is_draining) || entry.is_some_and(|entry| entry.is_draining),
         failure_domain: entry.map(|entry| entry.failure_domain.to_string()).unwrap_or_default(),
         warnings: Vec::new(),
+        resident: describe_resident_data(report.into_iter().flat_map(|report| report.resident.values())),
         site_count: own_readers().count() as u32,
         permit_count: own_readers().map(|reader| reader.permit_count).sum(),
         permits_in_use: site_reports().map(|report| report.permits_in_use).sum(),

@@ -1,7 +1,5 @@
 //! Answers the lookups of one task from Keys pages. Its time depends more on the keys near them than on their number.
 
-use std::ops::Deref;
-
 use bytes::Bytes;
 use fedvar_evaluate::{Evaluator, ListedKey, Lookup, LookupResult, Selection};
 use fedvar_genome::interval::{Interval, MAX_POSITION};
@@ -15,11 +13,11 @@ const MIN_SHARING_LOOKUP_COUNT: usize = 8;
 /// Visits the ascending `lookups` in runs: the length of each, and its result, or `None` if that needs blocks.
 ///
 /// `get_page` returns the content of a Keys page of `index`, if it is in memory.
-pub fn search_keys<P: Deref<Target = Bytes>>(
+pub fn search_keys(
     index: &ContigIndex,
     evaluator: &Evaluator<'_>,
     mut lookups: &[Lookup],
-    get_page: impl Fn(&Page) -> Option<P>,
+    get_page: impl Fn(&Page) -> Option<Bytes>,
     mut visit: impl FnMut(usize, Option<LookupResult>),
 ) {
     let mut cursor = PageCursor { index, get_page, page: None };
@@ -60,14 +58,14 @@ fn search_group(
     }
 }
 
-struct PageCursor<'a, F, P> {
+struct PageCursor<'a, F> {
     index: &'a ContigIndex,
     get_page: F,
     /// The interval of the last page that was needed, and its content.
-    page: Option<(Interval, Option<P>)>,
+    page: Option<(Interval, Option<Bytes>)>,
 }
 
-impl<F: Fn(&Page) -> Option<P>, P: Deref<Target = Bytes>> PageCursor<'_, F, P> {
+impl<F: Fn(&Page) -> Option<Bytes>> PageCursor<'_, F> {
     fn find_page(&mut self, position: u64) -> Option<(Interval, &[u8])> {
         let base = Interval::new(position, position);
         if !self.page.as_ref().is_some_and(|(interval, _)| interval.contains(base)) {

@@ -205,7 +205,7 @@ impl Dataset {
             self.summary_query.options.is_existence_test = is_existence_test;
             let (index, mut results) = (&head.contigs[&self.summary_query.contig].index, Vec::new());
             let get_page = |Page { location, .. }: &Page| {
-                Some(Box::new(summary.slice(location.range.start as usize..location.range.end as usize)))
+                Some(summary.slice(location.range.start as usize..location.range.end as usize))
             };
             for lookups in lookups.chunks(task_size) {
                 search_keys(index, &self.summary_query.create_evaluator(), lookups, get_page, |length, result| {

@@ -44,6 +44,7 @@ struct PingState {
     answered_time: Option<Instant>,
     queue_delay: Duration,
     sites: BTreeMap<Name, SiteCondition>,
+    warming_sites: Vec<Name>,
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
     /// A slowly rising minimum over the answered pings, which is the worker's distance.
@@ -78,6 +79,7 @@ pub(crate) struct Worker {
     /// For small tasks, and for scans.
     is_avoided: [AtomicBool; 2],
     is_overloaded: AtomicBool,
+    has_warming_sites: AtomicBool,
     distance_rank: AtomicU32,
 }
 
@@ -91,6 +93,7 @@ impl Worker {
             pings: Mutex::default(),
             is_avoided: Default::default(),
             is_overloaded: AtomicBool::new(false),
+            has_warming_sites: AtomicBool::new(false),
             distance_rank: AtomicU32::new(0),
         })
     }
@@ -120,6 +123,11 @@ impl Worker {
 
     pub fn get_site_condition(&self, site: &str) -> SiteCondition {
         self.pings.lock().sites.get(site).copied().unwrap_or_default()
+    }
+
+    /// Returns whether the worker's last ping said that it is still loading the resident data of `site`.
+    pub fn is_warming_site(&self, site: &Name) -> bool {
+        self.has_warming_sites.load(Relaxed) && self.pings.lock().warming_sites.binary_search(site).is_ok()
     }
 
     /// Returns the time since the first unanswered ping, if one has failed or is long overdue.
@@ -191,6 +199,8 @@ impl Worker {
                     pings.recent_latencies = [latency + capacity.queue_delay, pings.recent_latencies[0]];
                     (pings.unanswered_since, pings.answered_time) = (None, Some(start_time));
                     (pings.queue_delay, pings.sites) = (capacity.queue_delay, capacity.sites);
+                    self.has_warming_sites.store(!capacity.warming_sites.is_empty(), Relaxed);
+                    pings.warming_sites = capacity.warming_sites;
                     pings.scan_task_count = capacity.scan_task_count;
                     pings.decode_thread_count = Some(capacity.decode_thread_count);
                     pings.backlog_history = pings.backlog_history << 1 | u8::from(capacity.has_scan_backlog);

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use fedvar_protocol::catalog::Residency;
 use fedvar_protocol::grants::WorkerId;
 pub(crate) use fedvar_protocol::hash::mix_hash;
 pub(crate) use fedvar_protocol::placement::hash_text;
-use fedvar_protocol::placement::{compute_run_key, rank_reader};
+use fedvar_protocol::placement::{COPY_COUNT, RunLayout, count_higher_readers, rank_reader};
 use fedvar_protocol::task::WorkClass;
-use fedvar_protocol::tuning::Placement;
 use itertools::Itertools;
 
 use super::health::Worker;
@@ -42,15 +42,10 @@ impl<'a> Placer<'a> {
         task_index: usize,
         [last_worker, earlier_worker]: [Option<WorkerId>; 2],
     ) -> Option<&'t Arc<Worker>> {
-        let (task, dataset) = (&self.plan.tasks[task_index], &self.plan.get_task_dataset(task_index).dataset);
-        let (class, tuning) = (self.plan.class, &self.directory.tuning);
-        let run_key = match tuning.placement {
-            Placement::Site => hash_text(&dataset.site),
-            Placement::Window => {
-                let contig = &self.plan.target.contigs[task.contig_index as usize].key;
-                compute_run_key(dataset.version, contig, task.run_index.into())
-            }
-        };
+        let (task, planned) = (&self.plan.tasks[task_index], self.plan.get_task_dataset(task_index));
+        let (class, tuning, dataset) = (self.plan.class, &self.directory.tuning, &planned.dataset);
+        let contig = &self.plan.target.contigs[task.contig_index as usize].key;
+        let run_key = RunLayout::from(tuning).compute_run_key(dataset, contig, task.run_index.into());
         let is_counted = class == WorkClass::Interactive && self.plan.tasks.len() <= 4 * self.plan.datasets.len();
         let (run_rate, total_rate) =
             if is_counted { self.directory.run_rates.count_task(run_key, self.query_hash) } else { (0, 0) };
@@ -58,10 +53,14 @@ impl<'a> Placer<'a> {
         let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
         let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= HOT_RUN_SHARE * worker_rate;
         let key = if is_hot { self.query_hash } else { run_key };
-        // Only the reader of a run has its keys.
-        let uses_keys = matches!(task.work, Work::Lookups(_)) && dataset.summary_path.is_some();
-        let is_movable = self.is_movable && !uses_keys;
+        let has_resident_counts = self.plan.sites[planned.site_index].site.resident == Residency::Counts;
+        let uses_resident_data =
+            dataset.summary_path.is_some() && (has_resident_counts || matches!(task.work, Work::Lookups(_)));
+        let is_movable = self.is_movable && !uses_resident_data;
         let group = table.get_group(&dataset.site)?;
+        let lacks_copy = |worker: &Worker| {
+            count_higher_readers(run_key, worker.id, group.workers.iter().map(|reader| reader.id)) >= COPY_COUNT
+        };
         let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);
             let health = (worker.is_avoided(class), group.health.is_failing(worker.id));
@@ -69,6 +68,7 @@ impl<'a> Placer<'a> {
                 health,
                 id == last_worker,
                 id == earlier_worker,
+                uses_resident_data.then(|| (lacks_copy(worker), group.is_loading(worker, &dataset.site))),
                 group.is_warming_up(worker.id),
                 is_movable.then(|| (worker.is_overloaded(), worker.get_distance_rank())),
             )

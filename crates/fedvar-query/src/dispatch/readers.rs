@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{GrantTable, WorkerId};
-use fedvar_protocol::placement::ReaderPlacement;
+use fedvar_protocol::placement::{ReaderPlacement, RunLayout};
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_rpc::Transport;
@@ -32,6 +32,8 @@ use crate::plan::Plan;
 
 /// The time in which the successor of a lost reader loads the site's indexes and keys.
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
+/// The time in which the pings of a new reader show that it is loading the site's resident data.
+const JOINING_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct ReaderGroup {
@@ -41,11 +43,28 @@ pub(super) struct ReaderGroup {
     /// The part of the cap that is not in quarantine.
     available_permit_count: u32,
     warm_up_ends: BTreeMap<WorkerId, Instant>,
+    /// When each reader joined the group, unless it is among the first.
+    joining_times: BTreeMap<WorkerId, Instant>,
 }
 
 impl ReaderGroup {
     pub fn is_warming_up(&self, worker: WorkerId) -> bool {
         self.warm_up_ends.get(&worker).is_some_and(|&end| Instant::now() < end)
+    }
+
+    /// Returns whether `worker` is new to `site`, and lacks some of the resident data of its runs.
+    pub fn is_loading(&self, worker: &Worker, site: &Name) -> bool {
+        let joining_time = self.joining_times.get(&worker.id);
+        joining_time.is_some_and(|time| time.elapsed() < JOINING_DURATION) || worker.is_warming_site(site)
+    }
+
+    /// Returns the joining times of the group that has `workers` in place of this one's.
+    fn record_joins(&self, workers: &[Arc<Worker>]) -> BTreeMap<WorkerId, Instant> {
+        let mut times = self.joining_times.clone();
+        times.retain(|_, time| time.elapsed() < JOINING_DURATION);
+        let new_readers = workers.iter().filter(|worker| self.workers.iter().all(|known| known.id != worker.id));
+        times.extend(new_readers.map(|worker| (worker.id, Instant::now())));
+        times
     }
 
     /// Returns the warm-up ends of the group that has `workers` in place of this one's.
@@ -167,15 +186,19 @@ impl ReaderDirectory {
             let available_permit_count = grants.count_available_permits(site);
             let workers: Vec<_> = workers.collect();
             let warm_up_ends = previous.get_group(site).map(|group| group.plan_warm_up(&workers)).unwrap_or_default();
-            let group = ReaderGroup { workers, load, health, available_permit_count, warm_up_ends };
+            let joining_times = previous.get_group(site).map(|group| group.record_joins(&workers)).unwrap_or_default();
+            let group = ReaderGroup { workers, load, health, available_permit_count, warm_up_ends, joining_times };
             table.groups.insert(site.clone(), group);
         }
         table
     }
 
     pub fn describe_placement(&self) -> ReaderPlacement {
-        let mut placement = ReaderPlacement { run_size_kib: self.tuning.run_size_kib, ..ReaderPlacement::default() };
-        for (site, group) in &self.get_table().groups {
+        let table = self.get_table();
+        let addresses = table.grants.workers.iter().map(|(&id, worker)| (id, worker.rpc_address.clone())).collect();
+        let layout = RunLayout::from(&self.tuning);
+        let mut placement = ReaderPlacement { readers_by_site: BTreeMap::new(), addresses, layout };
+        for (site, group) in &table.groups {
             placement.readers_by_site.insert(site.clone(), group.workers.iter().map(|worker| worker.id).collect());
         }
         placement

@@ -9,6 +9,7 @@ use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::placement::RunLayout;
 use fedvar_protocol::task::Selection;
 use fedvar_protocol::tuning::QueryTuning;
 
@@ -69,7 +70,7 @@ impl<'a> TaskSplitter<'a> {
         kind: QueryKind,
         tuning: &QueryTuning,
     ) -> Self {
-        let run_shift = contig.compute_run_shift(tuning.run_size_kib);
+        let run_shift = RunLayout::from(tuning).compute_run_shift(dataset, contig);
         let task_shift = match kind {
             QueryKind::Records => {
                 let row_count = contig.compressed_size / estimate_record_size(dataset, contig);

@@ -88,6 +88,7 @@ impl Workers {
             scan_task_count,
             has_scan_backlog: scan_task_count > 0,
             queue_delay: self.queue_delay,
+            warming_sites: Vec::new(),
             sites: self.site_conditions.get(&worker).cloned().unwrap_or_default(),
         }
     }

@@ -1,4 +1,4 @@
-//! Background work: prefetching indexes and keys, rechecking idle files, and removing expired data.
+//! Background work: prefetching indexes and resident data, rechecking idle files, and removing expired data.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,50 +6,79 @@ use std::time::{Duration, Instant};
 use fedvar_lease::LeaseKeeper;
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::DatasetVersion;
+use fedvar_protocol::placement::ReaderPlacement;
 use fedvar_protocol::task::TaskError;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::CacheKey;
+use crate::cache::loading::{LoadCause, LoadGuard};
 use crate::dataset::LoadedDataset;
+use crate::resident::maintenance::maintain_resident_data;
 use crate::source::sheet::SheetColumns;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
-use crate::source::summary::keys::load_keys;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::worker::Worker;
 
 /// How often new grants and paused sites are noticed.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the rechecks of a dataset with many files.
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// How often the keys are compared with this worker's runs.
-const KEYS_INTERVAL: Duration = Duration::from_secs(2);
-/// With a shorter `cache_ttl`, keys would expire between two confirmations.
-const MIN_RESIDENT_TTL: Duration = Duration::from_secs(6);
+const PLACEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the storage gets the settings of a site that the catalog has changed.
+const SETTINGS_DELAY: Duration = Duration::from_millis(20);
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 16;
 
 /// Runs until it is dropped.
 pub(crate) async fn run_maintenance(worker: Arc<Worker>, keeper: LeaseKeeper) {
-    tokio::join!(maintain_datasets(&worker, keeper), remove_expired_data(&worker));
+    let (sender, placements) = watch::channel(ReaderPlacement::default());
+    tokio::join!(
+        poll_placement(&worker, sender),
+        maintain_datasets(&worker, keeper, placements),
+        remove_expired_data(&worker)
+    );
+}
+
+async fn poll_placement(worker: &Worker, sender: watch::Sender<ReaderPlacement>) {
+    loop {
+        match worker.datasets.fetch_placement().await {
+            Ok(placement) if placement != *sender.borrow() => drop(sender.send_replace(placement)),
+            Ok(_) => {}
+            Err(cause) => tracing::debug!(cause, "cannot fetch the placement"),
+        }
+        sleep(PLACEMENT_INTERVAL).await;
+    }
 }
 
 /// Keeps one task for each dataset of the sites that this worker reads.
-async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper) {
+async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper, placements: watch::Receiver<ReaderPlacement>) {
     let (mut catalogs, mut tasks) = (keeper.watch_catalog(), HashMap::default());
+    let (mut known_version, mut known_sites) = (0, HashSet::default());
     loop {
         let catalog = catalogs.borrow_and_update().clone();
-        let is_readable = |site: &Name| {
-            let reader = worker.storage.get_reader(site);
-            reader.is_ok_and(|reader| !reader.get_site().paused)
-        };
-        tasks.retain(|version, _| catalog.dataset_versions.get(version).is_some_and(is_readable));
-        for (&version, _) in catalog.dataset_versions.iter().filter(|(_, site)| is_readable(site)) {
-            let start_task = || AbortOnDropHandle::new(tokio::spawn(maintain_dataset(worker.clone(), version)));
-            tasks.entry(version).or_insert_with(start_task);
+        let is_readable = |site: &&Name| worker.storage.get_reader(site).is_ok_and(|reader| !reader.get_site().paused);
+        let sites: HashSet<_> = catalog.sites.keys().filter(is_readable).cloned().collect();
+        if (catalog.version, &sites) != (known_version, &known_sites) {
+            tasks.retain(|version, _| catalog.dataset_versions.get(version).is_some_and(|site| sites.contains(site)));
+            for (&version, site) in catalog.dataset_versions.iter().filter(|(_, site)| sites.contains(*site)) {
+                tasks.entry(version).or_insert_with(|| {
+                    let cause = if known_sites.contains(site) { LoadCause::NewDataset } else { LoadCause::NewSite };
+                    let load = worker.loading_datasets.start_load(site, cause);
+                    AbortOnDropHandle::new(tokio::spawn(maintain_dataset(
+                        worker.clone(),
+                        version,
+                        placements.clone(),
+                        load,
+                    )))
+                });
+            }
+            (known_version, known_sites) = (catalog.version, sites);
         }
         if let Ok(Err(_)) = tokio::time::timeout(POLL_INTERVAL, catalogs.changed()).await {
             return;
@@ -57,16 +86,12 @@ async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper) {
     }
 }
 
-async fn maintain_dataset(worker: Arc<Worker>, version: DatasetVersion) {
-    let prefetch = async {
-        while let Err(error) = prefetch_indexes(&worker, version).await {
-            tracing::debug!(version, %error, "cannot prefetch indexes");
-            if let TaskError::InvalidData(_) = error {
-                break;
-            }
-            sleep(RETRY_DELAY).await;
-        }
-    };
+async fn maintain_dataset(
+    worker: Arc<Worker>,
+    version: DatasetVersion,
+    placements: watch::Receiver<ReaderPlacement>,
+    load: LoadGuard,
+) {
     let recheck = async {
         loop {
             if recheck_files(&worker, version).await.is_err() {
@@ -74,41 +99,37 @@ async fn maintain_dataset(worker: Arc<Worker>, version: DatasetVersion) {
             }
         }
     };
-    let keep_keys = async {
-        prefetch.await;
-        while let Err(error) = maintain_keys(&worker, version).await {
-            tracing::debug!(version, %error, "cannot load keys");
+    let load_data = async {
+        let mut load = Some(load);
+        while let Err(error) = prefetch_indexes(&worker, version).await {
+            tracing::debug!(version, %error, "cannot prefetch indexes");
+            load = None;
+            if let TaskError::InvalidData(_) = error {
+                break;
+            }
             sleep(RETRY_DELAY).await;
         }
+        if !worker.tuning.keeps_resident_keys {
+            return;
+        }
+        // Each pass ends with a purge of the dataset.
+        loop {
+            match open_dataset(&worker, version).await {
+                Ok(access) if !access.dataset.has_dataset_summary() => break,
+                Ok(access) if worker.datasets.has_current_terms(&access.site.site) => {
+                    Box::pin(maintain_resident_data(&access, placements.clone(), || drop(load.take()))).await;
+                    load = Some(worker.loading_datasets.start_load(&access.site.site.id, LoadCause::NewDataset));
+                }
+                Ok(_) => sleep(SETTINGS_DELAY).await,
+                Err(error) => {
+                    tracing::debug!(version, %error, "cannot open a dataset");
+                    load = None;
+                    sleep(REOPEN_DELAY).await;
+                }
+            }
+        }
     };
-    tokio::join!(recheck, keep_keys);
-}
-
-/// Keeps the keys of this worker's runs in memory and confirmed. Returns at once if the dataset has none.
-async fn maintain_keys(worker: &Arc<Worker>, version: DatasetVersion) -> Result<(), TaskError> {
-    let (id, mut loaded_state) = (ObjectKind::Summary.identify(0), None);
-    loop {
-        let access = open_dataset(worker, version).await?;
-        if !access.dataset.has_dataset_summary() || !worker.tuning.keeps_resident_keys {
-            return Ok(());
-        }
-        let (age, cache_ttl) = (access.dataset.versions.get_age(id), access.get_cache_ttl());
-        if cache_ttl >= MIN_RESIDENT_TTL {
-            if age >= cache_ttl / 2 {
-                let start_time = Instant::now();
-                access.check_version(id).await?;
-                // The keys can have expired meanwhile.
-                loaded_state = loaded_state.filter(|_| age.saturating_add(start_time.elapsed()) < cache_ttl);
-            }
-            let state = (access.dataset.load_id, worker.datasets.get_assignment(&access.site.site.id).await?);
-            if loaded_state.as_ref() != Some(&state) {
-                load_keys(&access, &state.1).await?;
-                loaded_state = Some(state);
-            }
-        }
-        drop(access);
-        sleep(KEYS_INTERVAL).await;
-    }
+    tokio::join!(recheck, load_data);
 }
 
 async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<DatasetAccess, TaskError> {
@@ -156,6 +177,12 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
         let remove_entries = move || {
             worker.datasets.remove_expired_handovers();
             let datasets = worker.datasets.list_datasets_with_ttl();
+            // Resident pages expire with the other pages of their summary.
+            for (dataset, cache_ttl) in datasets.values().filter(|(dataset, _)| dataset.has_dataset_summary()) {
+                if is_expired(&worker, dataset, CacheKey::SummaryPage { file_number: 0, offset: 0 }, *cache_ttl) {
+                    worker.cache.update_resident(|store| store.remove_dataset(dataset));
+                }
+            }
             worker.cache.remove_entries(|load_id, key| {
                 datasets.get(&load_id).is_some_and(|(dataset, cache_ttl)| is_expired(&worker, dataset, key, *cache_ttl))
             });
@@ -176,7 +203,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
             .cache
             .get_value::<SheetColumns>(dataset, key)
             .is_some_and(|sheet| is_too_old(sheet.read_time.elapsed())),
-        CacheKey::KeysPage { .. } | CacheKey::SliceTotals { .. } => is_unconfirmed(ObjectKind::Summary, 0),
+        CacheKey::SliceTotals { .. } => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];

@@ -3,6 +3,7 @@
 //! Scans write to a small partition of their own, so they cannot evict what interactive queries use.
 //! The rows that scans decode fill whatever memory is left, and give it up to any other entry.
 
+pub(crate) mod loading;
 pub(crate) mod maintenance;
 pub(crate) mod single_flight;
 
@@ -15,6 +16,7 @@ use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::dataset::{LoadId, LoadedDataset};
+use crate::resident::ResidentStore;
 
 /// The bytes that the cache's tables and the allocator use for an entry.
 const ENTRY_OVERHEAD_SIZE: usize = 160;
@@ -45,9 +47,6 @@ pub(crate) enum CacheKey {
     },
     SummaryPage {
         file_number: u32,
-        offset: u64,
-    },
-    KeysPage {
         offset: u64,
     },
     SliceTotals {
@@ -98,13 +97,13 @@ fn create_partition(capacity: u64) -> Partition {
 
 pub(crate) struct Cache {
     capacity: u64,
-    /// Its capacity shrinks by the size of the keys.
+    /// Its capacity shrinks by the size of the resident data.
     main: Partition,
     scan: Partition,
     /// In a large cache, the summary pages that were used once. A second use moves a page to `main`.
     recent: Partition,
-    /// It is only filled, and never evicts.
-    keys: Partition,
+    /// Change it through [`Self::update_resident`], unless its size stays.
+    pub resident: ResidentStore,
     /// Its capacity is what the others do not use.
     rows: Partition,
 }
@@ -115,7 +114,8 @@ impl Cache {
         let recent_capacity = if capacity >= 16 * RECENT_PARTITION_SIZE { RECENT_PARTITION_SIZE } else { 0 };
         Self {
             capacity,
-            keys: create_partition(capacity),
+            // A quarter of the cache is left to indexes and to the data that queries ask for.
+            resident: ResidentStore::new(capacity / 4 * 3),
             main: create_partition(capacity - scan_capacity - recent_capacity),
             recent: create_partition(recent_capacity),
             scan: create_partition(scan_capacity),
@@ -127,7 +127,6 @@ impl Cache {
     pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
         let entry = match (dataset.load_id, key) {
             key @ (_, CacheKey::ShardRows(_)) => self.rows.get(&key),
-            key @ (_, CacheKey::KeysPage { .. }) => self.keys.peek(&key),
             key => self.main.get(&key).or_else(|| self.scan.get(&key)).or_else(|| self.promote_entry(dataset, key.1)),
         };
         entry?.value.downcast().ok()
@@ -152,8 +151,6 @@ impl Cache {
         let has_free_capacity = || self.main.weight() + size <= self.main.capacity();
         let partition = match key {
             CacheKey::ShardRows(_) => &self.rows,
-            CacheKey::KeysPage { .. } if self.admits_keys() => &self.keys,
-            CacheKey::KeysPage { .. } => return,
             CacheKey::ShardTotals { .. } => &self.scan,
             CacheKey::Window(..) => &self.main,
             CacheKey::SummaryPage { .. } if class == WorkClass::Interactive && size < self.recent.capacity() / 2 => {
@@ -180,7 +177,7 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.recent.weight() + self.scan.weight() + self.keys.weight() + self.rows.weight()
+        self.main.weight() + self.recent.weight() + self.scan.weight() + self.resident.get_size() + self.rows.weight()
     }
 
     /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
@@ -188,35 +185,24 @@ impl Cache {
         self.rows.weight() + size as u64 <= self.rows.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
     }
 
-    pub fn get_keys_size(&self) -> u64 {
-        self.keys.weight()
-    }
-
-    /// Keys leave at least a quarter of the cache to indexes and to the data that queries ask for.
-    pub fn admits_keys(&self) -> bool {
-        self.keys.weight() < self.capacity / 3 * 2
-    }
-
-    pub fn remove_keys_page(&self, dataset: &LoadedDataset, key: CacheKey) {
-        if self.keys.remove(&(dataset.load_id, key)).is_some() {
-            self.divide_capacity();
-        }
+    pub fn update_resident(&self, update: impl FnOnce(&ResidentStore)) {
+        update(&self.resident);
+        self.divide_capacity();
     }
 
     fn divide_capacity(&self) {
-        let scan_capacity = self.capacity.saturating_sub(self.keys.weight()) / SCAN_PARTITION_DIVISOR;
+        let scan_capacity = self.capacity.saturating_sub(self.resident.get_size()) / SCAN_PARTITION_DIVISOR;
         if scan_capacity != self.scan.capacity() {
             self.scan.set_capacity(scan_capacity);
         }
         let main_capacity =
-            self.capacity.saturating_sub(self.scan.capacity() + self.recent.capacity() + self.keys.weight());
+            self.capacity.saturating_sub(self.scan.capacity() + self.recent.capacity() + self.resident.get_size());
         if main_capacity != self.main.capacity() {
             self.main.set_capacity(main_capacity);
         }
-        self.rows.set_capacity(
-            self.capacity
-                .saturating_sub(self.main.weight() + self.recent.capacity() + self.scan.weight() + self.keys.weight()),
-        );
+        self.rows.set_capacity(self.capacity.saturating_sub(
+            self.main.weight() + self.recent.capacity() + self.scan.weight() + self.resident.get_size(),
+        ));
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -228,8 +214,10 @@ impl Cache {
         self.main.weight() < self.main.capacity() / 4 * 3
     }
 
-    pub fn purge_datasets(&self, load_ids: &[LoadId]) {
-        for partition in [&self.main, &self.recent, &self.scan, &self.keys, &self.rows] {
+    pub fn purge_datasets(&self, datasets: &[Arc<LoadedDataset>]) {
+        datasets.iter().for_each(|dataset| self.resident.remove_dataset(dataset));
+        let load_ids: foldhash::HashSet<_> = datasets.iter().map(|dataset| dataset.load_id).collect();
+        for partition in [&self.main, &self.recent, &self.scan, &self.rows] {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
         self.divide_capacity();
@@ -237,7 +225,7 @@ impl Cache {
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.recent, &self.scan, &self.keys, &self.rows] {
+        for partition in [&self.main, &self.recent, &self.scan, &self.rows] {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }
@@ -269,7 +257,7 @@ mod tests {
         }
         assert!(interactive_keys().all(|key| cache.get_value::<u8>(&dataset, key).is_some()));
         assert!(cache.get_size() <= 1 << 20);
-        cache.purge_datasets(&[dataset.load_id]);
+        cache.purge_datasets(&[dataset.into()]);
         assert_eq!(cache.get_size(), 0);
     }
 

@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::cache::CacheKey;
 use crate::dataset::interval_tree::IntervalTree;
 use crate::dataset::people::ContigPeople;
+use crate::resident::ResidentData;
 use crate::source::file::recent_misses::RecentMisses;
 use crate::source::versions::{FileVersions, ObjectKind};
 use crate::task::grid::Grid;
@@ -90,6 +91,7 @@ pub(crate) struct LoadedDataset {
     pub contigs: Vec<LoadedContig>,
     pub has_interval_links: bool,
     pub versions: FileVersions,
+    pub resident: Arc<ResidentData>,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
     pub interpolation_credit: AtomicI32,
@@ -169,6 +171,7 @@ impl LoadedDataset {
                 if files.summary.is_some() { ObjectKind::Summary } else { ObjectKind::Data },
             ),
             interpolation_credit: AtomicI32::new(0),
+            resident: Arc::default(),
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),
             files,

@@ -1,13 +1,15 @@
 //! Fetches dataset definitions from the coordinators, and purges those that the catalog retires.
 
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fedvar_lease::{CatalogView, LeaseKeeper};
 use fedvar_people::ColumnTypes;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, ColumnDeclarations};
+use fedvar_protocol::catalog::{Residency, Site};
 use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
+use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::method::Method;
 use fedvar_protocol::placement::{FetchPlacement, ReaderPlacement};
 use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
@@ -24,13 +26,11 @@ use crate::cache::single_flight::SingleFlight;
 use crate::dataset::handover::IndexHandover;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::describe_panic;
-use crate::source::summary::keys::RunAssignment;
 use crate::source::versions::ChangedObjects;
 
 /// The time after which a page is also requested from the next coordinator.
 const FETCH_STAGGER: Duration = Duration::from_millis(200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
-const PLACEMENT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct StoreState {
@@ -45,6 +45,11 @@ fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
     version <= catalog.version && !catalog.dataset_versions.contains_key(&version)
 }
 
+/// A change of these settings purges the site's data.
+fn get_terms(site: &Site) -> (&str, bool, u64, Residency) {
+    (&site.url, site.paused, site.cache_ttl_ms, site.resident)
+}
+
 fn needs_reload(dataset: &LoadedDataset) -> bool {
     dataset.reference.as_ref().is_some_and(|reference| reference.is_stale())
 }
@@ -56,8 +61,6 @@ pub(crate) struct DatasetStore {
     cache: Arc<Cache>,
     max_shard_shift: u8,
     state: RwLock<StoreState>,
-    /// With the time at which it was fetched.
-    placement: tokio::sync::Mutex<(Option<Instant>, ReaderPlacement)>,
     loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
 }
 
@@ -70,7 +73,6 @@ impl DatasetStore {
             cache,
             max_shard_shift,
             state: RwLock::default(),
-            placement: Default::default(),
             loads: Default::default(),
         }
     }
@@ -91,6 +93,15 @@ impl DatasetStore {
             }
         }
         self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+    }
+
+    pub fn find_loaded_dataset(&self, version: DatasetVersion) -> Option<Arc<LoadedDataset>> {
+        self.state.read().datasets.get(&version).cloned()
+    }
+
+    /// Returns false if `site` has other terms than those under which its datasets are loaded.
+    pub fn has_current_terms(&self, site: &Site) -> bool {
+        self.state.read().catalog.sites.get(&site.id).is_some_and(|current| get_terms(current) == get_terms(site))
     }
 
     pub fn list_datasets_with_ttl(&self) -> HashMap<LoadId, (Arc<LoadedDataset>, Duration)> {
@@ -118,13 +129,13 @@ impl DatasetStore {
         })
     }
 
-    /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL.
+    /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL or `resident`.
     pub fn apply_catalog(&self, catalog: &CatalogView) {
         let mut state = self.state.write();
         let previous_catalog = std::mem::replace(&mut state.catalog, catalog.clone());
         let has_other_terms = |site: &Name| {
-            let [previous_terms, terms] = [&previous_catalog, catalog]
-                .map(|catalog| catalog.sites.get(site).map(|site| (&site.url, site.paused, site.cache_ttl_ms)));
+            let [previous_terms, terms] =
+                [&previous_catalog, catalog].map(|catalog| catalog.sites.get(site).map(|site| get_terms(site)));
             previous_terms != terms
         };
         let is_obsolete = |&version: &DatasetVersion, dataset: &mut Arc<LoadedDataset>| {
@@ -151,7 +162,7 @@ impl DatasetStore {
     fn unload_datasets(&self, datasets: &[Arc<LoadedDataset>]) {
         if !datasets.is_empty() {
             datasets.iter().for_each(|dataset| dataset.mark_unloaded());
-            self.cache.purge_datasets(&datasets.iter().map(|dataset| dataset.load_id).collect::<Vec<_>>());
+            self.cache.purge_datasets(datasets);
         }
     }
 
@@ -199,19 +210,12 @@ impl DatasetStore {
         Ok(dataset)
     }
 
-    /// Returns which runs of the datasets of `site` belong to this worker.
-    pub async fn get_assignment(&self, site: &str) -> Result<RunAssignment, TaskError> {
-        let (fetch_time, placement) = &mut *self.placement.lock().await;
-        if fetch_time.is_none_or(|time| time.elapsed() >= PLACEMENT_LIFETIME) {
-            let outcome = self.call_coordinators(&FetchPlacement, Ok).await;
-            *placement = outcome.map_err(|cause| WorkerFailure::PlacementUnavailable { cause })?;
-            *fetch_time = Some(Instant::now());
-        }
-        Ok(RunAssignment {
-            worker: self.keeper.get().map_or(0, LeaseKeeper::get_worker_id),
-            readers: placement.readers_by_site.get(site).cloned().unwrap_or_default(),
-            run_size_kib: placement.run_size_kib,
-        })
+    pub fn get_worker_id(&self) -> WorkerId {
+        self.keeper.get().map_or(0, LeaseKeeper::get_worker_id)
+    }
+
+    pub async fn fetch_placement(&self) -> Result<ReaderPlacement, String> {
+        self.call_coordinators(&FetchPlacement, Ok).await
     }
 
     async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {

@@ -1,11 +1,14 @@
 //! The worker's RPC methods.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
+use fedvar_protocol::Name;
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
+use fedvar_protocol::resident::{FetchSegments, ResidentReport, ResidentSection};
 use fedvar_protocol::task::{Operation, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
@@ -14,16 +17,23 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object};
+use crate::resident::send_segments;
 use crate::task::execute::execute_task;
 use crate::worker::Worker;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let [pinged_worker, summary_worker] = [(); 2].map(|()| worker.clone());
-    let storage = worker.storage.clone();
+    let [reporting_worker, copied_worker] = [(); 2].map(|()| worker.clone());
     let create_report = move || {
-        let (storage, is_draining) = (storage.clone(), shutdown.is_cancelled());
-        async move { WorkerReport { is_draining, sites: storage.list_site_reports().await } }
+        let (worker, is_draining) = (reporting_worker.clone(), shutdown.is_cancelled());
+        async move {
+            WorkerReport {
+                is_draining,
+                sites: worker.storage.list_site_reports().await,
+                resident: report_resident_data(&worker),
+            }
+        }
     };
     Router::new()
         .add_unary(move |FetchWorkerReport| create_report())
@@ -31,6 +41,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))
+        .add_unary(move |request: FetchSegments| ready(send_segments(&copied_worker, &request)))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
         .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
         .add_unary(move |_: FetchMetrics| ready(encode_metrics(&worker, &registry)))
@@ -43,12 +54,25 @@ fn report_capacity(worker: &Worker) -> WorkerCapacity {
         has_scan_backlog: worker.pool.has_queued_job(WorkClass::Scan),
         queue_delay: worker.transport.get_queue_delay(),
         sites: worker.storage.list_site_conditions(),
+        warming_sites: worker.loading_datasets.list_new_sites(),
     }
+}
+
+fn report_resident_data(worker: &Worker) -> BTreeMap<Name, ResidentReport> {
+    let mut reports = BTreeMap::<_, ResidentReport>::new();
+    for (site, dataset_count) in worker.loading_datasets.list_dataset_counts() {
+        reports.entry(site).or_default().loading_dataset_count += dataset_count;
+    }
+    for (dataset, _) in worker.datasets.list_datasets_with_ttl().values() {
+        dataset.resident.add_to_report(reports.entry(dataset.definition.site.clone()).or_default());
+    }
+    reports
 }
 
 fn encode_metrics(worker: &Worker, registry: &Registry) -> String {
     worker.metrics.cache_bytes.set(worker.cache.get_size() as i64);
-    worker.metrics.key_bytes.set(worker.cache.get_keys_size() as i64);
+    worker.metrics.key_bytes.set(worker.cache.resident.get_section_size(ResidentSection::Keys) as i64);
+    worker.metrics.resident_count_bytes.set(worker.cache.resident.get_section_size(ResidentSection::Counts) as i64);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a string cannot fail");
     text

@@ -1,11 +1,12 @@
-//! What a dataset's summary costs its site, and that neither resident keys nor damage cause a wrong answer.
+//! What a dataset's summary costs its site, and that neither resident data nor damage cause a wrong answer.
 
 use std::fs;
 
-use fedvar_api::admin::SiteUpdate;
+use fedvar_api::admin::{Resident, SiteUpdate};
 use fedvar_api::query::QueryState;
-use fedvar_cluster::ClusterOptions;
-use fedvar_site::Behavior;
+use fedvar_api::status::{ClusterStatus, ResidentStatus};
+use fedvar_cluster::{ClusterOptions, Role};
+use fedvar_site::{Behavior, FaultKind};
 use serde_json::{Value, json};
 
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, format_vcf, run_script, wait_until};
@@ -88,6 +89,41 @@ impl Lab {
 
     async fn update_site(&self, update: SiteUpdate) {
         self.cluster.client.update_site("site", &update).await.unwrap();
+    }
+
+    async fn fetch_resident_status(&self) -> ResidentStatus {
+        self.cluster.client.get_collection::<ClusterStatus>("status").await.unwrap().sites[0].resident
+    }
+
+    async fn measure_counts(&self) -> u64 {
+        sum_worker_metric(&self.cluster, "resident_count_bytes").await
+    }
+
+    /// Sets `resident: counts`, and waits until each of `copy_count` workers has a copy of every page.
+    async fn load_counts(&self, update: SiteUpdate, copy_count: u64) {
+        self.update_site(SiteUpdate { resident: Some(Some(Resident::Counts)), ..update }).await;
+        self.wait_for_counts(copy_count).await;
+    }
+
+    async fn wait_for_counts(&self, copy_count: u64) {
+        wait_until("the counts are loaded", async || {
+            let status: ClusterStatus = self.cluster.client.get_collection("status").await.unwrap();
+            let sizes = status.workers.iter().map(|worker| worker.resident.byte_count).filter(|&size| size > 0);
+            let resident = status.sites[0].resident;
+            let has_copies = sizes.clone().count() as u64 == copy_count && sizes.clone().min() == sizes.max();
+            has_copies && !resident.is_loading && resident.fraction == Some(1.0) && self.measure_counts().await > 0
+        })
+        .await;
+    }
+
+    /// Returns the carriers of 100 variants over the whole contig, and whether the site was read.
+    async fn count_carriers(&self) -> (u64, bool) {
+        let variants: Vec<_> = (0..100).map(|index| format!("chr1:{}:A:C", 99_900 * index + 100)).collect();
+        let document =
+            self.cluster.run_query(json!({"kind": "count", "assembly": "test", "variants": variants})).await.unwrap();
+        assert_eq!(document.state, QueryState::Complete);
+        let entries = document.result.unwrap().variants.unwrap().into_iter();
+        (entries.map(|entry| entry.result.unwrap().carrier_count.flatten().unwrap()).sum(), document.has_read_site)
     }
 
     async fn fetch_state(&self, kind: &str, target: &str) -> QueryState {
@@ -198,4 +234,79 @@ async fn repeated_counts_of_cached_pages_follow_pass_only_and_replacement() {
             assert_eq!([&result["carrier_count"], &result["allele_count"]], [1, expected_allele_count], "{region}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resident_counts_answer_without_a_read_until_the_steward_ends_them() {
+    let lab = Lab::start(1, 64.0).await;
+    lab.load_counts(SiteUpdate::default(), 1).await;
+    assert_eq!(lab.count_carriers().await, (100, false));
+    let (result, read_count) = lab.run_query("records", "chr1:5000000-6000000").await;
+    assert_eq!((&result["variant_count"], read_count), (&json!(10_001), 0));
+
+    lab.update_site(SiteUpdate { resident: Some(None), ..SiteUpdate::default() }).await;
+    assert_eq!((lab.measure_counts().await, lab.count_carriers().await), (0, (100, true)));
+    lab.load_counts(SiteUpdate::default(), 1).await;
+    lab.update_site(SiteUpdate { paused: Some(true), ..SiteUpdate::default() }).await;
+    assert_eq!(lab.fetch_resident_status().await.byte_count, 0);
+    assert_eq!(lab.fetch_state("count", "chr1:100:A:C").await, QueryState::Partial);
+
+    lab.load_counts(SiteUpdate { paused: Some(false), ..SiteUpdate::default() }, 1).await;
+    fs::write(lab.site.directory.join("samples.tsv"), "sample\twithdrawn\nA\tyes\n").unwrap();
+    lab.register(json!({"samples_path": "samples.tsv"})).await;
+    assert_eq!(lab.count_carriers().await, (50, true));
+    wait_until("only the keys are loaded under the withdrawal", async || {
+        let status = lab.fetch_resident_status().await;
+        !status.is_loading && status.fraction == Some(1.0) && lab.measure_counts().await == 0
+    })
+    .await;
+
+    lab.cluster.client.delete_resource("datasets", "lab").await.unwrap();
+    assert_eq!(lab.fetch_resident_status().await.byte_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_counts_are_confirmed_and_answer_during_an_outage() {
+    let lab = Lab::start(1, 64.0).await;
+    let (cache_ttl_s, stale_if_error_s) = (Some(Some(6.0)), Some(Some(3600.0)));
+    lab.load_counts(SiteUpdate { cache_ttl_s, stale_if_error_s, ..SiteUpdate::default() }, 1).await;
+    lab.site.server.reset_counters();
+    wait_until("the TTL has passed", async || lab.site.server.get_counters().read_count >= 3).await;
+    assert!(lab.site.server.get_counters().byte_count < 1000, "the pages were loaded again");
+    lab.site.server.set_fault(Some(FaultKind::Unavailable.into())).await;
+    wait_until("the counts are stale", async || {
+        let request = json!({"kind": "count", "assembly": "test", "variant": "chr1:500000:A:C"});
+        let document = lab.cluster.run_query(request).await.unwrap();
+        assert_eq!(document.state, QueryState::Complete);
+        !document.stale_sites.is_empty()
+    })
+    .await;
+    assert_eq!(lab.count_carriers().await.0, 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_that_do_not_fit_are_read() {
+    let lab = Lab::start(1, 0.25).await;
+    lab.update_site(SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() }).await;
+    wait_until("the load has ended", async || {
+        let status = lab.fetch_resident_status().await;
+        !status.is_loading && status.fraction.is_some_and(|fraction| fraction > 0.0 && fraction < 1.0)
+    })
+    .await;
+    assert_eq!(lab.count_carriers().await, (100, true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_copy_replaces_a_lost_worker_and_loads_its_successor() {
+    let lab = Lab::start(2, 64.0).await;
+    lab.load_counts(SiteUpdate::default(), 2).await;
+    lab.site.server.reset_counters();
+    let worker_index = lab.cluster.cluster.get_node_indexes(Role::Worker)[0];
+    lab.cluster.cluster.stop_node(worker_index).await;
+    assert_eq!(lab.count_carriers().await, (100, false));
+    lab.cluster.cluster.restart_node(worker_index).unwrap();
+    lab.wait_for_counts(2).await;
+    assert_eq!(lab.count_carriers().await, (100, false));
+    // The new worker has read only the head, and the keys alone have over a byte for each record.
+    assert!(lab.site.server.get_counters().byte_count < RECORD_COUNT, "{:?}", lab.site.server.get_counters());
 }

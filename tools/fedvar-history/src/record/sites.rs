@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
-use fedvar_api::admin::SiteRequest;
+use fedvar_api::admin::{Resident, SiteRequest};
 use fedvar_site::{Behavior, DirectorySource, Fault, FaultKind, Site, SiteConfig};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -57,6 +57,7 @@ impl RecordedSite {
             max_read_duration_s: Some(Some(self.plan.max_read_duration_s)),
             cache_ttl_s: Some(Some(self.plan.cache_ttl_s)),
             ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
+            resident: Some(Some(Resident::Counts)),
             ..SiteRequest::default()
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use fedvar_api::admin::TokenRequest;
+use fedvar_api::status::{ClusterStatus, ResidentStatus};
 use fedvar_client::{Method, Request};
 use fedvar_cluster::{Cluster, ClusterDescription, PortReservation, Role, Signal, SiteControl};
 use fedvar_site::Counters;
@@ -20,6 +21,7 @@ use super::scenario::Scenario;
 use super::traffic::{MAX_FLOODING_USER_COUNT, USER_COUNT};
 
 const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 8;
+const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Creates a token for each user of `scenario`.
@@ -37,6 +39,25 @@ pub async fn connect_service(description: &ClusterDescription, scenario: &Scenar
         .buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
     let user_tokens: Vec<_> = user_tokens.try_collect().await.context("cannot create the users' tokens")?;
     Service::new(&description.build_client_config().urls, description.ca_file.as_deref(), &user_tokens)
+}
+
+/// Waits until the first copies of all resident data are loaded, and returns the bytes and the lowest fraction of a worker.
+pub async fn wait_until_loaded(description: &ClusterDescription) -> Result<ResidentStatus> {
+    let client = description.build_client()?;
+    loop {
+        // A worker notices a new dataset within this time.
+        tokio::time::sleep(LOAD_POLL_INTERVAL).await;
+        let status: ClusterStatus = client.get_collection("status").await?;
+        let workers = || status.workers.iter().map(|worker| worker.resident);
+        if !workers().any(|resident| resident.is_loading) {
+            let fraction = workers().filter_map(|resident| resident.fraction).reduce(f64::min);
+            return Ok(ResidentStatus {
+                byte_count: workers().map(|resident| resident.byte_count).sum(),
+                fraction,
+                is_loading: false,
+            });
+        }
+    }
 }
 
 /// Returns the counters of each site, and resets them.

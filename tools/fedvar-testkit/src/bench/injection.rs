@@ -146,6 +146,11 @@ impl<'a> Injector<'a> {
         let (site, dataset) = datasets[occurrence_index * PRIME_STRIDE % datasets.len()];
         let request = build_dataset_request(&self.federation.assembly, &site.id, dataset);
         let result = self.cluster.get_client().register_dataset(&dataset.id, &request, |_| {}).await;
+        // A site that is down cannot register.
+        let node_index = self.cluster.get_description().nodes.iter().position(|node| node.id == site.id);
+        if node_index.is_some_and(|index| self.affected_node_indexes.lock().contains(&index)) {
+            return Ok(());
+        }
         result.map(drop).with_context(|| format!("cannot register dataset {}", dataset.id))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use comfy_table::{CellAlignment, Table, presets};
+use fedvar_api::status::ResidentStatus;
 use fedvar_site::Counters;
 use itertools::Itertools;
 use serde::Serialize;
@@ -29,6 +30,9 @@ pub struct Report {
     pub tuning: Vec<String>,
     /// From the start of the nodes to the last registration.
     pub startup_time_s: f64,
+    /// On a computed profile, from then until the first copies of the resident data are loaded, and their state then.
+    pub load_time_s: f64,
+    pub resident: ResidentStatus,
     /// From the first send to the last response.
     pub run_time_s: f64,
     pub check_time_s: f64,
@@ -297,6 +301,14 @@ impl Display for Report {
             "Time: {:.1} s to start, {:.1} s to run, {:.1} s to check; the driver lagged by at most {max_send_delay_ms:.0} ms",
             self.startup_time_s, self.run_time_s, self.check_time_s
         )?;
+        if let Some(fraction) = self.resident.fraction {
+            let (size_gb, percent, time_s) =
+                (self.resident.byte_count as f64 / 1e9, 100.0 * fraction, self.load_time_s);
+            writeln!(
+                formatter,
+                "Resident: {size_gb:.2} GB, {percent:.0}% of the data, {time_s:.1} s after the last registration"
+            )?;
+        }
         if let Some(goodput) = self.compute_surge_goodput() {
             writeln!(formatter, "Surge: {goodput} complete answers a second")?;
         }

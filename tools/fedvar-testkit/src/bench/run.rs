@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_api::status::ResidentStatus;
 use fedvar_cluster::federation::Federation;
 use fedvar_cluster::{Cluster, ClusterDescription, ClusterOptions, Role};
 use fedvar_site::Counters;
@@ -14,7 +15,7 @@ use indicatif::ProgressBar;
 use tokio::time::{Instant, interval_at, sleep};
 
 use super::connections::Service;
-use super::deployment::{Peer, connect_service, count_leader_changes, take_site_counters};
+use super::deployment::{Peer, connect_service, count_leader_changes, take_site_counters, wait_until_loaded};
 use super::driver::Driver;
 use super::injection::Injector;
 use super::read_metrics::fetch_read_metrics;
@@ -82,7 +83,7 @@ impl Benchmark<'_> {
         std::fs::create_dir_all(&self.cluster_options.directory)?;
         let mut directory =
             tempfile::Builder::new().prefix("fedvar-bench-").tempdir_in(&self.cluster_options.directory)?;
-        let cache_bound_mib = self.compute_cache_bound_mib()?;
+        let cache_bound_mib = self.compute_cache_bound_mib(scenario)?;
         let options = ClusterOptions {
             directory: directory.path().to_owned(),
             cache_mib: self.cluster_options.cache_mib.or(Some(cache_bound_mib)),
@@ -92,15 +93,21 @@ impl Benchmark<'_> {
         let manifest = Some((self.federation_directory, &federation));
         let cluster = Cluster::start(self.executable, &options, manifest, self.progress).await?;
         let description = cluster.get_description();
+        let startup_time_s = start_time.elapsed().as_secs_f64();
+        let injector = Injector::new(&cluster, &federation);
+        injector.prepare_faults(&scenario.faults).await?;
+        let mut resident = ResidentStatus::default();
+        if self.model.options.profile.is_computed() {
+            self.progress.set_message("Loading resident data");
+            resident = wait_until_loaded(description).await?;
+        }
+        let load_time_s = start_time.elapsed().as_secs_f64() - startup_time_s;
         let (peer, service) = if self.peer_command.is_empty() {
             (None, connect_service(description, scenario).await?)
         } else {
             let (peer, service) = Peer::start(self.peer_command, &cluster, self.federation_directory).await?;
             (Some(peer), service)
         };
-        let startup_time_s = start_time.elapsed().as_secs_f64();
-        let injector = Injector::new(&cluster, &federation);
-        injector.prepare_faults(&scenario.faults).await?;
         sleep(self.start_delay).await;
         let deployment = Deployment {
             description,
@@ -114,17 +121,20 @@ impl Benchmark<'_> {
             directory.disable_cleanup(true);
             self.progress.suspend(|| eprintln!("The run failed; its cluster is in {}", directory.path().display()));
         }
-        Ok(Report { startup_time_s, cache_mib: options.cache_mib, ..result? })
+        Ok(Report { startup_time_s, load_time_s, resident, cache_mib: options.cache_mib, ..result? })
     }
 
     /// Returns 1% of the sources, for `hospitals` 15% of the summaries, and for `consortium` 32 GiB at its full size.
-    fn compute_cache_bound_mib(&self) -> Result<f64> {
+    fn compute_cache_bound_mib(&self, scenario: &Scenario) -> Result<f64> {
         if self.model.options.profile == Profile::Consortium {
             return Ok(CONSORTIUM_CACHE_MIB * self.model.options.scale);
         }
         if self.model.options.profile != Profile::Hospitals {
-            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0)
-                .min(MAX_SITE_CACHE_MIB * self.federation.sites.len().max(40) as f64));
+            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0).min(
+                MAX_SITE_CACHE_MIB
+                    * if scenario.is_resident { 2.0 } else { 1.0 }
+                    * self.federation.sites.len().max(40) as f64,
+            ));
         }
         let mut summary_size = 0;
         for site in &self.federation.sites {
@@ -220,6 +230,8 @@ impl Benchmark<'_> {
             cache_mib: None,
             tuning: self.cluster_options.tuning.clone(),
             startup_time_s: 0.0,
+            load_time_s: 0.0,
+            resident: ResidentStatus::default(),
             run_time_s,
             check_time_s: start_time.elapsed().as_secs_f64() - run_time_s,
             election_count,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use fedvar_api::admin::Resident;
 use fedvar_api::query::{QueryKind, SiteDetail};
 use fedvar_cluster::federation::{Federation, FederationSite};
 use serde::Serialize;
@@ -29,6 +30,8 @@ const SURGE_DURATION_S: u32 = 10;
 /// The rate before and after a surge.
 const PEAK_RATE: u32 = 400;
 const FLOOD_SCANS: Timing = Timing::Waves { period_s: 15, query_count: 300 };
+const OUTAGE_DURATION_S: u32 = 60;
+const RESIDENT_STALE_IF_ERROR_S: u32 = 86_400;
 /// Each of the small caps applies to one in this many sites.
 const SMALL_CAP_PERIOD: usize = 40;
 
@@ -91,6 +94,8 @@ pub enum ScenarioName {
     SlowSite,
     /// 1,000 queries/s with scans and `site_detail: hits`, while a dataset is registered again every 5 s
     Consortium,
+    /// `consortium` with --resident and `cache_ttl_s` 20, while a twentieth of the sites after another is down for 60 s
+    ConsortiumOutages,
     /// 200 scans of the largest contig, with random bounds, and no other load
     Scans,
     /// One scan of the whole largest contig, without a stalling site
@@ -148,6 +153,9 @@ pub struct LoadOverrides {
     /// Sends `site_detail: hits` with each query
     #[arg(long)]
     pub only_hits: bool,
+    /// Gives every site `resident: counts` and a `stale_if_error_s` of a day, and doubles the default cache of `full`
+    #[arg(long)]
+    pub resident: bool,
     /// Sends no Idempotency-Key, unlike the command line and Python
     #[arg(long)]
     pub no_idempotency_keys: bool,
@@ -164,6 +172,7 @@ pub struct Scenario {
     pub surge_times_s: Option<Range<u32>>,
     pub small_caps: Vec<u32>,
     pub site_detail: Option<SiteDetail>,
+    pub is_resident: bool,
     pub retries_busy: bool,
     pub sends_idempotency_keys: bool,
 }
@@ -186,7 +195,7 @@ impl ScenarioName {
             WorkerKilled | WorkerPaused | WorkerRestarted | WorkerAdded | WorkerCut | WorkersLost | LeaderKilled
             | LeaderPaused | LeaderIsolated | CoordinatorCut | SiteUnavailable | SiteSlow | SiteHung | SiteKilled
             | Flood | FloodOfFive | WeeklyUpdate => (PEAK_RATE, 45, 70, 200),
-            Consortium => (1000, 120, 70, 200),
+            Consortium | ConsortiumOutages => (1000, 120, 70, 200),
             CrashLoop => (20, 180, 70, 0),
             Surge | Overload => (2000, 35, 70, 0),
             Scans => (0, 1, 0, 200),
@@ -203,13 +212,14 @@ impl ScenarioName {
     }
 
     /// In a run that is shorter than the default, the fault's times shrink in proportion.
-    fn build_fault(self, duration_s: u32) -> Option<Fault> {
+    fn build_faults(self, duration_s: u32) -> Vec<Fault> {
         use ScenarioName::*;
         let default_duration_s = self.get_default_load().duration_s;
         let scale_time = |time_s: u32| time_s * duration_s.min(default_duration_s) / default_duration_s;
         let (time_s, early_time_s) = (scale_time(FAULT_TIME_S), scale_time(EARLY_FAULT_TIME_S));
         let build_outage = |action| Fault::new(action, Target::Site, scale_time(12)).with_duration(scale_time(20));
-        Some(match self {
+        let registrations = Fault::new(Action::Register, Target::Dataset, 5).with_period(5);
+        let fault = match self {
             WorkerKilled => Fault::new(Action::Kill, Target::Reader, time_s),
             WorkerPaused => Fault::new(Action::Pause, Target::Reader, time_s),
             WorkerCut => Fault::new(Action::CutFromSite, Target::Reader, time_s),
@@ -222,14 +232,19 @@ impl ScenarioName {
             LeaderIsolated => Fault::new(Action::CutFromCoordinators, Target::Leader, time_s),
             CoordinatorCut => Fault::new(Action::CutFromWorkers, Target::Leader, time_s),
             PowerLoss => Fault::new(Action::Kill, Target::Service, early_time_s).with_duration(0),
-            Consortium => Fault::new(Action::Register, Target::Dataset, 5).with_period(5),
+            Consortium => registrations,
+            ConsortiumOutages => {
+                let outages = Fault::new(Action::Unavailable, Target::SiteTwentieth, scale_time(10));
+                return vec![outages.with_duration(OUTAGE_DURATION_S).with_period(OUTAGE_DURATION_S), registrations];
+            }
             SiteUnavailable => build_outage(Action::Unavailable),
             SiteSlow => build_outage(Action::Slow),
             SiteHung => build_outage(Action::Hang),
             SiteKilled => build_outage(Action::Refuse),
             SitePaused => Fault::new(Action::Pause, Target::Site, time_s),
-            _ => return None,
-        })
+            _ => return Vec::new(),
+        };
+        vec![fault]
     }
 
     fn get_scan_content(self) -> Content {
@@ -318,12 +333,14 @@ impl Scenario {
             scan_count,
             streams,
             faults: match &overrides.faults[..] {
-                [] => name.build_fault(duration_s).into_iter().collect(),
+                [] => name.build_faults(duration_s),
                 faults => faults.to_vec(),
             },
             surge_times_s,
             small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
-            site_detail: (overrides.only_hits || name == Consortium).then_some(SiteDetail::Hits),
+            site_detail: (overrides.only_hits || matches!(name, Consortium | ConsortiumOutages))
+                .then_some(SiteDetail::Hits),
+            is_resident: overrides.resident || name == ConsortiumOutages,
             retries_busy: name == Overload,
             sends_idempotency_keys: !overrides.no_idempotency_keys,
         }
@@ -374,7 +391,11 @@ impl Scenario {
             // The first sites are the largest, and one of them stalls.
             let cap_index = (site_index + SMALL_CAP_PERIOD - FAULTY_SITE_INDEX) % SMALL_CAP_PERIOD;
             site.max_concurrent_reads = *self.small_caps.get(cap_index).unwrap_or(&site.max_concurrent_reads);
+            if self.is_resident {
+                (site.resident, site.stale_if_error_s) = (Some(Resident::Counts), Some(RESIDENT_STALE_IF_ERROR_S));
+            }
             match self.name {
+                ScenarioName::ConsortiumOutages => site.cache_ttl_s = 20,
                 ScenarioName::NoCache => site.cache_ttl_s = 0,
                 ScenarioName::Contig | ScenarioName::Quiet => site.stall_probability = 0.0,
                 ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {

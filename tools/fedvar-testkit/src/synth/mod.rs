@@ -148,6 +148,8 @@ fn describe_site(model: &Model, site_index: usize) -> FederationSite {
         max_concurrent_reads: 300,
         max_read_duration_s: if model.options.profile == Profile::Demo { 10 } else { 60 },
         cache_ttl_s: 300,
+        stale_if_error_s: None,
+        resident: None,
         latency_median_ms: 30.0,
         latency_p99_ms: 150.0,
         bandwidth_mbit_s: Some(if is_computed { 10_000.0 } else { 1000.0 }),

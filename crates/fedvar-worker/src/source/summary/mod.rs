@@ -1,6 +1,6 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
-pub(crate) mod keys;
+mod keys;
 pub(crate) mod pages;
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::keys::look_up_in_keys;
-use self::pages::{PageReader, find_slice_totals, load_pages};
+use self::pages::{LoadedPage, PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
@@ -176,6 +176,7 @@ fn answer_from_pages<'a>(
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
             let (set, operation) = (set.clone(), operation.clone());
             let outcome = context.run_computation(size as usize, move |context| {
+                let pages = Vec::from_iter(pages.into_iter().map(LoadedPage::into_content));
                 plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
             });
             match outcome.await? {

@@ -1,4 +1,4 @@
-//! Loads the pages of a plan, from the cache or from the site.
+//! Loads the pages of a plan, from resident data, the cache or the site.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,12 +10,15 @@ use fedvar_evaluate::{LongInterval, SliceTotals, TotalsKey};
 use fedvar_formats::summary::{PageRead, find_long_intervals};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::catalog::Residency;
+use fedvar_protocol::resident::ResidentSection;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cache::CacheKey;
 use crate::error::{FileError, retry_corruption};
+use crate::resident::decompress_page;
 use crate::source::versions::{DatasetAccess, ObjectId, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
 
@@ -25,6 +28,25 @@ const MAX_GAP_SIZE: u64 = 32 << 10;
 const SMALL_REQUEST_SIZE: u64 = 64 << 10;
 const MAX_REQUEST_SIZE: u64 = 2 << 20;
 
+#[derive(Clone)]
+pub(super) enum LoadedPage {
+    Plain(Bytes),
+    /// It is decompressed on the thread that evaluates it.
+    Resident {
+        frame: Bytes,
+        size: usize,
+    },
+}
+
+impl LoadedPage {
+    pub fn into_content(self) -> Bytes {
+        match self {
+            Self::Plain(content) => content,
+            Self::Resident { frame, size } => decompress_page(&frame, size),
+        }
+    }
+}
+
 /// Returns the verified page of each read of `reader`, once every summary's version is confirmed.
 ///
 /// The pages that are read are put in the cache if `is_cached` is set.
@@ -33,19 +55,26 @@ pub(super) async fn load_pages(
     reader: &PageReader<'_>,
     has_permit: bool,
     is_cached: bool,
-) -> Result<Vec<Bytes>, TaskError> {
+) -> Result<Vec<LoadedPage>, TaskError> {
     let (cache, dataset, reads) = (&context.get_worker().cache, &context.access.dataset, reader.reads);
     let create_cache_key = |read: &PageRead| CacheKey::SummaryPage {
         file_number: reader.file_numbers[read.source_index],
         offset: read.range.start,
     };
-    let (mut pages, mut missing_indexes, mut size) = (vec![Bytes::new(); reads.len()], Vec::new(), 0);
+    let (mut pages, mut missing_indexes, mut size) =
+        (vec![LoadedPage::Plain(Bytes::new()); reads.len()], Vec::new(), 0);
+    let has_resident_counts = context.access.site.site.resident == Residency::Counts;
     for (index, read) in reads.iter().enumerate() {
-        match cache.get_value::<Bytes>(dataset, create_cache_key(read)) {
-            Some(page) => pages[index] = Bytes::clone(&page),
-            None => missing_indexes.push(index),
+        let page_size = read.range.end - read.range.start;
+        if has_resident_counts && let Some(frame) = dataset.resident.get_page(ResidentSection::Counts, &read.range) {
+            context.get_worker().metrics.resident_page_hits.inc();
+            pages[index] = LoadedPage::Resident { frame, size: page_size as usize };
+        } else if let Some(page) = cache.get_value::<Bytes>(dataset, create_cache_key(read)) {
+            pages[index] = LoadedPage::Plain(Bytes::clone(&page));
+        } else {
+            missing_indexes.push(index);
         }
-        size += read.range.end - read.range.start;
+        size += page_size;
     }
     let mut is_read = vec![false; reader.file_numbers.len()];
     // A page of a dataset's summary can be equal in another version, so its read does not confirm the cached ones.
@@ -69,7 +98,7 @@ pub(super) async fn load_pages(
                 let (size, class) = (page.len() + page.len() / 8, context.access.site.context.class);
                 cache.insert_value(dataset, create_cache_key(&reads[index]), class, Arc::new(page.clone()), size);
             }
-            (pages[index], is_read[reads[index].source_index]) = (page, true);
+            (pages[index], is_read[reads[index].source_index]) = (LoadedPage::Plain(page), true);
         }
     }
     let unread_sources = (0..is_read.len()).filter(|&source_index| needs_confirmation || !is_read[source_index]);
@@ -88,7 +117,7 @@ pub(crate) async fn load_long_intervals(
         return Ok(Vec::new());
     };
     let reader = PageReader { access, reads: &[PageRead::new(0, location)], file_numbers: &[0] };
-    let page = load_pages(context, &reader, false, context.may_cache()).await?.swap_remove(0);
+    let page = load_pages(context, &reader, false, context.may_cache()).await?.swap_remove(0).into_content();
     let entries = context.run_computation(page.len(), move |_| find_long_intervals(&page, &intervals)).await?;
     entries.map_err(|error| FileError::from(error).into_task_error(&access.dataset.get_summary(0).object.path))
 }
@@ -110,7 +139,7 @@ pub(super) fn find_slice_totals(
     })
 }
 
-pub(super) struct PageReader<'a> {
+pub(crate) struct PageReader<'a> {
     pub access: &'a DatasetAccess,
     pub reads: &'a [PageRead],
     /// By source.

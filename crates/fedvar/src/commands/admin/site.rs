@@ -1,11 +1,12 @@
 //! `fedvar admin site`.
 
 use anyhow::Result;
-use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use fedvar_api::admin::{Resident, SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_client::{Client, Method, Request};
 
 use super::site_access::AccessOptions;
-use super::{OutputFormat, format_optional, site_check};
+use super::{OutputFormat, format_api_name, format_optional, site_check};
 use crate::table::format_table;
 
 #[derive(clap::Subcommand)]
@@ -66,6 +67,12 @@ pub struct Settings {
     /// While the site is down, use its data in memory until it is this old [a new site, or `none`: 0].
     #[arg(long, value_name = "SECONDS", value_parser = parse_resettable::<f64>)]
     stale_if_error_s: Option<Resettable<f64>>,
+    /// What workers keep in memory of each dataset summary [a new site: keys].
+    #[arg(long, value_parser = PossibleValuesParser::new(["keys", "counts"]).map(|name| match &*name {
+        "counts" => Resident::Counts,
+        _ => Resident::Keys,
+    }))]
+    resident: Option<Resident>,
     /// A number, or `none`.
     #[arg(long, value_name = "BYTES", value_parser = parse_resettable::<u64>)]
     max_bytes_per_second: Option<Resettable<u64>>,
@@ -98,13 +105,17 @@ fn format_sites(sites: Vec<SiteDocument>) -> String {
             site.max_concurrent_reads.to_string(),
             site.cache_ttl_s.to_string(),
             site.stale_if_error_s.to_string(),
+            format_api_name(site.resident),
             format_optional(site.max_bytes_per_second),
             format_optional(site.max_bytes_per_day),
             site.datasets.len().to_string(),
             format_optional(site.url),
         ]
     });
-    format_table(&["SITE", "STATE", "CAP", "CACHE S", "STALE S", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"], rows)
+    format_table(
+        &["SITE", "STATE", "CAP", "CACHE S", "STALE S", "RESIDENT", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"],
+        rows,
+    )
 }
 
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
@@ -117,6 +128,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 max_read_duration_s: settings.max_read_duration_s,
                 cache_ttl_s: settings.cache_ttl_s,
                 stale_if_error_s: settings.stale_if_error_s,
+                resident: settings.resident.map(Some),
                 max_bytes_per_second: settings.max_bytes_per_second,
                 max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,
@@ -141,6 +153,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 max_read_duration_s: settings.max_read_duration_s,
                 cache_ttl_s: settings.cache_ttl_s,
                 stale_if_error_s: settings.stale_if_error_s,
+                resident: settings.resident.map(Some),
                 max_bytes_per_second: settings.max_bytes_per_second,
                 max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,

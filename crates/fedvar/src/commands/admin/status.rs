@@ -1,6 +1,6 @@
 //! `fedvar admin status`.
 
-use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteStatus, StorageStatus, WorkerStatus};
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus, ResidentStatus, SiteStatus, StorageStatus, WorkerStatus};
 
 use super::{format_api_name, format_optional};
 use crate::table::format_table;
@@ -21,6 +21,15 @@ fn list_coordinator_cells(node: CoordinatorStatus) -> Vec<String> {
     ]
 }
 
+fn format_resident_data(resident: ResidentStatus) -> String {
+    let size = indicatif::HumanBytes(resident.byte_count);
+    match resident.fraction {
+        _ if resident.is_loading => format!("{size} (loading)"),
+        Some(fraction) => format!("{size} ({}%)", (100.0 * fraction).floor()),
+        None => format_optional(None::<u64>),
+    }
+}
+
 fn list_worker_cells(node: WorkerStatus) -> Vec<String> {
     let state = match node {
         WorkerStatus { is_reachable: false, .. } => "unreachable",
@@ -28,7 +37,14 @@ fn list_worker_cells(node: WorkerStatus) -> Vec<String> {
         _ => "ready",
     };
     let permits = format!("{}/{}", node.permits_in_use, node.permit_count);
-    vec![node.rpc_address, state.into(), node.site_count.to_string(), permits, node.queued_read_count.to_string()]
+    vec![
+        node.rpc_address,
+        state.into(),
+        node.site_count.to_string(),
+        permits,
+        node.queued_read_count.to_string(),
+        format_resident_data(node.resident),
+    ]
 }
 
 fn list_site_cells(site: SiteStatus) -> Vec<String> {
@@ -42,6 +58,7 @@ fn list_site_cells(site: SiteStatus) -> Vec<String> {
         site.queued_read_count.to_string(),
         format_latency(site.latency_p50_ms),
         format_latency(site.latency_p99_ms),
+        format_resident_data(site.resident),
         site.error.unwrap_or_default(),
     ]
 }
@@ -88,12 +105,13 @@ pub fn format_status(status: ClusterStatus) -> String {
                 status.coordinators.into_iter().map(list_coordinator_cells),
             ),
             format_table(
-                &["WORKER", "STATE", "SITES", "PERMITS IN USE", "QUEUED"],
+                &["WORKER", "STATE", "SITES", "PERMITS IN USE", "QUEUED", "RESIDENT"],
                 status.workers.into_iter().map(list_worker_cells),
             ),
         ]);
     }
-    let header = ["SITE", "HEALTH", "CAP", "READERS", "PERMITS IN USE", "QUEUED", "P50 MS", "P99 MS", "ERROR"];
+    let header =
+        ["SITE", "HEALTH", "CAP", "READERS", "PERMITS IN USE", "QUEUED", "P50 MS", "P99 MS", "RESIDENT", "ERROR"];
     sections.push(format_table(&header, status.sites.into_iter().map(list_site_cells)));
     sections.join("\n")
 }

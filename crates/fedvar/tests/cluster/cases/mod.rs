@@ -58,6 +58,13 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         shares: &[MinShare(KEY_HITS, "present variant", 70), MinShare(KEY_HITS, "absent variant", 60)],
         ..DATASET_SUMMARIES
     },
+    resident_counts: AnswerPath {
+        tuning: &["worker.keeps_resident_keys=true"],
+        warm_up: WarmUp::WaitForCounts,
+        shares: &[MinShare(RESIDENT_PAGE_HITS, "present variant", 50), MinShare(RESIDENT_PAGE_HITS, "present region", 50)],
+        fallbacks: &[KEY_HITS],
+        ..DATASET_SUMMARIES
+    },
     windows: AnswerPath {
         tuning: &["worker.caches_windows=true"],
         shares: &[MinShare(WINDOW_HITS, "present variant", 80), MinShare(WINDOW_HITS, "present region", 80)],

@@ -23,6 +23,8 @@ pub enum DataSource {
 pub enum WarmUp {
     None,
     WaitForKeys,
+    /// The same at sites with `resident: counts`.
+    WaitForCounts,
     ScanContigs,
 }
 
@@ -35,11 +37,20 @@ pub const SHARD_JOBS: Metric = "fedvar_worker_shards_total{source=\"job\"";
 pub const SHARD_TOTAL_HITS: Metric = "fedvar_worker_shards_total{source=\"cache\"";
 pub const SHARD_ROW_HITS: Metric = "fedvar_worker_row_hits_total";
 pub const KEY_HITS: Metric = "fedvar_worker_key_hits_total";
+pub const RESIDENT_PAGE_HITS: Metric = "fedvar_worker_resident_page_hits_total";
 pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
 
 /// Each source of answers other than a summary's pages.
-const SOURCE_COUNTERS: [Metric; 7] =
-    [FILE_READS, WINDOW_HITS, SHARD_JOBS, SHARD_TOTAL_HITS, SHARD_ROW_HITS, KEY_HITS, HOT_BLOCK_ANSWERS];
+const SOURCE_COUNTERS: [Metric; 8] = [
+    FILE_READS,
+    WINDOW_HITS,
+    SHARD_JOBS,
+    SHARD_TOTAL_HITS,
+    SHARD_ROW_HITS,
+    KEY_HITS,
+    RESIDENT_PAGE_HITS,
+    HOT_BLOCK_ANSWERS,
+];
 
 /// Turns off each fast path. [`AnswerPath::tuning`] follows it.
 pub const BASE_TUNING: [&str; 5] = [

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use fedvar_api::admin::SiteRequest;
+use fedvar_api::admin::{Resident, SiteRequest, SiteUpdate};
 use fedvar_cluster::ClusterOptions;
 use fedvar_site::Behavior;
 use futures::future::join_all;
@@ -51,6 +51,12 @@ pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static Answe
     let second_server = fedvar_site::Site::serve_directory(runner.get_directory(), Behavior::default()).await.unwrap();
     let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
     runner.cluster.client.put_site("s2", &request).await.unwrap();
+    if path.warm_up == WarmUp::WaitForCounts {
+        for site_id in ["s1", "s2"] {
+            let update = SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() };
+            runner.cluster.client.update_site(site_id, &update).await.unwrap();
+        }
+    }
     let mut failures = Vec::new();
     for case in cases.iter().filter(|case| is_applicable(case, path_name, path)) {
         let case_failures = runner.run_case(case).await;
@@ -129,14 +135,20 @@ impl Runner {
         Ok(())
     }
 
-    async fn measure_keys(&self) -> u64 {
-        MetricValues::fetch(&self.cluster).await.sum_metric("fedvar_worker_key_bytes")
+    /// Returns the size of the data that the path waits for.
+    async fn measure_resident_data(&self) -> u64 {
+        let metric = match self.path.warm_up {
+            WarmUp::WaitForKeys => "fedvar_worker_key_bytes",
+            WarmUp::WaitForCounts => "fedvar_worker_resident_count_bytes",
+            WarmUp::None | WarmUp::ScanContigs => return 0,
+        };
+        MetricValues::fetch(&self.cluster).await.sum_metric(metric)
     }
 
-    /// Waits until the size of the resident keys meets `condition`. A timeout shows in the path's shares.
-    async fn wait_for_keys(&self, condition: impl Fn(u64) -> bool) {
+    /// Waits until the size of the resident data meets `condition`. A timeout shows in the path's shares.
+    async fn wait_for_resident_data(&self, condition: impl Fn(u64) -> bool) {
         let poll_size = async {
-            while !condition(self.measure_keys().await) {
+            while !condition(self.measure_resident_data().await) {
                 sleep(Duration::from_millis(5)).await;
             }
         };
@@ -168,12 +180,14 @@ impl Runner {
     async fn register_dataset(&self, case: &Case, step: &Value) -> Result<Value, String> {
         let id = step["dataset"].as_str().unwrap();
         let request = serde_json::from_value(prepare_dataset_body(self, case, id, &step["body"]).await?).unwrap();
-        let earlier_size = if self.path.warm_up == WarmUp::WaitForKeys { self.measure_keys().await } else { 0 };
+        let earlier_size = self.measure_resident_data().await;
         let outcome = self.cluster.client.register_dataset(id, &request, |_| {}).await;
         let document = json!(outcome.map_err(|error| error.to_string())?);
         match self.path.warm_up {
             WarmUp::None => {}
-            WarmUp::WaitForKeys => self.wait_for_keys(|size| ![0, earlier_size].contains(&size)).await,
+            WarmUp::WaitForKeys | WarmUp::WaitForCounts => {
+                self.wait_for_resident_data(|size| ![0, earlier_size].contains(&size)).await
+            }
             WarmUp::ScanContigs => self.scan_contigs(&document).await,
         }
         Ok(document)
@@ -186,9 +200,7 @@ impl Runner {
             let outcomes = join_all(ids.map(|id| self.cluster.client.delete_resource(collection, id))).await;
             outcomes.into_iter().for_each(Result::unwrap);
         }
-        if self.path.warm_up == WarmUp::WaitForKeys {
-            self.wait_for_keys(|size| size == 0).await;
-        }
+        self.wait_for_resident_data(|size| size == 0).await;
     }
 
     pub fn get_directory(&self) -> &Path {
