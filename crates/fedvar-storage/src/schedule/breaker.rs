@@ -223,10 +223,12 @@ impl Breaker {
     pub fn compute_max_request_count(&self, permit_count: usize, is_hedge: bool, now: Instant) -> usize {
         let usable_count = permit_count.saturating_sub(self.unusable_count);
         let cautious_count = (permit_count / 4).max(MIN_SUSPECT_COUNT).min(usable_count / 2);
-        if self.has_lost_request() {
-            return cautious_count.max(1);
-        }
         let is_active = self.data_time.is_some_and(|time| now < time + ACTIVITY_PERIOD);
+        if self.has_lost_request() {
+            // Most losses are isolated, so one retry is worth a permit if earlier losses will return theirs first.
+            let allows_retry = is_active && self.unusable_count > 0 && usable_count > 2;
+            return cautious_count.max(if allows_retry { 2 } else { 1 });
+        }
         let count = if is_hedge { cautious_count } else { usable_count * 3 / 4 };
         count.max(if usable_count > 2 || is_active { 2 } else { 1 })
     }
