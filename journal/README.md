@@ -22,6 +22,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
+- [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
 - [decode-speed](decode-speed.md): Decoding speed
 - [distance](distance.md): Distance

@@ -81,7 +81,7 @@ def test_added_file_of_another_person_with_the_same_name_is_refused(federation):
     assert "two people" in federation.add_dataset(first, other, check=False).stderr
 
 
-def test_summarize_takes_no_url_for_a_path(federation):
+def test_summarize_takes_no_other_url_for_a_path(federation):
     manifest = federation.write_table("files.tsv", federation.write_vcf("A", "A", [format_snv(100)]))
-    process = federation.run_command("summarize", "--manifest", manifest, "--output", "s3://bucket/lab", check=False)
-    assert "only local files" in process.stderr and not (federation.directory / "s3:").exists()
+    process = federation.run_command("summarize", "--manifest", manifest, "--output", "gs://bucket/lab", check=False)
+    assert "must name a local file" in process.stderr and not (federation.directory / "gs:").exists()

@@ -198,9 +198,9 @@ def test_withdrawn_person_hides_no_gap_of_structural_files_beside_genomes(federa
 def test_deletion_across_a_pseudoautosomal_boundary_counts_once(federation, samples):
     records = ["chrX 5000000 . N <DUP> . PASS END=5010000", "chrY 2700000 . N <DEL> . PASS END=2900000"]
     name = federation.write_vcf("P1", samples, [record + " GT 1" * bool(samples) for record in records])
-    expected = dict.fromkeys(["chrY:2700000:N:<DEL>", "chrY:2710000-2720000"], "inconclusive")
+    expected = {"chrY:2710000-2720000": "inconclusive"}
     expected |= dict.fromkeys(["chrX:2790000-2800000", "chrY:100000-200000"], "absent")
-    expected["chrY:2790000-2800000"] = "present"
+    expected |= dict.fromkeys(["chrY:2700000:N:<DEL>", "chrY:2790000-2800000"], "present")
     federation.write_table("files.tsv", name)
     federation.run_command("summarize", name)
     for source in ([name], [name, "--summaries"]):

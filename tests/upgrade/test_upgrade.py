@@ -37,6 +37,14 @@ def assert_superset(actual, expected, path):
         assert actual == expected, path
 
 
+def replace_audit_cursor(path, last_page, expected):
+    """The cursors of earlier releases are invalid. Returns `path` with today's cursor of `last_page`."""
+    assert send_request("GET", path)[0] == 400
+    route = path.partition("?")[0]
+    limit = len(expected["responses"][route]["entries"]) - len(last_page["entries"])
+    return f"{route}?cursor={call_api('GET', f'{route}?limit={limit}')['next_cursor']}"
+
+
 def remove_from_frequencies(result):
     """Returns a result of version 0.1 as it is today, when only its carriers are called."""
     if isinstance(result, list):
@@ -93,6 +101,8 @@ def test_directories_open_whole(deployment, is_interrupted):
     deployment.wait_for_coordinators()
     for index in range(3):
         for path, body in expected["responses"].items():
+            if "/audit?cursor=" in path:
+                path = replace_audit_cursor(path, body, expected)
             assert_superset(call_api("GET", path, index=index), body, path)
         assert send_request("GET", f"/v1/queries/{expected['expired_id']}", index=index)[0] == 410
         options = {"token": expected["token"], "index": index}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fedvar_api::admin::{
     AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState,
-    INTERRUPTED_REGISTRATION_CODE, SiteDocument, SiteRequest, SiteUpdate, TokenRequest,
+    INTERRUPTED_REGISTRATION_CODE, RegistrationEstimate, SiteDocument, SiteRequest, SiteUpdate, TokenRequest,
 };
 use fedvar_api::people::TermList;
 use reqwest::Method;
@@ -75,6 +75,16 @@ impl Client {
 
     pub async fn update_site(&self, id: &str, update: &SiteUpdate) -> Result<SiteDocument, ClientError> {
         self.fetch_json(&Request::build_change(Method::PATCH, &["v1", "sites", id]).with_json(update)).await
+    }
+
+    /// Returns what [`Self::register_dataset`] would read.
+    pub async fn estimate_registration(
+        &self,
+        id: &str,
+        request: &DatasetRequest,
+    ) -> Result<RegistrationEstimate, ClientError> {
+        self.fetch_json(&Request::build_change(Method::POST, &["v1", "datasets", id, "estimate"]).with_json(request))
+            .await
     }
 
     /// Registers or replaces a dataset, and returns once the registration is acknowledged.

@@ -123,6 +123,7 @@ impl Client {
         let token = config.token.as_deref().map(str::trim);
         let token = token.ok_or_else(|| ClientError::Config("set FEDVAR_TOKEN or pass --token".into()))?;
         let mut builder = reqwest::Client::builder()
+            .http1_only()
             .user_agent(concat!("fedvar/", env!("CARGO_PKG_VERSION")))
             .connect_timeout(CONNECT_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none());

@@ -218,7 +218,7 @@ impl Strata {
     }
 
     /// Returns each person's stratum, or [`NO_STRATUM`].
-    pub(crate) fn get_strata_by_person(&self) -> &[u32] {
+    pub fn get_strata_by_person(&self) -> &[u32] {
         self.strata_by_person.get_or_init(|| self.iter_strata_by_person().collect())
     }
 

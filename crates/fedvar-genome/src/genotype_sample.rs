@@ -12,7 +12,7 @@ pub const MAX_SAMPLED_COLUMN_COUNT: usize = 16;
 const MAX_SAMPLED_SNV_COUNT: usize = 256;
 
 /// The calls of one SNV, in two bits for each column: 0 without a diploid call, or else 1 plus the copies of the ALT.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnvCalls {
     pub alternate: u8,
     pub codes: u32,

@@ -22,7 +22,7 @@ const MAX_CONTRADICTION_PERIOD: u64 = 50;
 pub const MAX_SAMPLED_POSITION_COUNT: usize = 2048;
 
 /// One record, without its alleles and calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordOutline {
     /// From POS to the last end of REF, of a variant or of the reference block.
     pub span: Interval,

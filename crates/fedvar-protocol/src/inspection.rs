@@ -101,6 +101,8 @@ pub struct InspectionOptions {
     pub trusts_index: bool,
     /// A file with a summary is hashed whole.
     pub compares_content: bool,
+    /// Nothing is read whole. Only the scan sizes of the result are valid.
+    pub is_dry_run: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -147,7 +147,8 @@ impl Fetcher {
 }
 
 fn request_file(url: Url) -> anyhow::Result<reqwest::blocking::Response> {
-    let client = reqwest::blocking::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+    let client =
+        reqwest::blocking::Client::builder().http1_only().redirect(reqwest::redirect::Policy::none()).build()?;
     let response = client.get(url).send()?;
     ensure!(response.status() == reqwest::StatusCode::OK, "the server returned status {}", response.status());
     Ok(response)

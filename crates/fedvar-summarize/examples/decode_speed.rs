@@ -16,7 +16,7 @@ use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, PADDED_BLOCK_SIZE, 
 use fedvar_formats::{FileRecords, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, SortedLines};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_summarize::LocalFile;
+use fedvar_summarize::SourceFile;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
@@ -47,7 +47,7 @@ fn read_index(path: &Path) -> Result<Index> {
 }
 
 fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
-    let file = LocalFile::open(path, None)?;
+    let file = SourceFile::open(path, None)?;
     let contig = file.contigs.first().context("the file has no record")?;
     let range = contig.range;
     let bytes = file.read_bytes(range.start.block_offset()..range.end.block_offset() + MAX_BLOCK_SIZE as u64)?;

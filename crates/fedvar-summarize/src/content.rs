@@ -8,11 +8,11 @@ use fedvar_formats::summary::{compute_sampled_digest, list_content_chunks};
 use fedvar_protocol::Digest;
 use rayon::ThreadPool;
 
-use crate::LocalFile;
+use crate::SourceFile;
 
 /// Hashes each chunk on `pool` once one of `decoded_offsets` has passed it. The last must be `file_size`.
 pub fn compute_content_digest(
-    file: &LocalFile,
+    file: &SourceFile,
     file_size: u64,
     pool: &ThreadPool,
     decoded_offsets: Receiver<u64>,

@@ -15,11 +15,11 @@ use fedvar_reference::Reference;
 use crate::assembly::Assembly;
 use crate::content::compute_content_digest;
 use crate::merge::Merge;
-use crate::run::{RunFile, RunWriter};
+use crate::run::{RunContent, RunFile, RunWriter};
 use crate::scan::{ScannedFile, Scanner};
-use crate::state::{FileState, Fingerprint, list_contig_records};
-use crate::version::persist_file;
-use crate::{LocalFile, Progress, Stage};
+use crate::state::{FileState, list_contig_records};
+use crate::storage::{get_parent_directory, persist_file};
+use crate::{Progress, SourceFile, Stage};
 
 pub struct SummarizeOptions<'a> {
     pub data_path: &'a Path,
@@ -35,10 +35,13 @@ pub struct SummarizeOptions<'a> {
 /// Writes the summary, and returns its size. `output_path` changes only on success, atomically.
 pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(Progress)) -> Result<u64> {
     let (data_path, output_path) = (options.data_path, options.output_path);
-    let file = LocalFile::open(data_path, options.index_path)?;
-    ensure!(!file.is_stored_at(output_path), "the output {} is an input", output_path.display());
+    let file = SourceFile::open(data_path, options.index_path)?;
+    let source_metadata = data_path.metadata()?;
+    let identify_file = |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let inputs = [data_path, &file.index_location.to_path()].map(identify_file);
+    ensure!(!inputs.contains(&identify_file(output_path)), "the output {} is an input", output_path.display());
     let identity = file.compute_identity(options.reference.map(Reference::digest))?;
-    let directory = output_path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(".".as_ref());
+    let directory = get_parent_directory(output_path);
     let describe_write_error = || format!("cannot write {}", output_path.display());
     let work_directory = tempfile::tempdir_in(directory).with_context(describe_write_error)?;
     let mut writer = RunWriter::new(work_directory.path()).with_context(describe_write_error)?;
@@ -53,16 +56,17 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
             let _ = offset_sender.send(offset);
             report_progress(Progress { stage: Stage::Reading, completed: offset, total: identity.size });
         };
-        let scanned = scanner.scan_file(&file, &mut writer, &report_offset);
+        let scanned = scanner.scan_file(&file, None, &mut writer, &report_offset);
         let scanned = scanned.with_context(|| format!("cannot summarize {}", data_path.display()))?;
         report_offset(identity.size);
         let digest = hasher.map(|hasher| hasher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         Ok((scanned, digest.transpose()?))
     })?;
-    ensure!(!file.has_changed()?, "{} changed while it was read", data_path.display());
+    ensure!(!file.reader.has_changed()?, "{} changed while it was read", data_path.display());
 
-    let run =
-        writer.finish(vec![describe_file(&scanned)], &DatasetSurvey::default()).with_context(describe_write_error)?;
+    let run = writer
+        .finish(RunContent::Files(vec![describe_file(&scanned)]), &DatasetSurvey::default())
+        .with_context(describe_write_error)?;
     let (runs, excluded_people) = ([run], SampleSet::default());
     // Registration derives the file's coverage, which depends on the other files of its dataset.
     let merge = Merge {
@@ -75,7 +79,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     };
     let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
-    let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
+    let modification_time_s = content.is_some().then(|| source_metadata.mtime());
     let classification = classify_file(scanned.contigs.iter().map(|contig| &contig.survey));
     let genotypes = sample_genotypes(scanned.contigs.iter().map(|contig| (&contig.key, &contig.survey)));
     let mut contigs = scanned.contigs;
@@ -91,7 +95,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     };
     let output = merge.write_summary(work_directory.path(), |_, _| Ok(metadata), &report_progress);
     let output = output.with_context(describe_write_error)?;
-    persist_file(output, output_path, directory, file.get_metadata()).with_context(describe_write_error)?;
+    persist_file(output, output_path, Some(&source_metadata)).with_context(describe_write_error)?;
     Ok(output_path.metadata()?.len())
 }
 
@@ -99,7 +103,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
 fn describe_file(scanned: &ScannedFile) -> RunFile {
     let (content, column_count) = (scanned.kinds.to_content(), scanned.column_count);
     let state = FileState {
-        fingerprint: Fingerprint::default(),
+        source: Default::default(),
         identity: Default::default(),
         path_hash: Default::default(),
         header_hash: Default::default(),

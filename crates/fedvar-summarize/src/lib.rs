@@ -7,19 +7,26 @@
 
 mod assembly;
 mod content;
+mod content_digest;
 mod dataset;
 mod file;
-mod local_file;
 mod merge;
 mod parallel;
 mod run;
 mod scan;
+mod slice;
+mod source_file;
 mod state;
+mod storage;
 mod version;
 
-pub use self::dataset::{DatasetOptions, DatasetOutcome, SourceChanges, check_sources, summarize_dataset};
+pub use self::dataset::{
+    Carrier, DatasetOptions, DatasetOutcome, PartNumber, PartOutcome, SourceChanges, check_sources, list_carriers,
+    merge_parts, summarize_dataset, summarize_part,
+};
 pub use self::file::{SummarizeOptions, summarize_file};
-pub use self::local_file::{LocalContig, LocalFile, require_local_path};
+pub use self::source_file::{SourceContig, SourceFile};
+pub use self::storage::{DEFAULT_MAX_REQUEST_COUNT, require_local_path};
 pub use self::version::{RegisteredVersion, prune_versions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,14 +20,25 @@ use flate2::write::DeflateEncoder;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::content_digest::ContentDigest;
+
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 8;
+pub const STATE_VERSION: u8 = 9;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
 
-/// A hash of a file's manifest row, size, modification time, status change time and targets, and of the reference.
 pub type Fingerprint = [u8; 16];
+
+/// What shows whether a source file must be read again.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct FileIdentity {
+    /// A hash of the file's manifest row, size and targets, and of the reference.
+    pub key: Fingerprint,
+    /// A hash of `key` and of the file's times or ETag. While it is the same, so is `content_digest`.
+    pub fingerprint: Fingerprint,
+    pub content_digest: ContentDigest,
+}
 
 /// The records of one file on one contig.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +47,8 @@ pub struct ContigRecords {
     pub record_count: u64,
     /// The first POS and the last.
     pub positions: Interval,
+    /// Contains each of their rows and called spans.
+    pub extent: Interval,
     /// Together with the summary's rows, they give the clusters of the records.
     pub clusters: Box<[Interval]>,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`].
@@ -50,7 +63,7 @@ pub struct ContigRecords {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FileState {
-    pub fingerprint: Fingerprint,
+    pub source: FileIdentity,
     /// See [`fedvar_formats::description::identify_file`].
     pub identity: Vec<NameHash>,
     pub path_hash: NameHash,
@@ -161,16 +174,21 @@ pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigR
     let distributions = file.contigs.iter().filter_map(|contig| Some((contig, contig.survey.distribution.as_ref()?)));
     let mut contigs = Vec::with_capacity(file.contigs.len());
     let covers_small = file.kinds.to_content().covers_small;
-    contigs.extend(distributions.map(|(contig, distribution)| ContigRecords {
-        key: contig.key.clone(),
-        record_count: distribution.record_count,
-        positions: distribution.positions,
-        clusters: if has_all_rows { &*contig.survey.residual_clusters } else { &distribution.clusters }.into(),
-        own_distribution: contig.survey.extract_own_distribution(covers_small),
-        mixed_distribution: contig.survey.extract_mixed_distribution(covers_small).map(Box::new),
-        declared_length: contig.survey.get_declared_length(),
-        sample: contig.survey.sample.clone(),
-        snv_extent: contig.survey.snv_extent,
+    contigs.extend(distributions.map(|(contig, distribution)| {
+        ContigRecords {
+            key: contig.key.clone(),
+            record_count: distribution.record_count,
+            positions: distribution.positions,
+            extent: (contig.survey.get_extent().unwrap_or(Interval::WHOLE_CONTIG))
+                .extend_left(contig.survey.max_left_shift)
+                .extend_right(contig.survey.max_right_extension),
+            clusters: if has_all_rows { &*contig.survey.residual_clusters } else { &distribution.clusters }.into(),
+            own_distribution: contig.survey.extract_own_distribution(covers_small),
+            mixed_distribution: contig.survey.extract_mixed_distribution(covers_small).map(Box::new),
+            declared_length: contig.survey.get_declared_length(),
+            sample: contig.survey.sample.clone(),
+            snv_extent: contig.survey.snv_extent,
+        }
     }));
     contigs.sort_by(|left, right| left.key.cmp(&right.key));
     contigs

@@ -1,8 +1,7 @@
 //! The output directory: immutable versions `00000001.fvs` and so on, and `latest`, which names the newest.
 
-use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,54 +11,55 @@ use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE, Version3File, decode_version_3_files};
 use fedvar_protocol::Digest;
 use fedvar_protocol::evidence_version::EvidenceVersion;
-use tempfile::NamedTempFile;
+use itertools::Itertools;
+use tempfile::{NamedTempFile, TempDir};
 
-use crate::local_file::read_range;
 use crate::state::{FileState, decode_files};
+use crate::storage::{Location, ObjectReader, RequestLimit, get_parent_directory};
 
 /// A query that started before a registration can still read the version before the newest.
 const KEPT_VERSION_COUNT: usize = 2;
 const MAX_EARLIER_HEAD_COUNT: usize = 256;
 
 pub struct Version {
-    pub path: PathBuf,
-    file: File,
+    pub number: u64,
+    pub location: Location,
+    reader: ObjectReader,
     pub head: PagedSummary,
     pub description: DatasetDescription,
     /// Empty if the summary has another evidence version or [`crate::state::STATE_VERSION`].
     pub files: Vec<FileState>,
 }
 
-fn read_head_bytes(file: &File) -> Result<Bytes> {
-    let size = file.metadata()?.len();
-    let trailer = read_range(file, size.saturating_sub(TRAILER_SIZE as u64)..size)?;
-    read_range(file, PagedSummary::locate_head(&trailer, size)?)
+fn read_head_bytes(reader: &ObjectReader) -> Result<Bytes> {
+    let size = reader.version.size;
+    let trailer = reader.read_range(size.saturating_sub(TRAILER_SIZE as u64)..size)?;
+    reader.read_range(PagedSummary::locate_head(&trailer, size)?)
 }
 
-pub fn read_head(file: &File) -> Result<PagedSummary> {
-    Ok(PagedSummary::parse(&read_head_bytes(file)?, file.metadata()?.len())?)
+pub fn read_head(reader: &ObjectReader) -> Result<PagedSummary> {
+    Ok(PagedSummary::parse(&read_head_bytes(reader)?, reader.version.size)?)
 }
 
-fn describe_unreadable_version(path: &Path) -> String {
-    format!("cannot read the previous version {}; --rebuild reads all source files instead", path.display())
+fn describe_unreadable_version(location: &Location) -> String {
+    format!("cannot read the previous version {location}; --rebuild reads all source files instead")
 }
 
-fn read_page(file: &File, location: &PageLocation) -> Result<Bytes> {
-    let content = read_range(file, location.range.clone())?;
+fn verify_page(content: Bytes, location: &PageLocation) -> Result<Bytes> {
     location.verify(&content)?;
     Ok(content)
 }
 
 impl Version {
-    fn open(path: &Path) -> Result<Self> {
-        let file = File::open(path)?;
-        let head = read_head(&file)?;
-        let SummaryDescription::Dataset(mut description) =
-            SummaryDescription::decode(&read_page(&file, &head.description)?)?
+    fn open(location: &Location, number: u64) -> Result<Self> {
+        let reader = ObjectReader::open(location, None)?;
+        let head = read_head(&reader)?;
+        let read_page = |page: &PageLocation| verify_page(reader.read_range(page.range.clone())?, page);
+        let SummaryDescription::Dataset(mut description) = SummaryDescription::decode(&read_page(&head.description)?)?
         else {
             bail!("it is the summary of one file");
         };
-        let state = read_page(&file, &head.update_state)?;
+        let state = read_page(&head.update_state)?;
         if head.evidence_version == EvidenceVersion::BEFORE_0_3 {
             // Version 3 shows a withdrawal only as an excluded person who has a file.
             let files = decode_version_3_files(&state, head.number_count)?;
@@ -68,12 +68,16 @@ impl Version {
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
         }
         let files = if head.evidence_version == EvidenceVersion::CURRENT { decode_files(&state)? } else { Vec::new() };
-        Ok(Self { path: path.into(), file, head, description, files })
+        Ok(Self { number, location: location.clone(), reader, head, description, files })
+    }
+
+    pub fn compute_head_digest(&self) -> Result<Digest> {
+        Ok(blake3::hash(&read_head_bytes(&self.reader)?).into())
     }
 
     /// Sets the head digests of `next`, the description of the following version, which has its `people`.
     pub fn link_next_version(&self, next: &mut DatasetDescription) -> Result<()> {
-        let digest: Digest = blake3::hash(&read_head_bytes(&self.file)?).into();
+        let digest = self.compute_head_digest()?;
         let prepend_digest = |digests: &[Digest]| {
             std::iter::once(&digest).chain(digests).copied().take(MAX_EARLIER_HEAD_COUNT).collect()
         };
@@ -85,113 +89,145 @@ impl Version {
     }
 
     pub fn read_page(&self, location: &PageLocation) -> Result<Bytes> {
-        read_page(&self.file, location).with_context(|| describe_unreadable_version(&self.path))
+        let content = self.reader.read_sequentially(location.range.clone());
+        let content = content.and_then(|content| verify_page(content, location));
+        content.with_context(|| describe_unreadable_version(&self.location))
     }
 }
 
-/// Gives `file` its name in `directory`, durably, with the mode and the group of `source`.
-pub fn persist_file(file: NamedTempFile, path: &Path, directory: &Path, source: &Metadata) -> io::Result<()> {
-    // A setgid directory names the group that is to read its files, such as that of the web server.
-    let parent = directory.metadata()?;
-    let group = if parent.mode() & 0o2000 != 0 { parent.gid() } else { source.gid() };
-    // Only a member can assign the group. Another group gets only what every user may do.
-    let group_mask = if fchown(&file, None, Some(group)).is_ok() { 0o070 } else { (source.mode() & 0o007) << 3 };
-    file.as_file().set_permissions(Permissions::from_mode(source.mode() & (!0o070 | group_mask)))?;
-    fedvar_process::replace_file(file, path)
+/// The name of the file that names the newest version.
+const POINTER_NAME: &str = "latest";
+
+/// The directory of an invocation's runs and of its unfinished version.
+pub struct WorkDirectory {
+    pub path: PathBuf,
+    /// The output is in a bucket, so this one is deleted also after a failure.
+    _temporary_directory: Option<TempDir>,
+    /// Excludes other writers of a local output.
+    _lock: Option<File>,
 }
 
-#[derive(Clone, Copy)]
-pub struct VersionDirectory<'a>(pub &'a Path);
+impl WorkDirectory {
+    pub fn create_temporary() -> Result<Self> {
+        let directory = tempfile::Builder::new().prefix("fedvar-").permissions(Permissions::from_mode(0o700)).tempdir();
+        let directory = directory.context("cannot create a temporary directory; set TMPDIR")?;
+        Ok(Self { path: directory.path().into(), _temporary_directory: Some(directory), _lock: None })
+    }
 
-impl VersionDirectory<'_> {
-    /// Excludes other writers until the returned file is closed.
-    pub fn lock(self) -> Result<File> {
-        let file = File::create(self.0.join(".lock")).with_context(|| self.describe_write_error())?;
+    pub fn describe_write_error(&self) -> String {
+        format!("cannot write to {}", self.path.display())
+    }
+}
+
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let outcome = fs::create_dir_all(get_parent_directory(path))
+        .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path));
+    outcome.with_context(|| format!("cannot write to {}", get_parent_directory(path).display()))
+}
+
+#[derive(Clone)]
+pub struct VersionDirectory(pub Location);
+
+impl VersionDirectory {
+    /// Excludes other writers of a local directory until the returned file is closed.
+    fn lock(&self) -> Result<Option<File>> {
+        let Some(path) = self.0.as_local() else { return Ok(None) };
+        let file = File::create(path.join(".lock")).with_context(|| self.0.describe_write_error())?;
         match file.try_lock() {
-            Ok(()) => Ok(file),
-            Err(TryLockError::WouldBlock) => bail!("another `fedvar summarize` is writing to {}", self.0.display()),
-            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", self.0.display())),
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => bail!("another `fedvar summarize` is writing to {}", self.0),
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", self.0)),
         }
     }
 
-    pub fn describe_write_error(self) -> String {
-        format!("cannot write to {}", self.0.display())
+    pub fn open_work_directory(&self) -> Result<WorkDirectory> {
+        let Some(directory) = self.0.as_local() else { return WorkDirectory::create_temporary() };
+        fs::create_dir_all(directory).with_context(|| self.0.describe_write_error())?;
+        let (lock, path) = (self.lock()?, directory.join(".work"));
+        create_private_directory(&path)?;
+        Ok(WorkDirectory { path, _temporary_directory: None, _lock: lock })
     }
 
-    /// Returns the directory of the runs and of the unfinished version.
-    pub fn get_work_directory(self) -> PathBuf {
-        self.0.join(".work")
-    }
-
-    pub fn create_work_directory(self) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(self.get_work_directory())
-    }
-
-    fn get_path(self, number: u64) -> PathBuf {
-        self.0.join(format!("{number:08}.fvs"))
+    fn locate_version(&self, number: u64) -> Location {
+        self.0.join(&format_version_name(number))
     }
 
     /// Returns the numbers of the versions in ascending order.
-    fn list_numbers(self) -> io::Result<Vec<u64>> {
-        let mut numbers = Vec::new();
-        for entry in fs::read_dir(self.0)? {
-            let path = entry?.path();
-            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-            numbers.extend(number.filter(|&number| self.get_path(number) == path));
-        }
-        numbers.sort_unstable();
-        Ok(numbers)
+    fn list_numbers(&self) -> Result<Vec<u64>> {
+        Ok(self.0.list_names()?.iter().filter_map(|name| parse_version_name(name)).sorted_unstable().collect())
     }
 
-    pub fn open_newest(self) -> Result<Option<Version>> {
-        let numbers = self.list_numbers().with_context(|| format!("cannot read {}", self.0.display()))?;
-        let open_version = |path: PathBuf| Version::open(&path).with_context(|| describe_unreadable_version(&path));
-        numbers.last().map(|&number| open_version(self.get_path(number))).transpose()
+    pub fn open_newest(&self) -> Result<Option<Version>> {
+        let open_version = |number| {
+            let location = self.locate_version(number);
+            Version::open(&location, number).with_context(|| describe_unreadable_version(&location))
+        };
+        self.list_numbers()?.pop().map(open_version).transpose()
     }
 
     /// Skips the versions that are damaged.
-    pub fn open_newest_readable(self) -> Option<Version> {
-        self.list_numbers().ok()?.into_iter().rev().find_map(|number| Version::open(&self.get_path(number)).ok())
+    pub fn open_newest_readable(&self) -> Option<Version> {
+        let mut numbers = self.list_numbers().ok()?.into_iter().rev();
+        numbers.find_map(|number| Version::open(&self.locate_version(number), number).ok())
     }
 
-    /// Makes `file` the newest version, and returns its path.
-    pub fn publish_version(self, file: NamedTempFile, source: &Metadata) -> io::Result<PathBuf> {
-        let path = self.get_path(self.list_numbers()?.last().map_or(1, |number| number + 1));
-        persist_file(file, &path, self.0, source)?;
-        self.write_pointer(&path)?;
-        Ok(path)
+    pub fn find_next_number(&self) -> Result<u64> {
+        Ok(self.list_numbers()?.pop().map_or(1, |number| number + 1))
     }
 
-    /// Fails unless `latest`, which registration follows, names `version_path`.
-    pub fn check_pointer(self, version_path: &Path) -> Result<()> {
-        let name = fs::read_to_string(self.0.join("latest")).unwrap_or_default();
+    /// Makes `file` the version with `number`, and then the newest. A local one gets the permissions of `source`.
+    pub fn publish_version(&self, file: NamedTempFile, number: u64, source: &Location) -> Result<Location> {
+        // A bucket has no lock. A version that ignored another writer's could undo its withdrawals.
+        let require_unchanged = || {
+            let is_next = self.find_next_number()? == number;
+            ensure!(is_next, "another `fedvar summarize` has written a version meanwhile; run the command again");
+            Ok(())
+        };
+        let location = self.locate_version(number);
+        location.publish_file(file, source, require_unchanged)?;
+        self.write_pointer(number)?;
+        Ok(location)
+    }
+
+    fn read_pointer(&self) -> Result<Option<u64>> {
+        let content = self.0.join(POINTER_NAME).read_content()?.unwrap_or_default();
+        Ok(parse_version_name(String::from_utf8_lossy(&content).trim()))
+    }
+
+    /// Fails unless `latest`, which registration follows, names `version`.
+    pub fn check_pointer(&self, version: &Version) -> Result<()> {
         ensure!(
-            self.0.join(name.trim()) == version_path,
+            self.read_pointer()? == Some(version.number),
             "the file `latest` does not name the newest version {}; run `fedvar summarize` again",
-            version_path.display(),
+            version.location,
         );
         Ok(())
     }
 
     /// Fails if `latest` names a deleted version that is newer than all others, and so can have had more withdrawals.
-    pub fn require_pointer_target(self) -> Result<()> {
-        let name = fs::read_to_string(self.0.join("latest")).unwrap_or_default();
-        let latest_number = name.trim().strip_suffix(".fvs").and_then(|stem| stem.parse::<u64>().ok());
-        let numbers = self.list_numbers().with_context(|| format!("cannot read {}", self.0.display()))?;
+    pub fn require_pointer_target(&self) -> Result<()> {
+        let Some(number) = self.read_pointer()? else { return Ok(()) };
         ensure!(
-            latest_number <= numbers.last().copied(),
+            number < self.find_next_number()?,
             "the previous version {} is missing, so its withdrawals are unknown; pass --samples, or delete the file \
              `latest` if nobody has withdrawn",
-            self.0.join(name.trim()).display(),
+            self.locate_version(number),
         );
         Ok(())
     }
 
-    pub fn write_pointer(self, version_path: &Path) -> io::Result<()> {
-        let mut file = NamedTempFile::new_in(self.get_work_directory())?;
-        writeln!(file, "{}", version_path.file_name().unwrap_or_default().display())?;
-        persist_file(file, &self.0.join("latest"), self.0, &version_path.metadata()?)
+    pub fn write_pointer(&self, number: u64) -> Result<()> {
+        let content = format!("{}\n", format_version_name(number));
+        self.0.join(POINTER_NAME).publish_content(content.as_bytes(), &self.locate_version(number))
     }
+}
+
+fn format_version_name(number: u64) -> String {
+    format!("{number:08}.fvs")
+}
+
+fn parse_version_name(name: &str) -> Option<u64> {
+    name.strip_suffix(".fvs")?.parse().ok().filter(|&number| format_version_name(number) == name)
 }
 
 /// A version that the service reads.
@@ -208,29 +244,28 @@ pub struct RegisteredVersion {
 /// Returns the path of each older version, with the dataset for which it stays. The site can serve a copy of
 /// `directory` under any path, so a version is identified by its content, and by its name if it cannot be read.
 pub fn prune_versions(directory: &Path, registered: &[RegisteredVersion]) -> Result<Vec<(PathBuf, Option<String>)>> {
-    let directory = VersionDirectory(directory);
+    let directory = VersionDirectory(Location::parse(directory, &RequestLimit::new(1))?);
     let _lock = directory.lock()?;
     let (mut versions, mut is_own_directory) = (Vec::new(), false);
-    for path in directory.list_numbers()?.into_iter().map(|number| directory.get_path(number)) {
-        let head = File::open(&path).ok().and_then(|file| read_head_bytes(&file).ok());
-        let digest = head.map(|head| blake3::hash(&head).to_string());
+    for location in directory.list_numbers()?.into_iter().map(|number| directory.locate_version(number)) {
+        let head = ObjectReader::open(&location, None).and_then(|reader| read_head_bytes(&reader));
+        // A failed request shows nothing about a version, which a dataset can use under another name.
+        let head = if location.as_local().is_some() { head.ok() } else { Some(head?) };
+        let (digest, path) = (head.map(|head| blake3::hash(&head).to_string()), location.to_path());
         let mut matches = registered.iter().filter(|version| match &digest {
             Some(digest) => version.digest == *digest,
             None => version.path.as_ref().is_some_and(|other| other.file_name() == path.file_name()),
         });
         is_own_directory |= digest.is_some() && matches.clone().any(|version| version.path.is_some());
         let dataset = matches.next().map(|version| version.dataset.clone());
-        versions.push((path, dataset));
+        versions.push((location, dataset));
     }
     ensure!(
         is_own_directory,
-        "this token sees no dataset with a version in {}; register it, and use its steward's token and a service of \
-         version 0.3 or later",
-        directory.0.display(),
+        "this token sees no dataset with a version in {}; register it, and use its steward's token",
+        directory.0,
     );
     versions.truncate(versions.len().saturating_sub(KEPT_VERSION_COUNT));
-    for (path, _) in versions.iter().filter(|(_, dataset)| dataset.is_none()) {
-        fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
-    }
-    Ok(versions)
+    versions.iter().filter(|(_, dataset)| dataset.is_none()).try_for_each(|(location, _)| location.delete_file())?;
+    Ok(versions.into_iter().map(|(location, dataset)| (location.to_path(), dataset)).collect())
 }

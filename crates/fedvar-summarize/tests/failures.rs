@@ -57,6 +57,7 @@ fn summarize_manifest(manifest: &str, interfere: impl Fn(&DatasetOptions) + Sync
         samples_path: None,
         rebuilds: false,
         thread_count: 2,
+        max_request_count: 1,
     };
     let outcome = summarize_dataset(&options, |progress| {
         if progress.stage == Stage::Reading {

@@ -22,7 +22,7 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
 impl Watches {
     pub(crate) async fn deliver_events(&self) {
         let Some(url) = &self.webhook_url else { return };
-        let client = Client::builder().redirect(Policy::none()).timeout(REQUEST_TIMEOUT).build();
+        let client = Client::builder().http1_only().redirect(Policy::none()).timeout(REQUEST_TIMEOUT).build();
         let client = client.expect("the client has no option that can fail");
         // It passes over failed deliveries, so that a notification that is always refused delays no other one.
         let mut previous_key = None;

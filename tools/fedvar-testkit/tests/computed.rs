@@ -241,6 +241,7 @@ fn computed_summaries_of_the_consortium_agree_with_summarize() {
             samples_path: None,
             rebuilds: false,
             thread_count: 2,
+            max_request_count: 1,
         };
         summarize_dataset(&options, drop).unwrap();
 

@@ -299,3 +299,12 @@ pub struct DatasetDocument {
 pub struct DatasetList {
     pub datasets: Vec<DatasetDocument>,
 }
+
+/// What a registration would read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RegistrationEstimate {
+    /// The files of the request, or 1 for a dataset's summary.
+    pub file_count: u64,
+    /// The size of the files that it would read whole, or of the head and the description of a dataset's summary.
+    pub byte_count: u64,
+}

@@ -273,7 +273,11 @@ impl Definition {
         let mut definition = Self {
             dataset: Dataset { id, site, assembly, ..extract_settings(previous) },
             source: parse_source(&mut request)?,
-            options: InspectionOptions { trusts_index: request.trust_index, compares_content: request.full_scan },
+            options: InspectionOptions {
+                trusts_index: request.trust_index,
+                compares_content: request.full_scan,
+                is_dry_run: false,
+            },
             is_whole_genome: request.whole_genome,
             limits_removals: request.limit_removals,
             request_size: body.len(),

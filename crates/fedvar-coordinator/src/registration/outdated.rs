@@ -98,7 +98,7 @@ async fn read_dataset(state: &SharedState, catalog: Arc<Catalog>, id: &Name) -> 
         catalog: catalog.clone(),
         readers: SiteReaders::new(state, site),
         assembly: assembly.clone(),
-        options: InspectionOptions { trusts_index: dataset.trusts_index(), compares_content: false },
+        options: InspectionOptions { trusts_index: dataset.trusts_index(), compares_content: false, is_dry_run: false },
         attempt: &attempt,
         file_contig_limit: FileContigLimit::new(&catalog, &dataset),
     };

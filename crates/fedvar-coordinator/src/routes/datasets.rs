@@ -7,7 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{
-    ActiveDataset, DatasetChanges, DatasetCost, DatasetDocument, DatasetFile, DatasetList, DatasetRequest, DatasetState,
+    ActiveDataset, DatasetChanges, DatasetCost, DatasetDocument, DatasetFile, DatasetList, DatasetRequest,
+    DatasetState, RegistrationEstimate,
 };
 use fedvar_api::error::ErrorDetail;
 use fedvar_api::query::QueryKind;
@@ -53,7 +54,10 @@ const SETTING_FIELDS: &[&str] = &[
 ];
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(list_datasets)).routes(routes!(put_dataset, get_dataset, delete_dataset))
+    ApiRouter::new()
+        .routes(routes!(list_datasets))
+        .routes(routes!(put_dataset, get_dataset, delete_dataset))
+        .routes(routes!(estimate_registration))
 }
 
 /// The duration of one read that [`describe_cost`] assumes.
@@ -257,6 +261,22 @@ async fn put_dataset(
             (StatusCode::ACCEPTED, AuditedResource::attach(&resource), Json(document)).into_response()
         }
     })
+}
+
+/// Measure what a registration would read, and change nothing (admin or the site's steward)
+#[utoipa::path(post, path = "/v1/datasets/{id}/estimate", tag = "datasets", params(("id" = String, Path)),
+    request_body = DatasetRequest,
+    responses((status = OK, description = "The bytes that `PUT` would read", body = RegistrationEstimate)))]
+async fn estimate_registration(
+    State(state): State<SharedState>,
+    Manager(caller): Manager,
+    PathId(id): PathId,
+    RawBody(body): RawBody<MAX_BODY_SIZE>,
+) -> ApiResult<Json<RegistrationEstimate>> {
+    let dataset_id = parse_id("dataset id", &id)?;
+    let previous = caller.catalog.datasets.get(&dataset_id).cloned();
+    let definition = spawn_blocking(move || Definition::parse(dataset_id, body, previous.as_deref())).await??;
+    Ok(Json(registration::estimate_registration(&state, &caller, definition).await?))
 }
 
 /// List the datasets

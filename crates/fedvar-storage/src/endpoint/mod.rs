@@ -107,7 +107,7 @@ impl Endpoint {
         let address =
             SiteAddress { host: host.trim_matches(['[', ']']).into(), port, uses_tls: url.scheme() == "https" };
         let tls_config = address.uses_tls.then(|| tls::create_tls_config(&site)).transpose()?;
-        let mut key_client = reqwest::Client::builder().no_proxy();
+        let mut key_client = reqwest::Client::builder().http1_only().no_proxy();
         if let Some(proxy) = &proxy {
             key_client = key_client.proxy(proxy.build_client_proxy()?);
         }

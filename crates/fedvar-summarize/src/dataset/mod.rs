@@ -1,37 +1,49 @@
 //! Writes one summary for all files of a manifest, and reads only those that its previous version cannot supply.
 
 mod batches;
+mod carriers;
+mod kept;
+mod parts;
 mod people;
 mod sources;
+mod unchanged;
 mod withdrawals;
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use fedvar_coverage::CallSet;
+use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, mark_targeted_identity};
 use fedvar_formats::summary::SummaryMetadata;
-use fedvar_formats::tables::parse_new_sheet;
+use fedvar_formats::tables::{Sheet, parse_new_sheet};
+use fedvar_genome::contig::ContigKey;
 use fedvar_reference::Reference;
 use itertools::Itertools;
+use rayon::ThreadPool;
 
 use self::batches::BatchReader;
-use self::people::{People, collect_people, iter_run_files, select_kept_data};
-use self::sources::{Sources, read_table, require_no_faults};
+pub use self::carriers::{Carrier, list_carriers};
+use self::kept::KeptSelector;
+pub use self::parts::{PartNumber, PartOutcome, summarize_part};
+use self::people::{People, collect_people, iter_run_files};
+use self::sources::{Sources, read_table};
+use self::unchanged::DigestCache;
 use self::withdrawals::VersionWithdrawals;
+use crate::Progress;
 use crate::assembly::Assembly;
 use crate::merge::{KeptData, LongIntervals, Merge, RowClusters};
 use crate::run::Run;
-use crate::state::encode_files;
+use crate::state::{FileIdentity, Fingerprint, encode_files};
+use crate::storage::{Location, RequestLimit};
 use crate::version::{Version, VersionDirectory};
-use crate::{Progress, Stage};
 
 #[derive(Clone, Copy)]
 pub struct DatasetOptions<'a> {
     pub manifest_path: &'a Path,
-    /// The manifest's paths are relative to it.
+    /// The manifest's paths are relative to it. Like `output_directory`, it can be a URL with `s3://` or `az://`.
     pub root_directory: &'a Path,
     pub output_directory: &'a Path,
     /// The reference of the assembly that the dataset will be registered with, if it has one.
@@ -43,11 +55,14 @@ pub struct DatasetOptions<'a> {
     pub rebuilds: bool,
     /// 0 selects one thread for each core.
     pub thread_count: usize,
+    /// The most concurrent requests to buckets.
+    pub max_request_count: usize,
 }
 
 #[derive(Debug)]
 pub struct DatasetOutcome {
     pub version_path: PathBuf,
+    pub version_size: u64,
     /// False if the newest version was already current.
     pub is_new_version: bool,
     pub file_count: usize,
@@ -71,18 +86,94 @@ pub struct SourceChanges {
     pub removed_count: usize,
 }
 
+/// What every command on a manifest starts with.
+struct Invocation<'a> {
+    options: &'a DatasetOptions<'a>,
+    pool: ThreadPool,
+    sheet: Option<Sheet>,
+    sources: Sources,
+    directory: VersionDirectory,
+    /// Set by [`Self::open_previous_version`].
+    previous: Option<Version>,
+}
+
+impl<'a> Invocation<'a> {
+    fn new(options: &'a DatasetOptions<'a>) -> Result<Self> {
+        let limit = RequestLimit::new(options.max_request_count);
+        let root = Location::parse(options.root_directory, &limit)?;
+        let directory = VersionDirectory(Location::parse(options.output_directory, &limit)?);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
+        let sheet = options.samples_path.map(|path| read_table(path, parse_new_sheet)).transpose()?;
+        let sources = pool.install(|| Sources::read_manifest(options, &root))?;
+        Ok(Self { options, pool, sheet, sources, directory, previous: None })
+    }
+
+    fn open_previous_version(&mut self) -> Result<()> {
+        if self.sheet.is_none() {
+            self.directory.require_pointer_target()?;
+        }
+        // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
+        self.previous = match self.pool.install(|| self.directory.open_newest()) {
+            Err(_) if self.options.rebuilds && self.sheet.is_some() => self.directory.open_newest_readable(),
+            previous if self.options.rebuilds => previous.context(
+                "the withdrawals of the previous version are unreadable; pass --samples, or use a new --output directory if nobody has withdrawn",
+            )?,
+            previous => previous?,
+        };
+        if let Some(version) = self.previous.as_ref().filter(|_| !self.options.rebuilds) {
+            self.sources.inherit_reference(version);
+        }
+        Ok(())
+    }
+
+    fn get_reusable_version(&self) -> Option<&Version> {
+        self.previous.as_ref().filter(|_| !self.options.rebuilds)
+    }
+
+    fn list_known_files(&self) -> Vec<FileIdentity> {
+        self.get_reusable_version().iter().flat_map(|version| &version.files).map(|file| file.source).collect()
+    }
+
+    /// Does [`DigestCache::adopt_fingerprints`] for all sources.
+    fn adopt_fingerprints(&mut self, cache: &DigestCache, known_files: &[FileIdentity]) -> Result<DigestCache> {
+        self.pool.install(|| cache.adopt_fingerprints(self.sources.files.iter_mut(), known_files))
+    }
+
+    /// Also returns the length of each of its contigs in the reference.
+    fn create_merge<'m>(
+        &'m self,
+        runs: &'m [Run],
+        kept: Option<&'m KeptData<'m>>,
+        excluded_people: &'m SampleSet,
+    ) -> Result<(Merge<'m>, BTreeMap<ContigKey, u64>)> {
+        let mut merge =
+            Merge { pool: &self.pool, runs, kept, excluded_people, assignment: None, coverage: Default::default() };
+        // An update that reads no file needs no reference.
+        let get_length = |key| match self.options.reference {
+            Some(_) => Assembly(self.options.reference).get_length(key),
+            None => self.get_reusable_version()?.description.reference_lengths.get(key).copied(),
+        };
+        let keys = merge.iter_files().flat_map(|file| &file.contigs).map(|contig| &contig.key).unique();
+        let lengths: BTreeMap<_, _> = keys.filter_map(|key| Some((key.clone(), get_length(key)?))).collect();
+        merge.resolve_coverage(|key| lengths.get(key).copied())?;
+        Ok((merge, lengths))
+    }
+}
+
 /// Compares the sources with the newest version, and writes nothing.
 pub fn check_sources(options: &DatasetOptions<'_>) -> Result<SourceChanges> {
-    let (mut sources, directory) = (Sources::read_manifest(options)?, options.output_directory);
-    require_no_faults(sources.faults.clone())?;
-    let version = VersionDirectory(directory).open_newest()?;
-    let version = version.with_context(|| format!("{} holds no summary", directory.display()))?;
-    VersionDirectory(directory).check_pointer(&version.path)?;
-    sources.inherit_reference(&version);
-    let fingerprints: HashSet<_> = version.files.iter().map(|file| file.fingerprint).collect();
+    let mut invocation = Invocation::new(options)?;
+    invocation.sources.require_all_files()?;
+    let version = invocation.directory.open_newest()?;
+    let version = version.with_context(|| format!("{} holds no summary", invocation.directory.0))?;
+    invocation.directory.check_pointer(&version)?;
+    invocation.sources.inherit_reference(&version);
+    let known_files = version.files.iter().map(|file| file.source).collect_vec();
+    invocation.adopt_fingerprints(&DigestCache::read(&invocation.directory.0), &known_files)?;
+    let fingerprints: HashSet<_> = known_files.iter().map(|file| file.fingerprint).collect();
     let mut path_hashes: HashSet<_> = version.description.file_hashes.into_iter().collect();
     let mut changes = SourceChanges::default();
-    for source in sources.files {
+    for source in invocation.sources.files {
         if !path_hashes.remove(&hash_path(&source.definition.path)) {
             changes.added_paths.push(source.definition.path);
         } else if !fingerprints.contains(&source.fingerprint) {
@@ -93,81 +184,74 @@ pub fn check_sources(options: &DatasetOptions<'_>) -> Result<SourceChanges> {
 }
 
 /// Adds a version to the output directory, unless the newest is current. A failure or a kill changes no version, and
-/// the next invocation reuses the batches of files that were read.
+/// the next invocation with a local output reuses the batches of files that were read.
 pub fn summarize_dataset(
     options: &DatasetOptions<'_>,
     report_progress: impl Fn(Progress) + Sync,
 ) -> Result<DatasetOutcome> {
-    let pool = &rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
-    let sheet = options.samples_path.map(|path| read_table(path, parse_new_sheet)).transpose()?;
-    let mut sources = pool.install(|| Sources::read_manifest(options))?;
-    let directory = VersionDirectory(options.output_directory);
-    let (work_directory, describe_write_error) = (directory.get_work_directory(), || directory.describe_write_error());
-    fs::create_dir_all(directory.0).with_context(describe_write_error)?;
-    let _lock = directory.lock()?;
-    directory.create_work_directory().with_context(describe_write_error)?;
-    if sheet.is_none() {
-        directory.require_pointer_target()?;
-    }
-    // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
-    let previous = match pool.install(|| directory.open_newest()) {
-        Err(_) if options.rebuilds && sheet.is_some() => directory.open_newest_readable(),
-        previous if options.rebuilds => previous.context(
-            "the withdrawals of the previous version are unreadable; pass --samples, or use a new --output directory if nobody has withdrawn",
-        )?,
-        previous => previous?,
-    };
+    write_version(options, false, &report_progress)
+}
 
-    let mut people = People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone()));
+/// Does [`summarize_dataset`] with what each [`summarize_part`] has read, and then deletes the parts.
+pub fn merge_parts(options: &DatasetOptions<'_>, report_progress: impl Fn(Progress) + Sync) -> Result<DatasetOutcome> {
+    write_version(options, true, &report_progress)
+}
+
+fn write_version(
+    options: &DatasetOptions<'_>,
+    merges_parts: bool,
+    report_progress: &(dyn Fn(Progress) + Sync),
+) -> Result<DatasetOutcome> {
+    let mut invocation = Invocation::new(options)?;
+    let work_directory = invocation.directory.open_work_directory()?;
+    let next_number = invocation.directory.find_next_number()?;
+    invocation.open_previous_version()?;
+    let recovered_runs = Run::recover_runs(&work_directory.path)?;
+    let (part_runs, digests) = if merges_parts {
+        invocation.collect_parts(&work_directory.path, report_progress)?
+    } else {
+        let (cache, known_files) = (DigestCache::read(&invocation.directory.0), invocation.list_known_files());
+        (Vec::new(), invocation.adopt_fingerprints(&cache, &known_files)?)
+    };
+    let sheet = invocation.sheet.take();
+    let Invocation { sources, directory, previous, .. } = &invocation;
     let withdrawals = VersionWithdrawals::new(previous.as_ref().map(|version| &version.description), sheet);
-    let (manifest_file_count, faults) = (sources.files.len(), sources.faults.clone().into());
-    let reader = BatchReader { options, pool, manifest_file_count, report_progress: &report_progress, faults };
-    let reusable_version = previous.as_ref().filter(|_| !options.rebuilds);
-    if let Some(version) = reusable_version {
-        sources.inherit_reference(version);
-    }
-    let Inputs { runs, kept, read_file_count } =
-        read_inputs(reader, &sources, reusable_version, &mut people, &withdrawals)?;
+    let mut inputs = Inputs {
+        invocation: &invocation,
+        reader: BatchReader::new(&invocation, &work_directory.path, report_progress),
+        withdrawals: &withdrawals,
+        people: People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone())),
+        runs: Vec::new(),
+        unread_fingerprints: sources.collect_fingerprints(),
+        read_file_count: 0,
+    };
+    part_runs.into_iter().try_for_each(|run| inputs.add_run(run))?;
+    recovered_runs.into_iter().try_for_each(|run| inputs.add_recovered_run(run))?;
+    let kept = inputs.read_missing_files()?;
+    let Inputs { mut people, runs, read_file_count, .. } = inputs;
     people.check_names(&runs, &sources.files)?;
 
-    let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
-    let ownerless_files =
-        withdrawals.check_files(kept_files().chain(iter_run_files(&runs)), &sources.files, &people.names)?;
+    let iter_files = || kept.iter().flat_map(|kept| kept.files.iter().copied()).chain(iter_run_files(&runs));
+    let ownerless_files = withdrawals.check_files(iter_files(), &sources.files, &people.names)?;
     let withdrawn_people = people.number_people(&withdrawals.names);
-    people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
-    let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
+    people.check_withdrawals(iter_files(), &withdrawn_people, &sources.files)?;
+    let mut included_people = collect_people(iter_files());
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =
         (0..people.names.len() as u32).filter(|&number| !included_people.contains(number)).collect_vec();
     let excluded_people = &excluded_numbers.iter().copied().collect();
     let withdrawn_numbers =
         Some(excluded_numbers.iter().copied().filter(|&number| withdrawn_people.contains(number)).collect_vec());
-    let mut merge = Merge {
-        pool,
-        runs: &runs,
-        kept: kept.as_ref(),
-        excluded_people,
-        assignment: None,
-        coverage: Default::default(),
-    };
-    // An update that reads no file needs no reference.
-    let get_length = |key| match options.reference {
-        Some(_) => Assembly(options.reference).get_length(key),
-        None => reusable_version?.description.reference_lengths.get(key).copied(),
-    };
-    let keys = merge.iter_files().flat_map(|file| &file.contigs).map(|contig| &contig.key).unique();
-    let reference_lengths: BTreeMap<_, _> = keys.filter_map(|key| Some((key.clone(), get_length(key)?))).collect();
-    merge.resolve_coverage(|key| reference_lengths.get(key).copied())?;
+    let (merge, reference_lengths) = invocation.create_merge(&runs, kept.as_ref(), excluded_people)?;
     let current_version = kept.as_ref().map(|kept| kept.version).filter(|version| {
         runs.is_empty()
-            && kept_files().count() == version.files.len()
+            && iter_files().count() == version.files.len()
             && version.description.excluded_people == excluded_numbers
             && version.description.withdrawn_people == withdrawn_numbers
     });
-    let version_path = match current_version {
-        Some(version) => directory.write_pointer(&version.path).map(|()| version.path.clone()),
+    let location = match current_version {
+        Some(version) => directory.write_pointer(version.number).map(|()| version.location.clone()),
         None => {
-            let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
             let mut description = DatasetDescription {
                 reference_digest: sources.reference_digest,
                 people: people.names,
@@ -179,18 +263,25 @@ pub fn summarize_dataset(
             };
             previous.iter().try_for_each(|version| version.link_next_version(&mut description))?;
             let describe_summary =
-                |clusters, intervals| build_metadata(&merge, &sources, description, clusters, intervals);
-            let file = merge.write_summary(&work_directory, describe_summary, &report_progress);
-            directory.publish_version(file.with_context(describe_write_error)?, &metadata)
+                |clusters, intervals| build_metadata(&merge, sources, description, clusters, intervals);
+            let file = merge.write_summary(&work_directory.path, describe_summary, report_progress);
+            let file = file.with_context(|| work_directory.describe_write_error())?;
+            directory.publish_version(file, next_number, &sources.files[0].location)
         }
     };
-    let version_path = version_path.with_context(describe_write_error)?;
-    fs::remove_dir_all(work_directory).with_context(describe_write_error)?;
+    let location = location.with_context(|| directory.0.describe_write_error())?;
+    digests.write(&directory.0, &location).with_context(|| directory.0.describe_write_error())?;
+    fs::remove_dir_all(&work_directory.path).with_context(|| work_directory.describe_write_error())?;
+    // A new version outdates all parts, which can hold the calls of withdrawn people.
+    if merges_parts || current_version.is_none() {
+        parts::delete_parts(&directory.0)?;
+    }
     Ok(DatasetOutcome {
-        version_path,
+        version_path: location.to_path(),
+        version_size: location.fetch_version()?.size,
         is_new_version: current_version.is_none(),
         file_count: sources.files.len(),
-        source_size: sources.files.iter().map(|source| source.size).sum(),
+        source_size: sources.files.iter().map(|source| source.version.size).sum(),
         read_file_count,
         call_sets: merge.get_call_sets().into(),
         ignored_contigs: list_ignored_contigs(&merge).collect(),
@@ -199,52 +290,67 @@ pub fn summarize_dataset(
     })
 }
 
-/// Each file of the manifest is in a run or is kept.
+/// The files that were read, with their people.
 struct Inputs<'a> {
+    invocation: &'a Invocation<'a>,
+    reader: BatchReader<'a>,
+    withdrawals: &'a VersionWithdrawals,
+    people: People,
     runs: Vec<Run>,
-    kept: Option<KeptData<'a>>,
+    /// Those of the manifest's files that are in no run.
+    unread_fingerprints: HashSet<Fingerprint>,
     read_file_count: usize,
 }
 
-fn read_inputs<'a>(
-    mut reader: BatchReader<'_>,
-    sources: &Sources,
-    previous: Option<&'a Version>,
-    people: &mut People,
-    withdrawals: &VersionWithdrawals,
-) -> Result<Inputs<'a>> {
-    let (mut unread_fingerprints, mut runs, mut read_file_count) = (sources.collect_fingerprints(), Vec::new(), 0);
-    for mut run in Run::recover_runs(&VersionDirectory(reader.options.output_directory).get_work_directory())? {
-        let fingerprints = run.footer.files.iter().map(|file| file.state.fingerprint).collect_vec();
-        let is_current = fingerprints.iter().all(|fingerprint| unread_fingerprints.contains(fingerprint));
-        if reader.options.rebuilds || fingerprints.is_empty() || !is_current {
-            fs::remove_file(run.path)?;
-            continue;
+impl<'a> Inputs<'a> {
+    fn add_run(&mut self, mut run: Run) -> Result<()> {
+        for file in &run.footer.files {
+            assert!(self.unread_fingerprints.remove(&file.state.source.fingerprint), "each file is in one run");
         }
-        fingerprints.iter().for_each(|fingerprint| _ = unread_fingerprints.remove(fingerprint));
-        people.number_files(&mut run, &withdrawals.names)?;
-        runs.push(run);
+        self.people.number_files(&mut run, &self.withdrawals.names)?;
+        self.runs.push(run);
+        Ok(())
     }
-    // Only a new file's header shows that it shares a person with an old file, which the second round then reads.
-    loop {
-        let kept = previous.map(|version| select_kept_data(version, &unread_fingerprints, &runs, withdrawals));
-        let kept_fingerprints: HashSet<_> =
-            kept.iter().flat_map(|kept| &kept.files).map(|file| file.fingerprint).collect();
-        let files = sources.files.iter().filter(|source| !kept_fingerprints.contains(&source.fingerprint));
-        let files = files.filter(|source| unread_fingerprints.remove(&source.fingerprint)).collect_vec();
-        ensure!(
-            files.is_empty() || reader.options.reference.is_some() || sources.reference_digest.is_none(),
-            "the previous version was made with a reference; pass it as --reference, or use --rebuild to do without one"
-        );
-        let new_runs = reader.read_sources(&files)?;
-        require_no_faults(std::mem::take(reader.faults.get_mut().expect("no holder panics")))?;
-        if files.is_empty() {
-            return Ok(Inputs { runs, kept: kept.filter(|kept| !kept.files.is_empty()), read_file_count });
+
+    /// Deletes `run` unless all its files are needed.
+    fn add_recovered_run(&mut self, run: Run) -> Result<()> {
+        let mut fingerprints = run.footer.files.iter().map(|file| file.state.source.fingerprint);
+        let is_current = fingerprints.all(|fingerprint| self.unread_fingerprints.contains(&fingerprint));
+        if self.invocation.options.rebuilds || run.footer.files.is_empty() || !is_current {
+            return Ok(fs::remove_file(run.path)?);
         }
-        read_file_count += files.len();
-        for mut run in new_runs {
-            people.number_files(&mut run, &withdrawals.names)?;
-            runs.push(run);
+        self.add_run(run)
+    }
+
+    /// Reads files until each one of the manifest is in a run or in the returned data.
+    fn read_missing_files(&mut self) -> Result<Option<KeptData<'a>>> {
+        let (invocation, withdrawals) = (self.invocation, self.withdrawals);
+        let fingerprints = invocation.sources.collect_fingerprints();
+        let version = invocation.get_reusable_version();
+        let mut selector =
+            version.map(|version| KeptSelector { version, withdrawals, fingerprints, keeps_shards: true });
+        // Only a new file's records show that it overlaps an old file of its people, which the next round then reads.
+        loop {
+            let kept = selector.as_ref().map(|selector| selector.select_data(&self.runs));
+            let kept = kept.filter(|kept| !kept.files.is_empty());
+            let kept_files = kept.iter().flat_map(|kept| &kept.files);
+            let kept_fingerprints: HashSet<_> = kept_files.map(|file| file.source.fingerprint).collect();
+            let sources = invocation.sources.files.iter().filter(|source| {
+                self.unread_fingerprints.contains(&source.fingerprint)
+                    && !kept_fingerprints.contains(&source.fingerprint)
+            });
+            let ranges = sources.map(|source| (source, 0..source.version.size)).collect_vec();
+            self.read_file_count += ranges.len();
+            self.reader.read_ranges(&ranges)?.into_iter().try_for_each(|run| self.add_run(run))?;
+            if !ranges.is_empty() {
+                continue;
+            }
+            let has_shards = kept.as_ref().is_some_and(|kept| !kept.shard_people.is_empty());
+            let nobody = SampleSet::default();
+            if !has_shards || invocation.create_merge(&self.runs, kept.as_ref(), &nobody)?.0.keeps_profiles() {
+                return Ok(kept);
+            }
+            selector.as_mut().expect("some data is kept").keeps_shards = false;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Numbers the people of a dataset, and decides whose calls the previous version can supply.
+//! Numbers the people of a dataset.
 
 use std::collections::{HashMap, HashSet};
 
@@ -11,11 +11,8 @@ use fedvar_protocol::inspection::NameHash;
 use itertools::Itertools;
 
 use super::sources::Source;
-use super::withdrawals::VersionWithdrawals;
-use crate::merge::KeptData;
 use crate::run::{Run, RunFile};
-use crate::state::{FileState, Fingerprint};
-use crate::version::Version;
+use crate::state::FileState;
 
 /// Everybody who is or was in the dataset. A person keeps one number in all versions.
 pub struct People {
@@ -80,7 +77,7 @@ impl People {
         let is_withdrawn =
             |name: &NameHash| self.numbers.get(name).is_some_and(|&number| withdrawn_people.contains(number));
         let file = files.find(|file| !file.is_withdrawn && file.ungenotyped_people.iter().any(is_withdrawn));
-        match file.and_then(|file| sources.iter().find(|source| source.fingerprint == file.fingerprint)) {
+        match file.and_then(|file| sources.iter().find(|source| source.fingerprint == file.source.fingerprint)) {
             None => Ok(()),
             Some(source) => bail!(
                 "file {:?} has a withdrawn sample, and its caller does not genotype; remove it from the manifest",
@@ -89,13 +86,13 @@ impl People {
         }
     }
 
-    /// Fails if files of different people have a caller's default names. Files that share a person are always read
-    /// together, so `runs` suffice.
+    /// Fails if files of different people have a caller's default names. Overlapping files that share a person
+    /// are always read together, so `runs` suffice.
     pub fn check_names(&self, runs: &[Run], sources: &[Source]) -> Result<()> {
         let definitions: HashMap<_, _> =
             sources.iter().map(|source| (source.fingerprint, &source.definition)).collect();
         let files = runs.iter().flat_map(|run| &run.footer.files).filter(|file| {
-            let definition = definitions[&file.state.fingerprint];
+            let definition = definitions[&file.state.source.fingerprint];
             file.state.column_count > 0 && definition.person.is_none() && definition.sample_prefix.is_none()
         });
         let list_people =
@@ -103,7 +100,7 @@ impl People {
         let files = files.filter(|file| file.state.column_count as usize <= MAX_SAMPLED_COLUMN_COUNT);
         let files = files.map(|file| (file, list_people(&file.state))).collect_vec();
         let files = files.iter().map(|(RunFile { state, genotypes, .. }, people)| UnlabeledFile {
-            path: &definitions[&state.fingerprint].path,
+            path: &definitions[&state.source.fingerprint].path,
             people,
             pipeline: state.collect_facts().identify_pipeline(),
             has_small_variants: state.profile.content.covers_small,
@@ -111,38 +108,5 @@ impl People {
             genotypes,
         });
         Ok(check_sample_names(&files.collect_vec())?)
-    }
-}
-
-/// Selects the files of `version` that need not be read.
-///
-/// A summary merges the calls of a person's files, and the lines without GT of all files. A file is therefore kept
-/// only together with every file that it was, or will be, merged with.
-pub fn select_kept_data<'a>(
-    version: &'a Version,
-    unread_fingerprints: &HashSet<Fingerprint>,
-    runs: &[Run],
-    withdrawals: &VersionWithdrawals,
-) -> KeptData<'a> {
-    let is_unchanged = |file: &&FileState| {
-        unread_fingerprints.contains(&file.fingerprint)
-            && file.is_withdrawn == file.must_be_withdrawn(&withdrawals.names)
-    };
-    let (mut files, mut dropped_files): (Vec<_>, Vec<_>) = version.files.iter().partition(is_unchanged);
-    let mut changed_people = collect_people(iter_run_files(runs));
-    let mut has_changed_evidence = iter_run_files(runs).any(|file| file.has_sites_only_evidence);
-    changed_people.insert_all(&withdrawals.reinstated_people);
-    loop {
-        has_changed_evidence |= dropped_files.iter().any(|file| file.has_sites_only_evidence);
-        changed_people.insert_all(&collect_people(dropped_files));
-        let is_affected = |file: &mut &FileState| {
-            file.has_sites_only_evidence && has_changed_evidence
-                || file.iter_people().any(|person| changed_people.contains(person.0))
-        };
-        dropped_files = files.extract_if(.., is_affected).collect();
-        if dropped_files.is_empty() {
-            let people = collect_people(files.iter().copied());
-            return KeptData { version, files, people, has_sites_only_evidence: !has_changed_evidence };
-        }
     }
 }

@@ -1,8 +1,7 @@
 //! The files that a manifest names.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,21 +11,22 @@ use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::FileDefinition;
 use fedvar_reference::Reference;
 use itertools::Itertools;
-use rayon::prelude::*;
 
 use super::DatasetOptions;
 use crate::assembly::Assembly;
 use crate::state::{Fingerprint, STATE_VERSION};
+use crate::storage::{Location, ObjectVersion};
 use crate::version::Version;
 
 pub struct Source {
     pub definition: FileDefinition,
     pub targets: Option<Digest>,
-    pub size: u64,
-    /// In seconds and nanoseconds.
-    modification_time: (i64, i64),
-    /// The ctime, which a program cannot set back after a write.
-    status_change_time: (i64, i64),
+    pub location: Location,
+    pub index_location: Option<Location>,
+    pub version: ObjectVersion,
+    /// See [`crate::state::FileIdentity`].
+    pub key: Fingerprint,
+    /// It can be that of an earlier state of the file with the same content.
     pub fingerprint: Fingerprint,
 }
 
@@ -51,21 +51,28 @@ pub fn require_no_faults(mut faults: Vec<String>) -> Result<()> {
     }
 }
 
+fn hash_facts(facts: &impl serde::Serialize) -> Fingerprint {
+    let bytes = postcard::to_vec(facts).expect("the facts are serializable");
+    *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes")
+}
+
 impl Source {
-    pub fn is_unchanged(&self, metadata: &Metadata) -> bool {
-        (self.size, self.modification_time) == (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()))
+    /// Call it after a read. Each request for an object has already compared its version.
+    pub fn require_unchanged(&self) -> Result<()> {
+        let is_local = self.location.as_local().is_some();
+        let is_unchanged = !is_local || self.location.fetch_version()?.has_same_content(&self.version);
+        ensure!(is_unchanged, "{} changed while it was read", self.location);
+        Ok(())
     }
 
-    fn compute_fingerprint(&self, reference_digest: Option<Digest>) -> Fingerprint {
-        let times = (self.modification_time, self.status_change_time);
-        let facts = (STATE_VERSION, &self.definition, self.size, times, self.targets, reference_digest);
-        let bytes = postcard::to_vec(&facts).expect("the facts are serializable");
-        *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes")
+    fn set_fingerprints(&mut self, reference_digest: Option<Digest>) {
+        self.key = hash_facts(&(STATE_VERSION, &self.definition, self.version.size, self.targets, reference_digest));
+        self.fingerprint = hash_facts(&(self.key, &self.version));
     }
 }
 
 impl Sources {
-    pub fn read_manifest(options: &DatasetOptions<'_>) -> Result<Self> {
+    pub fn read_manifest(options: &DatasetOptions<'_>, root: &Location) -> Result<Self> {
         let (definitions, manifest) =
             (read_table(options.manifest_path, parse_manifest)?, options.manifest_path.display());
         ensure!(!definitions.is_empty(), "{manifest} names no file");
@@ -75,9 +82,8 @@ impl Sources {
                 .try_for_each(|path| crate::require_local_path(path))
                 .with_context(|| format!("cannot use {manifest}"))?;
         }
-        if let Some(path) =
-            definitions.iter().map(|definition| options.root_directory.join(&definition.path)).duplicates().next()
-        {
+        let locations = definitions.iter().map(|definition| root.join(&definition.path)).collect_vec();
+        if let Some(path) = locations.iter().map(Location::to_path).duplicates().next() {
             bail!("{manifest} names {path:?} twice");
         }
         let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());
@@ -86,23 +92,27 @@ impl Sources {
             let parse = |bytes: &[u8]| {
                 parse_targets(bytes, format.as_ref(), |name| assembly.resolve_key(name), assembly.find_human_assembly())
             };
-            let intervals = read_table(&options.root_directory.join(path), parse)?;
+            let location = root.join(path);
+            let content =
+                location.read_content()?.with_context(|| format!("cannot read {location}: it does not exist"))?;
+            let intervals = parse(&content).with_context(|| format!("cannot parse {location}"))?;
             let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
             digests.insert(source, digest);
             targets.insert(digest, intervals);
         }
         let reference_digest = options.reference.map(Reference::digest);
-        let find_file = |definition: FileDefinition| {
-            let path = options.root_directory.join(&definition.path);
-            let metadata = path.metadata().map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+        let versions = Location::fetch_versions(&locations);
+        let create_source = |(definition, location, version): (FileDefinition, Location, Result<ObjectVersion>)| {
+            let version = version.map_err(|error| format!("cannot read {location}: {error}"))?;
             let targets = definition.get_targets_source().map(|source| digests[&source]);
-            let (size, modification_time) = (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()));
-            let (status_change_time, fingerprint) = ((metadata.ctime(), metadata.ctime_nsec()), Fingerprint::default());
-            let source = Source { definition, targets, size, modification_time, status_change_time, fingerprint };
-            Ok(Source { fingerprint: source.compute_fingerprint(reference_digest), ..source })
+            let index_location = definition.index_path.as_deref().map(|path| root.join(path));
+            let (key, fingerprint) = Default::default();
+            let mut source = Source { definition, targets, location, index_location, version, key, fingerprint };
+            source.set_fingerprints(reference_digest);
+            Ok(source)
         };
-        let outcomes: Vec<Result<Source, String>> = definitions.into_par_iter().map(find_file).collect();
-        let (files, faults): (Vec<_>, Vec<_>) = outcomes.into_iter().partition_result();
+        let outcomes = itertools::izip!(definitions, locations, versions).map(create_source);
+        let (files, faults): (Vec<_>, Vec<String>) = outcomes.partition_result();
         ensure!(!files.is_empty(), "no file of {manifest} exists; its paths are relative to --root: {}", faults[0]);
         Ok(Self { files, targets, reference_digest, faults })
     }
@@ -111,8 +121,12 @@ impl Sources {
     pub fn inherit_reference(&mut self, version: &Version) {
         self.reference_digest = self.reference_digest.or(version.description.reference_digest);
         for file in &mut self.files {
-            file.fingerprint = file.compute_fingerprint(self.reference_digest);
+            file.set_fingerprints(self.reference_digest);
         }
+    }
+
+    pub fn require_all_files(&self) -> Result<()> {
+        require_no_faults(self.faults.clone())
     }
 
     pub fn collect_fingerprints(&self) -> HashSet<Fingerprint> {

@@ -57,7 +57,7 @@ impl VersionWithdrawals {
         sources: &[Source],
         numbered_names: &[NameHash],
     ) -> Result<Vec<OwnerlessFile>> {
-        let files: HashMap<_, _> = files.map(|file| (file.fingerprint, file)).collect();
+        let files: HashMap<_, _> = files.map(|file| (file.source.fingerprint, file)).collect();
         let iter_files = || sources.iter().map(|source| (&source.definition, files[&source.fingerprint]));
         let list_people = |file: &FileState| {
             let samples = file.iter_people().map(|person| numbered_names[person.0 as usize]);

@@ -4,7 +4,7 @@ mod faults;
 mod part;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -26,7 +26,8 @@ use self::part::{Part, RunChunk};
 pub use self::survey::RowClusters;
 use crate::parallel::map_in_order;
 use crate::run::{CHUNK_SIZE, Run};
-use crate::state::FileState;
+use crate::state::{FileState, Fingerprint};
+use crate::storage::ObjectReader;
 use crate::version::{Version, read_head};
 use crate::{Progress, Stage};
 
@@ -43,10 +44,21 @@ pub type LongIntervals = BTreeMap<ContigKey, Vec<LongInterval>>;
 pub struct KeptData<'a> {
     pub version: &'a Version,
     pub files: Vec<&'a FileState>,
-    /// The people of `files`, who are in no other file.
+    /// The people of `files`.
     pub people: SampleSet,
+    /// Those of `people` who are, or were, also in other files.
+    pub shard_people: SampleSet,
+    pub stale_data: BTreeMap<ContigKey, StaleData>,
     /// `files` has every file of `version` with a line without GT.
     pub has_sites_only_evidence: bool,
+}
+
+/// Where on one contig the previous version is outdated for some kept people. All their files there are in runs.
+#[derive(Default)]
+pub struct StaleData {
+    /// Sorted and disjoint.
+    pub intervals: Vec<Interval>,
+    pub people: SampleSet,
 }
 
 pub struct Merge<'a> {
@@ -64,11 +76,14 @@ pub struct Merge<'a> {
 struct ContigMerge<'a> {
     key: &'a ContigKey,
     strata: Arc<Strata>,
-    /// By run and file number. `None` for a file whose entries on the contig do not count.
-    files: Vec<Vec<Option<FileColumns>>>,
+    /// By run and file number, each after its index into [`Merge::iter_files`]. `None` for a file whose entries on the
+    /// contig do not count.
+    files: Vec<Vec<Option<(u32, FileColumns)>>>,
     previous: Option<(&'a KeptData<'a>, &'a PagedContig)>,
     /// The kept people whom the new version leaves out, in the strata of `previous`.
     newly_excluded: Option<Group>,
+    /// The [`StaleData::intervals`], and the kept people whose calls in them are current.
+    stale_data: Option<(&'a [Interval], SampleSet)>,
 }
 
 impl<'a> Merge<'a> {
@@ -120,6 +135,23 @@ impl<'a> Merge<'a> {
         builder.finish(self.excluded_people)
     }
 
+    /// Returns whether the [`KeptData::shard_people`] have their previous profiles, to which their stored calls refer.
+    pub fn keeps_profiles(&self) -> bool {
+        let Some(kept) = self.kept else { return true };
+        let keys = kept.files.iter().flat_map(|file| &file.contigs).map(|contig| &contig.key).unique();
+        keys.filter_map(|key| Some((key, &kept.version.head.contigs.get(key)?.strata))).all(|(key, old_strata)| {
+            let (new_strata, mut stratum_pairs) = (self.build_strata(Some(key)), BTreeSet::new());
+            let find_stratum = |strata: &Strata, person: u32| {
+                let stratum = *strata.get_strata_by_person().get(person as usize)?;
+                ((stratum as usize) < strata.person_counts().len()).then_some(stratum)
+            };
+            kept.shard_people.as_members().for_each(|person| {
+                stratum_pairs.extend(find_stratum(old_strata, person).zip(find_stratum(&new_strata, person)));
+            });
+            stratum_pairs.into_iter().all(|(old, new)| old_strata.get_profiles(old) == new_strata.get_profiles(new))
+        })
+    }
+
     /// Returns the files with a record on contig `key`, and their indexes.
     fn iter_contig_files(&self, key: &ContigKey) -> impl Iterator<Item = (usize, ContigFile)> {
         self.iter_files().enumerate().filter(|(_, file)| !file.get_records(key).is_empty()).map(|(index, file)| {
@@ -139,7 +171,7 @@ impl<'a> Merge<'a> {
         let (clusters, long_intervals) = self.write_contigs(&mut writer, report_progress)?;
         let file = writer.finish(build_metadata(clusters, long_intervals)?)?.into_inner()?;
         // A summary that exceeds a limit of the readers is an error now, not at registration.
-        read_head(file.as_file())?;
+        read_head(&ObjectReader::from_file(file.reopen()?)?)?;
         Ok(file)
     }
 
@@ -195,13 +227,14 @@ impl<'a> Merge<'a> {
     fn plan_parts(&self, key: &'a ContigKey) -> Result<Vec<Part<'a>>> {
         let strata = Arc::new(self.build_strata(Some(key)));
         let (mut chunks, mut files, mut run_count) = (Vec::new(), Vec::new(), 0);
-        let mut first_file_index = self.kept.map_or(0, |kept| kept.files.len());
+        let contig_files = self.iter_files().enumerate().filter(|(_, file)| !file.get_records(key).is_empty());
+        let files_by_source: HashMap<_, _> =
+            contig_files.map(|(index, file)| (file.source.key, (index, file))).collect();
         for (run_index, run) in self.runs.iter().enumerate() {
             let run_chunks = run.read_chunk_list(key)?;
             run_count += usize::from(!run_chunks.is_empty());
             chunks.extend(run_chunks.into_iter().map(|chunk| RunChunk { run_index, chunk }));
-            files.push(self.list_file_columns(run, first_file_index, key, &strata));
-            first_file_index += run.footer.files.len();
+            files.push(self.list_file_columns(run, &files_by_source, key, &strata));
         }
         let previous = self.kept.and_then(|kept| Some((kept, kept.version.head.contigs.get(key)?)));
         let mut sizes = chunks.iter().map(|entry| (entry.chunk.extent.start, entry.chunk.size.into())).collect_vec();
@@ -210,12 +243,18 @@ impl<'a> Merge<'a> {
         }
         let min_size =
             (MIN_PART_SIZE_PER_PERSON * u64::from(strata.number_count())).max((run_count * CHUNK_SIZE) as u64);
-        let intervals = divide_contig(sizes, min_size.clamp(PART_SIZES.start, PART_SIZES.end));
+        let stale_data = self.kept.and_then(|kept| {
+            let (stale, mut people) = (kept.stale_data.get(key)?, kept.people.clone());
+            people.remove_all(&stale.people);
+            Some((&stale.intervals[..], people))
+        });
+        let stale_intervals = stale_data.as_ref().map_or(&[][..], |(intervals, _)| intervals);
+        let intervals = divide_contig(sizes, min_size.clamp(PART_SIZES.start, PART_SIZES.end), stale_intervals);
         let newly_excluded = previous.and_then(|(kept, old)| {
             let people = kept.people.intersect(self.excluded_people);
             (!people.is_empty()).then(|| Group::new(people, &old.strata))
         });
-        let contig = Arc::new(ContigMerge { key, strata, files, previous, newly_excluded });
+        let contig = Arc::new(ContigMerge { key, strata, files, previous, newly_excluded, stale_data });
         let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {
@@ -227,37 +266,43 @@ impl<'a> Merge<'a> {
         Ok(parts)
     }
 
+    /// `files_by_source` has the files with records on contig `key`, by [`crate::state::FileIdentity::key`].
     fn list_file_columns(
         &self,
         run: &Run,
-        first_file_index: usize,
+        files_by_source: &HashMap<Fingerprint, (usize, &FileState)>,
         key: &ContigKey,
         strata: &Strata,
-    ) -> Vec<Option<FileColumns>> {
+    ) -> Vec<Option<(u32, FileColumns)>> {
         let mut columns = Vec::new();
-        for (index, file) in
-            (first_file_index..).zip(&run.footer.files).filter(|(_, file)| !file.state.get_records(key).is_empty())
+        let whole_files = run.footer.files.iter().map(|file| (file.number, file.state.source.key));
+        for (number, source_key) in
+            whole_files.chain(run.footer.slice.iter().map(|slice| (slice.number, slice.source.key)))
         {
-            let FileState { numbering, column_count, .. } = &file.state;
-            let profile = self.get_profile(index, &file.state, Some(key));
-            columns.resize_with(file.number as usize, || None);
-            columns.push(Some(FileColumns::new(numbering.clone(), *column_count, profile, strata)));
+            let Some(&(index, file)) = files_by_source.get(&source_key) else { continue };
+            let profile = self.get_profile(index, file, Some(key));
+            columns.resize_with(number as usize, || None);
+            columns.push(Some((
+                index as u32,
+                FileColumns::new(file.numbering.clone(), file.column_count, profile, strata),
+            )));
         }
         columns
     }
 }
 
-/// Tiles a contig with intervals that each hold about `part_size` of `sizes`, which are by position.
-fn divide_contig(mut sizes: Vec<(u64, u64)>, part_size: u64) -> Vec<Interval> {
+/// Tiles a contig with intervals that each hold about `part_size` of `sizes`, which are by position. None is partly
+/// in one of `stale_intervals`.
+fn divide_contig(mut sizes: Vec<(u64, u64)>, part_size: u64, stale_intervals: &[Interval]) -> Vec<Interval> {
     sizes.sort_unstable();
-    let (mut intervals, mut start, mut total_size) = (Vec::new(), 0, 0);
+    let stale_bounds = stale_intervals.iter().flat_map(|interval| [interval.start, interval.end + 1]);
+    let (mut starts, mut total_size) = (BTreeSet::from_iter(stale_bounds.chain([0])), 0);
     for (position, size) in sizes {
-        if total_size >= part_size && position > start {
-            intervals.push(Interval::new(start, position - 1));
-            (start, total_size) = (position, 0);
+        if total_size >= part_size && starts.insert(position) {
+            total_size = 0;
         }
         total_size += size;
     }
-    intervals.push(Interval::new(start, MAX_POSITION));
-    intervals
+    let starts = starts.into_iter().filter(|&start| start <= MAX_POSITION).chain([MAX_POSITION + 1]);
+    starts.tuple_windows().map(|(start, next_start)| Interval::new(start, next_start - 1)).collect()
 }

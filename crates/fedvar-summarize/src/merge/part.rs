@@ -9,17 +9,17 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, CallFilter, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey,
-    Selection, SitesOnlyEvidence, visit_all_rows,
+    SampleSet, Selection, SitesOnlyEvidence, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::push_cluster;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::varint::{read_byte_string, read_varint};
 
 use super::ContigMerge;
-use crate::local_file::read_range;
 use crate::run::{Chunk, Run, RunLine, StoredLine, decode_span};
+use crate::storage::read_range;
 
 const MALFORMED_RUN: &str = "a temporary file is malformed; run the command again with --rebuild";
 
@@ -94,7 +94,12 @@ impl Part<'_> {
         let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
         order.retain(|&(position, row)| position <= self.interval.end && !row.0.has_no_variant());
         order.sort_by_key(|&(position, _)| position);
-        let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new() };
+        let mut merger = RowMerger {
+            contig: &self.contig,
+            kept_people: self.get_kept_people(),
+            decoder: &decoder,
+            lines: Vec::new(),
+        };
         build(&spans, &mut |builder| {
             for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
                 rows.sort_by_key(|(_, row)| row.0.sort_key());
@@ -144,8 +149,8 @@ impl Part<'_> {
     /// Returns a number that identifies a file among all runs, and its columns, unless its entries are unused.
     #[inline]
     fn find_file(&self, run_index: usize, file_number: u32) -> Option<(u32, &FileColumns)> {
-        let file = self.contig.files[run_index].get(file_number as usize)?.as_ref()?;
-        Some((file_number * self.contig.files.len() as u32 + run_index as u32, file))
+        let (file_index, file) = self.contig.files[run_index].get(file_number as usize)?.as_ref()?;
+        Some((*file_index, file))
     }
 
     /// Returns the lines that `rows` have from runs, each after the number from [`Self::find_file`].
@@ -192,11 +197,18 @@ impl Part<'_> {
         Ok(rows)
     }
 
+    /// Returns the people whose calls in the part come from the previous version.
+    fn get_kept_people(&self) -> Option<&SampleSet> {
+        let stale_data =
+            self.contig.stale_data.as_ref().filter(|(intervals, _)| overlaps_any(intervals, self.interval));
+        stale_data.map(|(_, people)| people).or(self.contig.previous.map(|(kept, _)| &kept.people))
+    }
+
     /// Returns the spans of the kept people.
     fn list_previous_spans(&self, blocks: &[Block], call_filter: CallFilter) -> Result<CallSpans> {
         let mut spans = CallSpans::new(call_filter);
-        if let Some((kept, previous)) = self.contig.previous {
-            let select_person = |number| kept.people.contains(number).then_some(PersonNumber(number));
+        if let Some(((_, previous), people)) = self.contig.previous.zip(self.get_kept_people()) {
+            let select_person = |number| people.contains(number).then_some(PersonNumber(number));
             spans.add_blocks(blocks, self.interval, previous.strata.number_count(), select_person)?;
         }
         Ok(spans)
@@ -205,6 +217,7 @@ impl Part<'_> {
 
 struct RowMerger<'a> {
     contig: &'a ContigMerge<'a>,
+    kept_people: Option<&'a SampleSet>,
     decoder: &'a RefCell<SetDecoder>,
     /// The current row's lines from files with several columns.
     lines: Vec<RunLine<'a>>,
@@ -239,12 +252,12 @@ impl<'a> RowMerger<'a> {
         &mut self,
         key: RowKey<'a>,
         mut input: &'a [u8],
-        files: &'a [Option<FileColumns>],
+        files: &'a [Option<(u32, FileColumns)>],
         builder: &mut BlockBuilder<'_>,
     ) -> Option<()> {
         while !input.is_empty() {
             let line = StoredLine::decode(&mut input)?;
-            let Some(Some(file)) = files.get(line.file_number as usize) else { continue };
+            let Some(Some((_, file))) = files.get(line.file_number as usize) else { continue };
             if file.column_count > 1 {
                 self.lines.push(RunLine { key, line, file, decoder: self.decoder });
             } else if let Some(call) = line.get_only_call() {
@@ -264,7 +277,7 @@ impl<'a> RowMerger<'a> {
         let withdrawn_files =
             row.list_withdrawn_files(self.contig.newly_excluded.as_ref(), &previous.strata, decoder)?;
         row.visit_people(&previous.strata, decoder, |person, mut class| {
-            if kept.people.contains(person.0) {
+            if self.kept_people.is_some_and(|people| people.contains(person.0)) {
                 class.call.withdraw_evidence(&withdrawn_files);
                 builder.add_call(person, class.call);
             }

@@ -13,17 +13,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use fedvar_coverage::survey::DatasetSurvey;
+use fedvar_formats::VirtualRange;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::genotype_sample::GenotypeSample;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::inspection::NameHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::line::{RunLine, StoredLine, decode_span};
 pub use self::writer::{RunWriteError, RunWriter};
-use crate::local_file::read_range;
-use crate::state::FileState;
+use crate::state::{FileIdentity, FileState};
+use crate::storage::read_range;
 
 const EXTENSION: &str = "run";
 /// A part of the summary decodes about one chunk of each run in vain.
@@ -51,9 +53,40 @@ pub struct RunFile {
     pub people: Range<u64>,
 }
 
+/// The outlines and the interval links of consecutive records of a slice.
+#[derive(Serialize, Deserialize)]
+pub struct LoggedRecords {
+    pub contig_name: String,
+    pub moved_region: Option<PseudoautosomalRegion>,
+    pub location: Range<u64>,
+}
+
+/// See [`crate::slice`].
+#[derive(Serialize, Deserialize)]
+pub struct RunSlice {
+    /// See [`RunFile::number`].
+    pub number: u32,
+    /// With the slice's part of the digest.
+    pub source: FileIdentity,
+    pub range: VirtualRange,
+    pub keeps_spans: bool,
+    pub has_sites_only_evidence: bool,
+    pub records: Vec<LoggedRecords>,
+}
+
+pub enum RunContent {
+    Files(Vec<RunFile>),
+    Slice(RunSlice),
+    /// A file whose entries are in the runs of its slices.
+    SlicedFile(Box<RunFile>),
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct RunFooter {
     pub files: Vec<RunFile>,
+    pub slice: Option<RunSlice>,
+    /// It holds all entries of its `files`.
+    is_self_contained: bool,
     survey: Range<u64>,
     chunk_lists: BTreeMap<ContigKey, Range<u64>>,
 }
@@ -64,13 +97,21 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn open(path: PathBuf) -> Result<Self> {
+        Ok(Self { footer: read_footer(&path)?, path })
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self, location: Range<u64>) -> Result<T> {
+        read_value(&self.path, location)
+    }
+
     /// Returns the complete runs in `directory`, and deletes its other files.
     pub fn recover_runs(directory: &Path) -> Result<Vec<Self>> {
         let mut runs = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             match path.extension().filter(|&extension| extension == EXTENSION).map(|_| read_footer(&path)) {
-                Some(Ok(footer)) => runs.push(Self { path, footer }),
+                Some(Ok(footer)) if footer.is_self_contained => runs.push(Self { path, footer }),
                 _ => fs::remove_file(path)?,
             }
         }

@@ -12,12 +12,11 @@ use fedvar_formats::FileRecords;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{write_byte_string, write_varint};
-use fedvar_protocol::inspection::NameHash;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::line::{LineEncoder, encode_span};
-use super::{CHUNK_SIZE, Chunk, EXTENSION, Run, RunFile, RunFooter};
+use super::{CHUNK_SIZE, Chunk, EXTENSION, Run, RunContent, RunFooter};
 
 const BUFFER_SIZE: usize = 24 << 20;
 
@@ -170,8 +169,9 @@ impl RunWriter {
         self.file_number_count - 1
     }
 
-    pub fn write_people(&mut self, names: &[NameHash]) -> Result<Range<u64>, RunWriteError> {
-        Ok(self.output.write_value(&names)?)
+    /// Returns the location for [`Run::read_value`].
+    pub fn write_value(&mut self, value: &impl Serialize) -> Result<Range<u64>, RunWriteError> {
+        Ok(self.output.write_value(value)?)
     }
 
     /// Returns whether a line without GT shows a variant.
@@ -224,10 +224,15 @@ impl RunWriter {
         Ok(())
     }
 
-    /// `survey` is that of `files`.
-    pub fn finish(mut self, files: Vec<RunFile>, survey: &DatasetSurvey) -> io::Result<Run> {
+    /// `survey` is that of the files of `content`.
+    pub fn finish(mut self, content: RunContent, survey: &DatasetSurvey) -> io::Result<Run> {
         self.flush_buffers()?;
-        let mut footer = RunFooter { files, survey: self.output.write_value(survey)?, ..RunFooter::default() };
+        let mut footer = RunFooter { survey: self.output.write_value(survey)?, ..RunFooter::default() };
+        match content {
+            RunContent::Files(files) => (footer.files, footer.is_self_contained) = (files, true),
+            RunContent::Slice(slice) => footer.slice = Some(slice),
+            RunContent::SlicedFile(file) => footer.files = vec![*file],
+        }
         for (key, chunks) in self.chunks {
             footer.chunk_lists.insert(key, self.output.write_value(&chunks)?);
         }

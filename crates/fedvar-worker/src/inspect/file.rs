@@ -94,8 +94,10 @@ pub(super) async fn inspect_file(
         sample_digest: header.compute_sample_digest(),
         evidence: &evidence,
     };
-    let (contigs, survey) =
-        inspector.inspect_contigs().await.map_err(|error| error.into_task_error(&definition.path))?;
+    let (contigs, survey) = match inspection.options.is_dry_run {
+        true => Default::default(),
+        false => inspector.inspect_contigs().await.map_err(|error| error.into_task_error(&definition.path))?,
+    };
     let (is_verified, read_sizes);
     ((entry.contigs, read_sizes), is_verified) = (contigs.into_iter().unzip(), evidence.is_exhaustive());
     if is_verified {

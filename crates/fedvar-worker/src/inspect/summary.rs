@@ -135,7 +135,7 @@ async fn compare_content(
     let content = select_hashed_content(data, summary, content, modification_time_s, inspection.options);
     let content = content.map_err(|error| error.into_task_error(&summary.path))?;
     inspection.scan_sizes.lock().push((file_index, content.map_or(0, |_| data.version.size)));
-    let Some(content) = content else { return Ok(()) };
+    let Some(content) = content.filter(|_| !inspection.options.is_dry_run) else { return Ok(()) };
     let digest = hash_content(inspection, data).await.map_err(|error| error.into_task_error(&data.path))?;
     if digest != content.digest {
         return Err(FileError::from(FormatError::SummaryMismatch("the file content")).into_task_error(&summary.path));
@@ -233,8 +233,10 @@ mod tests {
             let (small, large) = (MAX_HASHED_FILE_SIZE, 1 << 40);
             let cases = [(small, false, false), (large, false, false), (large, true, false), (large, false, true)];
             let outcomes = cases.map(|(size, trusts_index, compares_content)| {
-                let (data, options) =
-                    (create_object(path, size, second), InspectionOptions { trusts_index, compares_content });
+                let (data, options) = (
+                    create_object(path, size, second),
+                    InspectionOptions { trusts_index, compares_content, is_dry_run: false },
+                );
                 select_hashed_content(&data, &summary, content, time_s, options).ok().map(|content| content.is_some())
             });
             assert_eq!(outcomes, expected, "{path} {second} {time_s:?}");

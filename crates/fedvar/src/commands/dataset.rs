@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow};
-use fedvar_api::admin::{ActiveDataset, CallSetProfile, DatasetDocument, DatasetFile, DatasetList, DatasetRequest};
+use fedvar_api::admin::{
+    ActiveDataset, CallSetProfile, DatasetDocument, DatasetFile, DatasetList, DatasetRequest, RegistrationEstimate,
+};
 use fedvar_api::query::QueryKind;
 use fedvar_client::{Client, ClientConfig};
 use indicatif::DecimalBytes;
@@ -123,6 +125,9 @@ struct Definition {
     /// Also reads each file that has a summary whole, to compare it with the summary.
     #[arg(long, conflicts_with = "trust_index")]
     full_scan: bool,
+    /// Prints the bytes that the registration would read, and changes nothing.
+    #[arg(long)]
+    dry_run: bool,
 }
 
 fn parse_classes(declarations: Vec<String>) -> Result<BTreeMap<String, Vec<String>>> {
@@ -289,6 +294,16 @@ fn format_datasets(datasets: Vec<DatasetDocument>) -> String {
 pub async fn run(Arguments { action, format, connection }: Arguments) -> Result<()> {
     let client = &Client::new(&connection)?;
     match action {
+        Action::Add(mut definition) if definition.dry_run => {
+            let (id, assembly) = (definition.id.clone(), resolve_assembly(client, definition.assembly.take()).await?);
+            let estimate = client.estimate_registration(&id, &build_request(*definition, assembly)?).await?;
+            format.print_document(estimate, |RegistrationEstimate { byte_count, .. }| {
+                format!(
+                    "Registration would read {} ({byte_count} bytes). Nothing has changed.",
+                    DecimalBytes(byte_count)
+                )
+            })
+        }
         Action::Add(definition) => format
             .print_document(register_dataset(client, *definition).await?, |dataset| format_datasets(vec![dataset])),
         Action::List => {

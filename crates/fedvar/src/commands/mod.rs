@@ -2,6 +2,7 @@
 
 mod admin;
 mod bench;
+mod carriers;
 mod certificates;
 mod cluster;
 mod column;
@@ -53,6 +54,8 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Writes the summary of a dataset or a file, which makes queries independent of the number of files and samples.
     Summarize(summarize::Arguments),
+    /// Names the carriers of a variant, from a member's own summary and files. It uses no service.
+    Carriers(carriers::Arguments),
     /// Records clients and sites while nodes fail under load, and checks the five promises.
     #[command(subcommand)]
     History(history::Arguments),
@@ -75,6 +78,7 @@ impl Command {
             Self::Site(arguments) => site::run(arguments).await?,
             Self::Synth(arguments) => synth::run(arguments)?,
             Self::Bench(arguments) => bench::run(arguments).await?,
+            Self::Carriers(arguments) => carriers::run(&arguments)?,
             Self::Summarize(arguments) => summarize::run(arguments).await?,
         }
         Ok(ExitCode::SUCCESS)

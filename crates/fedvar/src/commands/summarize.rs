@@ -1,5 +1,6 @@
 //! `fedvar summarize`
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -9,8 +10,9 @@ use fedvar_client::{Client, ClientConfig};
 use fedvar_coordinator::describe_call_set;
 use fedvar_reference::Reference;
 use fedvar_summarize::{
-    DatasetOptions, Progress, RegisteredVersion, SourceChanges, Stage, SummarizeOptions, check_sources, prune_versions,
-    require_local_path, summarize_dataset, summarize_file,
+    DEFAULT_MAX_REQUEST_COUNT, DatasetOptions, PartNumber, Progress, RegisteredVersion, SourceChanges, Stage,
+    SummarizeOptions, check_sources, merge_parts, prune_versions, require_local_path, summarize_dataset,
+    summarize_file, summarize_part,
 };
 use indicatif::{DecimalBytes, HumanCount, ProgressBar};
 
@@ -20,13 +22,13 @@ use crate::progress::create_progress_bar;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// One indexed VCF (bgzip) or BCF file
-    #[arg(required_unless_present = "manifest", conflicts_with_all = ["manifest", "root", "samples", "check", "prune", "rebuild"])]
+    #[arg(required_unless_present = "manifest", conflicts_with_all = ["manifest", "root", "samples", "check", "prune", "rebuild", "part", "merge"])]
     file: Option<PathBuf>,
     /// A table of a dataset's files, with the column `path` and optionally `index_path`, `person`, `sample_prefix`,
     /// `targets_path`, `targets_format`, `call_set` and `assay`. Only new and changed files are read
     #[arg(long, value_name = "TSV", requires = "output")]
     manifest: Option<PathBuf>,
-    /// With --manifest, the directory of the summary's versions. Otherwise the summary [default: FILE.fvs]
+    /// With --manifest, the directory of the summary's versions, or a URL as for --root. Otherwise the summary [default: FILE.fvs]
     #[arg(long, short)]
     output: Option<PathBuf>,
     /// The indexed FASTA of the assembly. Omit it only if the assembly is registered without one
@@ -35,7 +37,7 @@ pub struct Arguments {
     /// The index of FILE that will be registered [default: FILE.tbi, or else FILE.csi]
     #[arg(long, conflicts_with = "manifest")]
     index: Option<PathBuf>,
-    /// The site's directory, to which the manifest's paths are relative
+    /// The site's directory, or s3://BUCKET/PREFIX or az://CONTAINER/PREFIX, to which the manifest's paths are relative
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     root: PathBuf,
     /// A sample sheet, whose withdrawn people the new version leaves out [default: those of the previous version]
@@ -50,6 +52,15 @@ pub struct Arguments {
     /// Reads every file, whether or not it has changed
     #[arg(long)]
     rebuild: bool,
+    /// Reads only the I-th of N parts, from 1, and leaves it in --output. Parts can run anywhere, and be repeated
+    #[arg(long, value_name = "I/N", conflicts_with_all = ["check", "prune", "merge"])]
+    part: Option<PartNumber>,
+    /// Writes the version from all parts. The other options must be those of the parts
+    #[arg(long, conflicts_with = "check")]
+    merge: bool,
+    /// The most requests to buckets that this process has in progress
+    #[arg(long, value_name = "COUNT", default_value_t = NonZeroUsize::new(DEFAULT_MAX_REQUEST_COUNT).unwrap())]
+    max_concurrent_requests: NonZeroUsize,
     /// Number of threads [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -58,9 +69,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { file, manifest, output, reference, index, samples, root, .. } = &arguments;
-    let paths = [file, manifest, output, reference, index, samples].into_iter().flatten();
-    paths.chain([root]).try_for_each(|path| require_local_path(&path.to_string_lossy()))?;
+    let Arguments { file, manifest, output, reference, index, samples, .. } = &arguments;
+    let paths = [file, manifest, reference, index, samples].into_iter().flatten();
+    paths.chain(file.as_ref().and(output.as_ref())).try_for_each(|path| require_local_path(&path.to_string_lossy()))?;
     let reference = arguments.reference.as_deref().map(Reference::open_local).transpose()?;
     let (reference, thread_count) = (reference.as_ref(), arguments.threads.unwrap_or(0));
     if reference.is_none() {
@@ -79,12 +90,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         samples_path: arguments.samples.as_deref(),
         rebuilds: arguments.rebuild,
         thread_count,
+        max_request_count: arguments.max_concurrent_requests.get(),
     };
     if arguments.check {
         return report_changes(&check_sources(&options)?);
     }
+    if let Some(part) = arguments.part {
+        return write_part(&options, part);
+    }
     let client = arguments.prune.then(|| Client::new(&arguments.connection)).transpose()?;
-    write_dataset_summary(&options)?;
+    write_dataset_summary(&options, arguments.merge)?;
     match client {
         Some(client) => prune_directory(&client, options.output_directory).await.context("cannot prune"),
         None => Ok(()),
@@ -119,9 +134,23 @@ fn write_file_summary(options: &SummarizeOptions<'_>) -> Result<()> {
     Ok(())
 }
 
-fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
+fn write_part(options: &DatasetOptions<'_>, part: PartNumber) -> Result<()> {
     let (bar, start_time) = (create_progress_bar("Listing files"), Instant::now());
-    let outcome = summarize_dataset(options, move |progress| show_progress(&bar, progress))?;
+    let outcome = summarize_part(options, part, move |progress| show_progress(&bar, progress))?;
+    println!(
+        "Part {part} read {} of {} files in {:.1} s. After all parts, run the command with --merge in place of --part.",
+        DecimalBytes(outcome.read_size),
+        HumanCount(outcome.read_file_count as u64),
+        start_time.elapsed().as_secs_f64(),
+    );
+    Ok(())
+}
+
+fn write_dataset_summary(options: &DatasetOptions<'_>, merges_parts: bool) -> Result<()> {
+    let (bar, start_time) = (create_progress_bar("Listing files"), Instant::now());
+    let report_progress = move |progress| show_progress(&bar, progress);
+    let outcome =
+        if merges_parts { merge_parts(options, report_progress) } else { summarize_dataset(options, report_progress) }?;
     println!(
         "{} people, {} records, {} files, of which {} were read",
         HumanCount(outcome.person_count),
@@ -138,7 +167,7 @@ fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
     println!(
         "Wrote {} ({}) in {:.1} s. Queries use it after `fedvar dataset add ID --summary {}`.",
         outcome.version_path.display(),
-        describe_size(outcome.version_path.metadata()?.len(), outcome.source_size),
+        describe_size(outcome.version_size, outcome.source_size),
         start_time.elapsed().as_secs_f64(),
         options.output_directory.strip_prefix(options.root_directory).unwrap_or(options.output_directory).display(),
     );
@@ -166,7 +195,10 @@ async fn prune_directory(client: &Client, directory: &Path) -> Result<()> {
         let path = active.summary_version_path.map(Into::into);
         Some(RegisteredVersion { dataset: dataset.id, digest: active.summary_version_digest?, path })
     });
-    for (path, dataset) in prune_versions(&directory.canonicalize()?, &Vec::from_iter(registered_versions))? {
+    for (path, dataset) in prune_versions(
+        &directory.canonicalize().unwrap_or_else(|_| directory.into()),
+        &Vec::from_iter(registered_versions),
+    )? {
         match dataset {
             Some(dataset) => println!("Kept {}, which dataset {dataset} uses", path.display()),
             None => println!("Deleted {}", path.display()),

@@ -145,6 +145,7 @@ async fn every_route_admits_only_its_roles() {
         ("GET /v1/sites/{id}", "s1", NO_BODY, allow_all(200)),
         ("GET /v1/sites/{id}/audit", "s1", NO_BODY, allow_steward(200)),
         ("PUT /v1/datasets/{id}", "d1", build_dataset_body("s1", &["two.vcf.gz"]), allow_steward(200)),
+        ("POST /v1/datasets/{id}/estimate", "d1", build_dataset_body("s1", &["two.vcf.gz"]), allow_steward(200)),
         // The steward of `s2` cannot take the ID of another site's dataset.
         ("PUT /v1/datasets/{id}", "d2", build_dataset_body("s1", &["one.vcf.gz"]), allow_admin(200)),
         ("GET /v1/datasets", "", NO_BODY, allow_all(200)),

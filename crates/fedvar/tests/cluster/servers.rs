@@ -15,6 +15,8 @@ use tempfile::TempDir;
 use crate::harness::{get_repository_path, run_script, wait_until};
 
 pub const ACCESS_KEY_ID: &str = "AKIAFEDVARTESTKEY";
+/// It has the same secret, and can also write.
+pub const WRITER_KEY_ID: &str = "AKIAFEDVARWRITER";
 pub const SECRET_ACCESS_KEY: &str = "s3-secret-of-the-tests";
 
 /// A directory with `ca.pem`, `server.pem`, `server.key` and secret files.
@@ -146,8 +148,10 @@ impl S3Server {
     pub async fn start(secrets: &Secrets) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), reserve_ports::<8>());
         let credentials = json!([{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]);
+        let writer_credentials = json!([{"accessKey": WRITER_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]);
         let identities = json!({"identities": [
             {"name": "fedvar", "credentials": credentials, "actions": ["Read", "List"]},
+            {"name": "writer", "credentials": writer_credentials, "actions": ["Read", "List", "Write"]},
             {"name": "anonymous", "actions": ["Read:public", "List:public"]},
         ]});
         fs::write(directory.path().join("s3.json"), identities.to_string()).unwrap();
@@ -165,7 +169,7 @@ impl S3Server {
         Self { _server: Server::start(command, directory, ports[0]).await, filer_port: ports[2], url }
     }
 
-    /// Stores objects through the filer, because the keys of the tests can only read.
+    /// Stores objects through the filer, which needs no signature.
     pub async fn put_objects(&self, bucket: &str, objects: impl IntoIterator<Item = (String, Vec<u8>)>) {
         let client = &reqwest::Client::builder().no_proxy().build().unwrap();
         let put_object = async |(key, content): (String, Vec<u8>)| {

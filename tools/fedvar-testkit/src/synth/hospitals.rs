@@ -121,6 +121,7 @@ impl SiteSummary {
             reference: Some(&Reference::open_local(&self.reference_path)?),
             samples_path: samples_path.as_deref(),
             rebuilds: false,
+            max_request_count: fedvar_summarize::DEFAULT_MAX_REQUEST_COUNT,
             thread_count,
         };
         summarize_dataset(&options, drop)

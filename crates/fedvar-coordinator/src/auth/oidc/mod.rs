@@ -111,7 +111,7 @@ fn parse_provider_url(text: &str) -> anyhow::Result<Url> {
 }
 
 fn create_client() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(FETCH_TIMEOUT).build()
+    reqwest::Client::builder().http1_only().redirect(reqwest::redirect::Policy::none()).timeout(FETCH_TIMEOUT).build()
 }
 
 async fn fetch_document(url: &str) -> anyhow::Result<Value> {

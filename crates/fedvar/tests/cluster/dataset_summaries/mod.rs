@@ -1,6 +1,7 @@
 //! `fedvar summarize --manifest`, and the datasets that are registered with its output.
 
 mod edited_tables;
+mod parts;
 mod pruning;
 mod public_files;
 mod routine;

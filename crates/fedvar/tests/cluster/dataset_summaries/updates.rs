@@ -117,15 +117,23 @@ async fn compare_answers(lab: &Lab, context: &str) {
     for (kind, region) in ["count", "records"].iter().cartesian_product(["chr1", "chr2", "chr1:9-14"]) {
         queries.push(json!({"kind": kind, "region": region}));
     }
+    compare_datasets(lab, &DATASET_IDS, queries, context).await;
+}
+
+/// Asserts that the datasets `ids` give equal answers, with and without `pass_only`. Returns those answers.
+pub async fn compare_datasets(lab: &Lab, ids: &[&str], queries: Vec<Value>, context: &str) -> Vec<String> {
+    let mut first_answers = Vec::new();
     for (mut query, pass_only) in queries.into_iter().cartesian_product([false, true]) {
         query["pass_only"] = json!(pass_only);
-        let answers = join_all(DATASET_IDS.map(|id| fetch_answer(lab, id, query.clone()))).await;
-        for (answer, id) in answers.iter().zip(DATASET_IDS) {
+        let mut answers = join_all(ids.iter().map(|id| fetch_answer(lab, id, query.clone()))).await;
+        for (answer, id) in answers.iter().zip(ids) {
             let difference =
                 answer.split('{').zip_longest(answers[0].split('{')).find(|pair| pair.left() != pair.right());
-            assert_eq!(difference, None, "{context}: dataset {id} differs from the files in {query}");
+            assert_eq!(difference, None, "{context}: dataset {id} differs from {} in {query}", ids[0]);
         }
+        first_answers.push(answers.swap_remove(0));
     }
+    first_answers
 }
 
 #[tokio::test(flavor = "multi_thread")]

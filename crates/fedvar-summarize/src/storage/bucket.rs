@@ -1,0 +1,220 @@
+//! Requests to S3 and to Azure Blob Storage. Each holds a permit of one [`RequestLimit`].
+
+use std::fs::File;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, mpsc};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use tokio::runtime::Runtime;
+
+use super::{ObjectVersion, RequestLimit, read_range};
+
+const MIN_UPLOAD_PART_SIZE: u64 = 16 << 20;
+/// The limit of S3.
+const MAX_UPLOAD_PART_COUNT: u64 = 10_000;
+const MAX_PENDING_PART_COUNT: usize = 4;
+
+/// Without one of these, the library would ask the machine's metadata service for credentials that nobody selected.
+const AWS_CREDENTIAL_VARIABLES: &[&str] = &[
+    "AWS_ACCESS_KEY_ID",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AWS_METADATA_ENDPOINT",
+    "AWS_SKIP_SIGNATURE",
+];
+const AZURE_CREDENTIAL_VARIABLES: &[&str] = &[
+    "AZURE_STORAGE_KEY",
+    "AZURE_STORAGE_ACCOUNT_KEY",
+    "AZURE_STORAGE_SAS_TOKEN",
+    "AZURE_CLIENT_SECRET",
+    "AZURE_FEDERATED_TOKEN_FILE",
+    "AZURE_CREDENTIAL_TYPE",
+];
+
+/// The callers are threads that decode, and can belong to another runtime.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().expect("threads can be started"));
+
+/// A request in progress. It also ends if this is dropped.
+pub struct Request<T>(mpsc::Receiver<Result<T>>);
+
+impl<T> Request<T> {
+    pub fn wait(self) -> Result<T> {
+        self.0.recv().context("a request failed with an internal error")?
+    }
+}
+
+fn read_variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn require_credentials(scheme: &str, names: &[&str]) -> Result<()> {
+    let has_credentials = names.iter().any(|name| read_variable(name).is_some());
+    ensure!(has_credentials, "{scheme}:// needs credentials; set one of {}", names.join(", "));
+    Ok(())
+}
+
+fn is_http_endpoint(names: &[&str]) -> bool {
+    names.iter().filter_map(|name| read_variable(name)).any(|url| url.starts_with("http://"))
+}
+
+fn connect_s3(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+    require_credentials("s3", AWS_CREDENTIAL_VARIABLES)?;
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    Ok(Arc::new(builder.with_allow_http(is_http_endpoint(&["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])).build()?))
+}
+
+fn connect_azure(container: &str) -> Result<Arc<dyn ObjectStore>> {
+    require_credentials("az", AZURE_CREDENTIAL_VARIABLES)?;
+    let mut builder = MicrosoftAzureBuilder::from_env().with_container_name(container);
+    // These are the names that Azure's command line reads.
+    if let Some(account) = read_variable("AZURE_STORAGE_ACCOUNT") {
+        builder = builder.with_account(account);
+    }
+    if let Some(key) = read_variable("AZURE_STORAGE_KEY") {
+        builder = builder.with_access_key(key);
+    }
+    Ok(Arc::new(builder.with_allow_http(is_http_endpoint(&["AZURE_STORAGE_ENDPOINT"])).build()?))
+}
+
+#[derive(Clone)]
+pub struct BucketPath {
+    store: Arc<dyn ObjectStore>,
+    limit: RequestLimit,
+    bucket_url: Arc<str>,
+    key: String,
+}
+
+impl std::fmt::Display for BucketPath {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.bucket_url, self.key)
+    }
+}
+
+impl BucketPath {
+    /// `remainder` follows `scheme` and `://`.
+    pub fn new(scheme: &str, remainder: &str, limit: &RequestLimit) -> Result<Self> {
+        let (bucket, key) = remainder.split_once('/').unwrap_or((remainder, ""));
+        // The error omits the URL, which can hold a password or a signature.
+        ensure!(
+            !bucket.is_empty() && !bucket.contains(['@', ':']) && !remainder.contains('?'),
+            "a URL must have the form {scheme}://BUCKET/PREFIX; credentials come from the environment"
+        );
+        let store = if scheme == "s3" { connect_s3(bucket)? } else { connect_azure(bucket)? };
+        let (bucket_url, key) = (format!("{scheme}://{bucket}").into(), key.trim_matches('/').into());
+        Ok(Self { store, limit: limit.clone(), bucket_url, key })
+    }
+
+    pub fn join(&self, relative_path: &str) -> Self {
+        let segments = self.key.split('/').chain(relative_path.split('/'));
+        let segments = Vec::from_iter(segments.filter(|segment| !["", "."].contains(segment)));
+        Self { key: segments.join("/"), ..self.clone() }
+    }
+
+    pub fn append_extension(&self, extension: &str) -> Self {
+        Self { key: format!("{}.{extension}", self.key), ..self.clone() }
+    }
+
+    /// Runs `request` once it has a permit.
+    fn start_future<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Request<T> {
+        let (permits, (sender, receiver)) = (self.limit.0.clone(), mpsc::sync_channel(1));
+        RUNTIME.spawn(async move {
+            let _permit = permits.acquire().await;
+            let _ = sender.send(request.await);
+        });
+        Request(receiver)
+    }
+
+    fn start_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send>(
+        &self,
+        send: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Send + 'static,
+    ) -> Request<T> {
+        let (store, path) = (self.store.clone(), Path::parse(&self.key));
+        self.start_future(async move { Ok(send(store, path?).await?) })
+    }
+
+    pub fn request_version(&self) -> Request<ObjectVersion> {
+        self.start_request(|store, path| async move {
+            let metadata = store.head(&path).await?;
+            let time_s = if metadata.e_tag.is_some() { 0 } else { metadata.last_modified.timestamp() };
+            let (size, etag) = (metadata.size, metadata.e_tag);
+            Ok(ObjectVersion { size, modification_time: (time_s, 0), status_change_time: (0, 0), etag })
+        })
+    }
+
+    /// Fails if the object no longer has `version`.
+    pub fn request_range(&self, version: &ObjectVersion, range: Range<u64>) -> Request<Bytes> {
+        let options = GetOptions { if_match: version.etag.clone(), range: Some(range.into()), ..GetOptions::default() };
+        self.start_request(|store, path| async move { store.get_opts(&path, options).await?.bytes().await })
+    }
+
+    pub fn read_content(&self) -> Result<Option<Bytes>> {
+        let request = self.start_request(|store, path| async move {
+            match store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                response => response?.bytes().await.map(Some),
+            }
+        });
+        request.wait()
+    }
+
+    pub fn write_content(&self, content: Bytes) -> Result<()> {
+        self.start_request(|store, path| async move { store.put(&path, content.into()).await.map(drop) }).wait()
+    }
+
+    pub fn list_names(&self) -> Result<Vec<String>> {
+        let listing = self.start_request(|store, path| async move { store.list_with_delimiter(Some(&path)).await });
+        Ok(listing.wait()?.objects.iter().filter_map(|object| Some(object.location.filename()?.into())).collect())
+    }
+
+    /// The object appears only once it is whole, and only if `check` succeeds after its last part was sent.
+    pub fn upload_file(&self, file_path: &std::path::Path, check: impl FnOnce() -> Result<()>) -> Result<()> {
+        let file = File::open(file_path)?;
+        let size = file.metadata()?.len();
+        if size <= MIN_UPLOAD_PART_SIZE {
+            return check().and_then(|()| self.write_content(read_range(&file, 0..size)?));
+        }
+        let part_size = MIN_UPLOAD_PART_SIZE.max(size.div_ceil(MAX_UPLOAD_PART_COUNT));
+        let mut upload = self.start_request(|store, path| async move { store.put_multipart(&path).await }).wait()?;
+        let send_parts = || {
+            let mut requests = std::collections::VecDeque::new();
+            for start in (0..size).step_by(part_size as usize) {
+                let request = upload.put_part(read_range(&file, start..size.min(start + part_size))?.into());
+                requests.push_back(self.start_future(async move { Ok(request.await?) }));
+                let excess_count = requests.len().saturating_sub(MAX_PENDING_PART_COUNT);
+                requests.drain(..excess_count).try_for_each(Request::wait)?;
+            }
+            requests.into_iter().try_for_each(Request::wait)?;
+            check()
+        };
+        let outcome = send_parts();
+        let request = self.start_future(async move {
+            match outcome {
+                Ok(()) => Ok(upload.complete().await.map(drop)?),
+                Err(error) => {
+                    let _ = upload.abort().await;
+                    Err(error)
+                }
+            }
+        });
+        request.wait()
+    }
+
+    pub fn delete_object(&self) -> Result<()> {
+        self.start_request(|store, path| async move { store.delete(&path).await }).wait()
+    }
+
+    pub fn delete_prefix(&self) -> Result<()> {
+        let listing = self.start_request(|store, path| store.list(Some(&path)).try_collect::<Vec<_>>());
+        let delete_object = |object: object_store::ObjectMeta| {
+            self.start_request(|store, _| async move { store.delete(&object.location).await })
+        };
+        Vec::from_iter(listing.wait()?.into_iter().map(delete_object)).into_iter().try_for_each(Request::wait)
+    }
+}
