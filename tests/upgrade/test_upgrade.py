@@ -54,7 +54,8 @@ def remove_from_frequencies(result):
     result = {name: remove_from_frequencies(value) for name, value in result.items()}
     if "called_sample_count" in result:
         count = result["carrier_count"]
-        result |= {"called_sample_count": count, "allele_number": 2 * count, "off_target_carrier_count": count}
+        result["allele_number"] -= 2 * (result["called_sample_count"] - count)
+        result |= {"called_sample_count": count, "off_target_carrier_count": count}
         result |= {"unlisted_sample_count": 0, "carrier_frequency": None, "allele_frequency": None}
     return result
 

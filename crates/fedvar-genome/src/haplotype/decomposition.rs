@@ -2,7 +2,7 @@
 
 use super::allele::Window;
 use super::composite::Composite;
-use super::distance::{COST_TOLERANCE, Column, GAP_OPENING_COST, MISMATCH_COST};
+use super::distance::{COST_TOLERANCE, GAP_OPENING_COST, MISMATCH_COST, PrefixCosts, compute_distance};
 use super::{MAX_CLUSTER_GAP, include_repeats};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, SpanFields, normalize_allele};
@@ -11,6 +11,8 @@ use crate::variant_type::MIN_STRUCTURAL_LENGTH;
 
 /// The time and the memory grow with the square of the window's length.
 const MAX_WINDOW_LENGTH: usize = 400;
+/// Finding a higher cost takes longer than a band saves.
+const MAX_BANDED_COST: usize = 60;
 
 pub(super) struct Decomposition {
     /// The whole composite, unless it has an unknown base or changes nothing.
@@ -73,32 +75,27 @@ fn create_variant(
     Some(normalize_allele(position, &reference, &alternate, SpanFields::default(), sequence)?.variant)
 }
 
-/// Returns the distance of each prefix of `reference` from each prefix of `haplotype`.
-fn compute_prefix_costs(reference: &[u8], haplotype: &[u8]) -> Vec<Vec<i32>> {
-    let mut column = Column::new(haplotype);
-    let mut table = vec![column.costs.clone()];
-    for &base in reference {
-        column.push_base(base, haplotype);
-        table.push(column.costs.clone());
-    }
-    table
-}
-
 /// Visits each mismatch and gap of a nearly optimal alignment, as its offsets in `reference` and its new bases.
 fn visit_aligned_edits(reference: &[u8], haplotype: &[u8], mut visit: impl FnMut(usize, usize, &[u8])) {
     let reverse_bases = |bases: &[u8]| Vec::from_iter(bases.iter().rev().copied());
-    let prefix_costs = compute_prefix_costs(reference, haplotype);
-    let suffix_costs = compute_prefix_costs(&reverse_bases(reference), &reverse_bases(haplotype));
-    let get_suffix_cost = |row: usize, column: usize| suffix_costs[reference.len() - row][haplotype.len() - column];
+    let cost_bound = compute_distance(reference, haplotype, MAX_BANDED_COST).map(|cost| cost + COST_TOLERANCE);
+    let prefix_costs = PrefixCosts::new(reference, haplotype, cost_bound);
+    let suffix_costs = PrefixCosts::new(&reverse_bases(reference), &reverse_bases(haplotype), cost_bound);
+    let get_suffix_cost =
+        |row: usize, column: usize| suffix_costs.get_cost(reference.len() - row, haplotype.len() - column);
     let max_cost = get_suffix_cost(0, 0) + COST_TOLERANCE as i32;
-    for (row, costs) in prefix_costs.iter().enumerate() {
-        for (column, &prefix_cost) in costs.iter().enumerate() {
+    for row in 0..=reference.len() {
+        for column in prefix_costs.get_columns(row) {
+            let prefix_cost = prefix_costs.get_cost(row, column);
             if prefix_cost + get_suffix_cost(row, column) > max_cost {
                 continue;
             }
             let is_mismatch = reference.get(row).zip(haplotype.get(column)).is_some_and(|(left, right)| left != right);
-            let deletions = (1..=reference.len() - row).map(|length| (length, 0, GAP_OPENING_COST + length));
-            let insertions = (1..=haplotype.len() - column).map(|length| (0, length, GAP_OPENING_COST + length));
+            let max_length = (max_cost - prefix_cost) as usize;
+            let deletions =
+                (1..=max_length.min(reference.len() - row)).map(|length| (length, 0, GAP_OPENING_COST + length));
+            let insertions =
+                (1..=max_length.min(haplotype.len() - column)).map(|length| (0, length, GAP_OPENING_COST + length));
             for (deleted_count, inserted_count, cost) in
                 deletions.chain(insertions).chain(is_mismatch.then_some((1, 1, MISMATCH_COST)))
             {

@@ -1,5 +1,7 @@
 //! The least cost of a global alignment with affine gaps.
 
+use std::ops::Range;
+
 pub(super) const MISMATCH_COST: usize = 3;
 /// A gap costs this much, plus its length.
 pub(super) const GAP_OPENING_COST: usize = 3;
@@ -79,6 +81,8 @@ pub(super) struct Column {
 /// In a target, it matches every base.
 pub(super) const WILDCARD: u8 = 0;
 const INFINITE_COST: i32 = i32::MAX / 2;
+/// Two of them can be added.
+const OUT_OF_BAND_COST: i32 = i32::MAX / 4;
 
 impl Column {
     /// Returns the column before the first base.
@@ -112,9 +116,89 @@ impl Column {
     }
 }
 
+/// The costs of aligning each prefix of one sequence, a row, to each prefix of a target, in a band of diagonals.
+pub(super) struct PrefixCosts {
+    /// The first column of the band in a row is the row minus this.
+    left_width: usize,
+    width: usize,
+    column_count: usize,
+    costs: Vec<i32>,
+}
+
+impl PrefixCosts {
+    /// The costs are exact on each whole alignment of at most `max_cost`, and too high elsewhere.
+    pub fn new(bases: &[u8], target: &[u8], max_cost: Option<usize>) -> Self {
+        let length_difference = bases.len().abs_diff(target.len());
+        // An alignment needs two gaps to leave the diagonals between its ends.
+        let compute_margin = |cost: usize| cost.saturating_sub(length_difference + 2 * GAP_OPENING_COST) / 2;
+        let margin = max_cost.map_or(bases.len().min(target.len()), compute_margin);
+        let (left_width, width) =
+            (margin + bases.len().saturating_sub(target.len()), 2 * margin + length_difference + 1);
+        let (costs, column_count) = (vec![OUT_OF_BAND_COST; (bases.len() + 1) * width], target.len() + 1);
+        let (mut table, mut gap_costs) =
+            (Self { left_width, width, column_count, costs }, vec![OUT_OF_BAND_COST; column_count]);
+        for row in 0..=bases.len() {
+            let mut target_gap_cost = OUT_OF_BAND_COST;
+            for column in table.get_columns(row) {
+                let mut cost = if row + column == 0 { 0 } else { target_gap_cost };
+                if row > 0 {
+                    let opening_cost = table.get_cost(row - 1, column) + GAP_OPENING_COST as i32;
+                    gap_costs[column] = gap_costs[column].min(opening_cost) + 1;
+                    cost = cost.min(gap_costs[column]);
+                }
+                if row > 0 && column > 0 {
+                    let is_match = target[column - 1] == bases[row - 1] || target[column - 1] == WILDCARD;
+                    cost =
+                        cost.min(table.get_cost(row - 1, column - 1) + if is_match { 0 } else { MISMATCH_COST as i32 });
+                }
+                table.costs[row * width + column + left_width - row] = cost;
+                target_gap_cost = target_gap_cost.min(cost + GAP_OPENING_COST as i32) + 1;
+            }
+        }
+        table
+    }
+
+    pub fn get_columns(&self, row: usize) -> Range<usize> {
+        row.saturating_sub(self.left_width)..self.column_count.min(row + self.width - self.left_width)
+    }
+
+    #[inline]
+    pub fn get_cost(&self, row: usize, column: usize) -> i32 {
+        let offset = (column + self.left_width).wrapping_sub(row);
+        if offset < self.width { self.costs[row * self.width + offset] } else { OUT_OF_BAND_COST }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn band_has_every_cell_of_a_nearly_optimal_alignment() {
+        let decode_sequence =
+            |code: u32| Vec::from_iter((0..code.ilog2()).map(|bit| b"AC"[(code >> bit & 1) as usize]));
+        let sequences = Vec::from_iter((1..8192).step_by(47).map(decode_sequence));
+        let list_cells = |first: &[u8], second: &[u8], max_cost: usize, bound: Option<usize>| {
+            let reverse_bases = |bases: &[u8]| Vec::from_iter(bases.iter().rev().copied());
+            let prefixes = PrefixCosts::new(first, second, bound);
+            let suffixes = PrefixCosts::new(&reverse_bases(first), &reverse_bases(second), bound);
+            assert_eq!(prefixes.get_cost(first.len(), second.len()) as usize + COST_TOLERANCE, max_cost);
+            let cells = (0..=first.len()).flat_map(|row| (0..=second.len()).map(move |column| (row, column)));
+            let get_costs = |(row, column)| {
+                let costs =
+                    [prefixes.get_cost(row, column), suffixes.get_cost(first.len() - row, second.len() - column)];
+                (costs[0] + costs[1] <= max_cost as i32).then_some(costs)
+            };
+            Vec::from_iter(cells.map(get_costs))
+        };
+        for first in &sequences {
+            for second in &sequences {
+                let max_cost = compute_distance(first, second, 99).unwrap() + COST_TOLERANCE;
+                let [actual, expected] = [Some(max_cost), None].map(|bound| list_cells(first, second, max_cost, bound));
+                assert_eq!(actual, expected, "{first:?} {second:?}");
+            }
+        }
+    }
 
     #[test]
     fn wavefronts_agree_with_the_full_table() {
