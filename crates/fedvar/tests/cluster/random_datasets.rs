@@ -240,12 +240,16 @@ async fn check_region(
         let is_related = |(other, variant): (&Variant, &NaiveVariant)| {
             matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
         };
-        // The scan does not tell whether a deletion explains `*`.
-        let is_possible = list_possible_alleles(fedvar_genome::ambiguity::compute_affected_bases(
-            key,
-            Some(dataset.sequence),
-        ))
-        .any(|allele| allele == "<NON_REF>" || allele == "*" && key.reference.len() > 1 && result["exists"].is_null());
+        // The scan does not tell whose deletion explains `*`, so both verdicts pass where somebody may carry one.
+        let bases = fedvar_genome::ambiguity::compute_affected_bases(key, Some(dataset.sequence));
+        let may_explain_asterisk = |(other, variant): (&Variant, &NaiveVariant)| {
+            other.end > other.position && other.span().overlaps(bases) && variant.compute_counts().exists()
+        };
+        let is_short_deletion = (2..50).contains(&key.reference.len()) && key.alternate == key.reference[..1];
+        let is_unexplained = is_short_deletion && !pass_only && !scan.contigs[contig].iter().any(may_explain_asterisk);
+        let relates_asterisk = is_unexplained || key.reference.len() > 1 && result["exists"].is_null();
+        let is_possible =
+            list_possible_alleles(bases).any(|allele| allele == "<NON_REF>" || allele == "*" && relates_asterisk);
         let has_failing_hit = variant.compute_counts().filtered_carrier_count > 0 || variant.has_any_uncounted_evidence;
         let is_inconclusive = is_possible
             || has_failing_hit
