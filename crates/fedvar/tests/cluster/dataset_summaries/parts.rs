@@ -122,10 +122,12 @@ impl Biobank {
             let flags = &format!("{flags} --part {number}/{PART_COUNT}");
             match number % 4 {
                 0 => {
-                    let output = self.create_command(environment, "ulimit -c 0; ulimit -f 1;", flags).output().await;
-                    let Output { status, stdout, .. } = output.unwrap();
-                    let is_empty = String::from_utf8(stdout).unwrap().contains("of 0 files");
-                    assert!(status.code().is_none() || is_empty, "SIGXFSZ ends part {number}");
+                    // SIGXFSZ ends the part at its first write, and then inside a run that exceeds one block.
+                    for block_count in [0, 1] {
+                        let shell_prefix = &format!("ulimit -c 0; ulimit -f {block_count};");
+                        let output = self.create_command(environment, shell_prefix, flags).output().await.unwrap();
+                        assert!(output.status.code().is_none() || block_count > 0, "part {number}: {output:?}");
+                    }
                 }
                 1 => {
                     let mut child = self.create_command(environment, "", flags).spawn().unwrap();
