@@ -22,7 +22,6 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
-- [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
 - [decode-speed](decode-speed.md): Decoding speed
 - [distance](distance.md): Distance
@@ -82,6 +81,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [site-scheduling](site-scheduling.md): Sharing a site between scans and interactive reads
 - [site-server](site-server.md): The site server
 - [summary-format](summary-format.md): The summary format
+- [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
 - [tuning-switches](tuning-switches.md): Which `--tuning` switches stay
 - [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12
