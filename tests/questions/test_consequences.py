@@ -81,6 +81,13 @@ def test_rare_loss_of_function_carriers_are_counted(client):
     assert [count_carriers(limit) for limit in (0.4, 0.2, 0.1)] == [("present", 3), ("present", 2), ("absent", 0)]
 
 
+@pytest.mark.parametrize("conditions", [{"consequences": ["lof"]}, {"max_carrier_frequency": 0.5}])
+def test_dataset_without_structural_calls_is_not_partly_covered(client, conditions):
+    assert (
+        client.count("GENEA", assembly="GRCh38", datasets=["carriers"], filter=conditions).partly_covered_datasets == []
+    )
+
+
 def test_command_line_shows_consequences(genes):
     def run_query(*arguments):
         return [line.split() for line in genes.run_command("query", *arguments).stdout.splitlines()]

@@ -302,8 +302,9 @@ impl ContigCoverage {
         types: TypeSet,
         has_people: impl Fn(usize) -> bool,
     ) -> Coverage {
-        // Few files hold structural variants, so only a declaration or a filter makes their lack a partial coverage.
-        let required_types = if types == TypeSet::ALL && !self.has_declared_types { TypeSet::SMALL } else { types };
+        // Few files hold structural variants, so only a declaration or a filter of types makes their lack a partial coverage.
+        let has_every_type = types.union(TypeSet::REPEATS) == TypeSet::ALL;
+        let required_types = if has_every_type && !self.has_declared_types { TypeSet::SMALL } else { types };
         let mut coverage = Coverage::None;
         let strata = self.strata.iter().enumerate().filter(|&(stratum, _)| has_people(stratum));
         for files in strata.map(|(_, files)| files).chain([&self.sites_only_files]) {
