@@ -258,6 +258,17 @@ impl ConsequenceFilter {
         merge_intervals(intervals.chain(self.required_intervals.iter().copied()).collect())
     }
 
+    /// Takes the translations of the first transcripts from a cache, which spares each decoded filter its own. The
+    /// others are translated when a variant needs them.
+    pub fn load_models(&self, get_model: impl Fn(&Transcript) -> Option<Arc<TranscriptModel>>) {
+        const MAX_LOADED_COUNT: usize = 128;
+        for entry in self.transcripts.iter().take(MAX_LOADED_COUNT).filter(|entry| entry.prepared.get().is_none()) {
+            if let Some(model) = get_model(&entry.transcript) {
+                entry.prepared.get_or_init(|| self.condition.prepare_transcript(model));
+            }
+        }
+    }
+
     fn get_prepared<'a>(&self, entry: &'a FilterTranscript, sequence: &dyn ContigSequence) -> &'a PreparedTranscript {
         entry.prepared.get_or_init(|| {
             let model = TranscriptModel::new(entry.transcript.clone(), sequence, self.code);

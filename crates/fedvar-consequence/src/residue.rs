@@ -1,5 +1,6 @@
 //! Amino acids by their one-letter codes, and the codons that encode them.
 
+use fedvar_genome::contig::ContigKey;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const STOP: u8 = b'*';
@@ -26,6 +27,10 @@ pub enum GeneticCode {
 }
 
 impl GeneticCode {
+    pub fn for_contig(contig: &ContigKey) -> Self {
+        if contig.as_str() == "MT" { Self::VertebrateMitochondrial } else { Self::Standard }
+    }
+
     /// Yields the residue of each whole codon of `bases`.
     pub(crate) fn translate_bases(
         self,

@@ -44,7 +44,7 @@ pub enum MappingError {
 }
 
 /// A transcript that aligns to its contig without gaps.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Transcript {
     /// Sorted, disjoint and not empty.
     pub exons: Vec<Interval>,

@@ -5,8 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use fedvar_consequence::{TranscriptModel, TranslationError};
 use fedvar_genome::contig::{ContigKey, PaddedContigKey};
 use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::transcript::Transcript;
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{PinnedReference, ReferenceContig};
 use rayon::prelude::*;
@@ -14,6 +16,7 @@ use rayon::prelude::*;
 use crate::ReferenceError;
 use crate::fasta_file::FastaFile;
 use crate::packed::PackedBases;
+use crate::transcript_models::TranscriptModels;
 
 const HASH_BUFFER_SIZE: u64 = 1 << 20;
 
@@ -118,6 +121,7 @@ pub struct Reference {
     contigs: BTreeMap<ContigKey, IndexedContig>,
     digest: Digest,
     file: Arc<FastaFile>,
+    transcript_models: TranscriptModels,
 }
 
 impl Reference {
@@ -151,7 +155,7 @@ impl Reference {
         let mut hashes = hashes.collect::<anyhow::Result<Vec<_>>>()?;
         hashes.sort_unstable();
         let digest = blake3::hash(&fedvar_protocol::codec::encode(&hashes)).into();
-        Ok(Self { contigs, digest, file })
+        Ok(Self { contigs, digest, file, transcript_models: TranscriptModels::new() })
     }
 
     /// Returns whether the file has changed, so that its holder must open the reference again.
@@ -161,6 +165,15 @@ impl Reference {
 
     pub fn get_contig(&self, contig: &ContigKey) -> Option<&dyn ContigSequence> {
         self.contigs.get(contig).map(|contig| contig as _)
+    }
+
+    /// Returns `transcript` with its translation, or `None` if the reference lacks `contig`.
+    pub fn translate_transcript(
+        &self,
+        contig: &ContigKey,
+        transcript: &Transcript,
+    ) -> Option<Result<Arc<TranscriptModel>, TranslationError>> {
+        Some(self.transcript_models.get_model(contig, transcript, self.get_contig(contig)?))
     }
 
     /// Depends on the bases and contig keys only, not on their case, order or line length.

@@ -12,6 +12,7 @@ mod identifiers;
 mod ontology;
 mod packed;
 mod store;
+mod transcript_models;
 
 pub use annotation::{AnnotatedTranscript, Annotation, Feature, GeneLocus, TranscriptRank, is_transcript_accession};
 pub use chain::{Chain, LiftError};

@@ -17,7 +17,7 @@ const FIELD_COUNT: usize = VariantConsequence::FIELD_NAMES.len();
 pub(super) fn append_consequences(chunk: Bytes, row_count: usize, target: &Target) -> Bytes {
     let Some(annotator) = &target.consequences.annotator else { return chunk };
     let (row_columns, _) = read_columns(&chunk).expect("the chunk was just encoded");
-    let (mut decoder, mut annotator) = (ColumnDecoder::new(&row_columns), annotator.lock());
+    let (mut decoder, mut annotator) = (ColumnDecoder::new(&row_columns), annotator.create_cursor());
     let mut columns: [Vec<u8>; FIELD_COUNT] = Default::default();
     for _ in 0..row_count {
         let DecodedRow { contig_index, span, alleles, .. } = decoder.decode_row().expect("the chunk has this row");

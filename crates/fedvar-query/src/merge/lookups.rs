@@ -273,7 +273,10 @@ impl VariantBuilder {
                 let consequence = annotator
                     .filter(|_| classify_allele(&variant.alternate) == AlleleKind::Symbolic)
                     .map(|annotator| {
-                        annotator.lock().annotate(&plan.target.contigs[contig_index as usize].key, &variant).into()
+                        annotator
+                            .create_cursor()
+                            .annotate(&plan.target.contigs[contig_index as usize].key, &variant)
+                            .into()
                     });
                 rows.push(MergedRow { contig_index, variant, totals: totals.finish(has_unknown_ploidy), consequence });
             }

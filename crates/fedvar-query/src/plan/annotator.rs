@@ -7,13 +7,9 @@ use fedvar_api::query::VariantConsequence;
 use fedvar_consequence::{Consequence, ConsequenceSet, Effect, FLANK_LENGTH, TranscriptModel};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
-use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, Reference};
-use parking_lot::{Mutex, MutexGuard};
-
-use super::target::{MAX_TRANSLATION_CACHE_SIZE, select_genetic_code};
 
 /// The genes of this many bases after a variant are kept for the next ones, because rows are sorted.
 const WINDOW_LENGTH: u64 = 8192;
@@ -26,8 +22,8 @@ pub(crate) struct NamedTranscript {
     pub model: Arc<TranscriptModel>,
 }
 
-/// A gene's main transcript, or its name and its span if none of its transcripts maps to the reference.
-type MainTranscript = Arc<Result<NamedTranscript, (Name, Vec<Interval>)>>;
+/// A gene's main transcript, or the gene if none of its transcripts maps to the reference.
+type MainTranscript<'a> = Result<NamedTranscript, &'a GeneLocus>;
 
 pub(crate) struct Annotator {
     annotation: Arc<Annotation>,
@@ -36,21 +32,14 @@ pub(crate) struct Annotator {
     stated_transcripts: Vec<NamedTranscript>,
     /// Among several genes, one is preferred in which the variant has one of these.
     terms: ConsequenceSet,
-    cache: Mutex<GeneCache>,
 }
 
-#[derive(Default)]
-struct GeneCache {
-    /// By the gene's address in the annotation.
-    transcripts: foldhash::HashMap<usize, MainTranscript>,
-    size: usize,
-    /// It has the main transcript of each gene within [`FLANK_LENGTH`] of its interval.
-    window: Option<(ContigKey, Interval, Vec<MainTranscript>)>,
-}
-
-pub(crate) struct AnnotatorGuard<'a> {
+/// Annotates variants, fastest in ascending order.
+pub(crate) struct AnnotationCursor<'a> {
     annotator: &'a Annotator,
-    cache: MutexGuard<'a, GeneCache>,
+    window: Option<(ContigKey, Interval)>,
+    /// Those of each gene within [`FLANK_LENGTH`] of `window`.
+    nearby_transcripts: Vec<MainTranscript<'a>>,
 }
 
 /// Sorts by rank, and then by the lengths of the coding sequence and of the exons.
@@ -78,53 +67,39 @@ impl Annotator {
         stated_transcripts: Vec<NamedTranscript>,
         terms: ConsequenceSet,
     ) -> Self {
-        Self { annotation, reference, stated_transcripts, terms, cache: Mutex::default() }
+        Self { annotation, reference, stated_transcripts, terms }
     }
 
-    pub fn lock(&self) -> AnnotatorGuard<'_> {
-        AnnotatorGuard { annotator: self, cache: self.cache.lock() }
+    pub fn create_cursor(&self) -> AnnotationCursor<'_> {
+        AnnotationCursor { annotator: self, window: None, nearby_transcripts: Vec::new() }
     }
 
-    fn find_main_transcript(&self, gene: &GeneLocus, sequence: &dyn ContigSequence) -> MainTranscript {
+    fn find_main_transcript<'a>(&self, gene: &'a GeneLocus) -> MainTranscript<'a> {
         let translate = |transcript: &AnnotatedTranscript| {
-            let model =
-                TranscriptModel::new(transcript.alignment.clone()?, sequence, select_genetic_code(&gene.contig));
-            let (id, contig) = (transcript.id.clone(), gene.contig.clone());
-            Some(NamedTranscript { gene: gene.name.clone(), id, contig, model: model.ok()?.into() })
+            let model = self.reference.translate_transcript(&gene.contig, transcript.alignment.as_ref()?)?.ok()?;
+            Some(NamedTranscript {
+                gene: gene.name.clone(),
+                id: transcript.id.clone(),
+                contig: gene.contig.clone(),
+                model,
+            })
         };
-        let transcript = sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().find_map(translate);
-        transcript.ok_or_else(|| (gene.name.clone(), gene.get_intervals(Feature::Gene).to_vec())).into()
+        sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().find_map(translate).ok_or(gene)
     }
 }
 
-impl GeneCache {
-    fn list_nearby(
-        &mut self,
-        annotator: &Annotator,
-        (contig, span): (&ContigKey, Interval),
-        sequence: &dyn ContigSequence,
-    ) -> &[MainTranscript] {
-        if !self.window.as_ref().is_some_and(|(key, interval, _)| interval.contains(span) && key == contig) {
-            if self.size > MAX_TRANSLATION_CACHE_SIZE {
-                *self = Self::default();
-            }
-            let interval = span.extend_right(WINDOW_LENGTH);
+impl<'a> AnnotationCursor<'a> {
+    fn list_nearby(&mut self, contig: &ContigKey, span: Interval) -> &[MainTranscript<'a>] {
+        if !self.window.as_ref().is_some_and(|(key, interval)| interval.contains(span) && key == contig) {
+            let (annotator, interval) = (self.annotator, span.extend_right(WINDOW_LENGTH));
             let reach = interval.extend_left(FLANK_LENGTH).extend_right(FLANK_LENGTH + 1);
-            let transcripts = annotator.annotation.list_genes_in(contig, reach).into_iter().map(|gene| {
-                let entry = self.transcripts.entry(std::ptr::from_ref(gene).addr()).or_insert_with(|| {
-                    let transcript = annotator.find_main_transcript(gene, sequence);
-                    self.size += transcript.as_ref().as_ref().map_or(0, |named| named.model.estimate_size());
-                    transcript
-                });
-                entry.clone()
-            });
-            self.window = Some((contig.clone(), interval, transcripts.collect()));
+            let genes = annotator.annotation.list_genes_in(contig, reach).into_iter();
+            self.nearby_transcripts = genes.map(|gene| annotator.find_main_transcript(gene)).collect();
+            self.window = Some((contig.clone(), interval));
         }
-        self.window.as_ref().map_or(&[], |(.., transcripts)| transcripts)
+        &self.nearby_transcripts
     }
-}
 
-impl AnnotatorGuard<'_> {
     pub fn annotate(&mut self, contig: &ContigKey, variant: &Variant) -> VariantConsequence {
         self.annotate_on(&[], contig, variant).0
     }
@@ -142,9 +117,9 @@ impl AnnotatorGuard<'_> {
         let stated = stated.iter().filter(|named| named.contig == *contig);
         let nearby = match stated.clone().next() {
             Some(_) => &[],
-            None => self.cache.list_nearby(annotator, (contig, variant.span()), sequence),
+            None => self.list_nearby(contig, variant.span()),
         };
-        let transcripts = stated.chain(nearby.iter().flat_map(|transcript| transcript.as_ref()));
+        let transcripts = stated.chain(nearby.iter().flatten());
         let effects =
             transcripts.map(|named| (named, named.model.predict_effect(variant, Default::default(), sequence)));
         let has_terms = |effect: &Effect<'_>| !effect.terms.is_disjoint(annotator.terms);
@@ -154,11 +129,10 @@ impl AnnotatorGuard<'_> {
             });
         let is_in_transcript =
             most_severe.as_ref().is_some_and(|(_, effect)| effect.get_most_severe() < Consequence::Upstream);
-        let mut unmapped_genes = nearby.iter().filter_map(|transcript| transcript.as_ref().as_ref().err());
-        if let Some((gene, _)) =
-            unmapped_genes.find(|(_, spans)| !is_in_transcript && overlaps_any(spans, variant.span()))
-        {
-            return (VariantConsequence { gene: Some(gene.clone()), ..Default::default() }, false);
+        let mut unmapped_genes = nearby.iter().filter_map(|transcript| transcript.as_ref().err());
+        let has_variant = |gene: &&&GeneLocus| overlaps_any(gene.get_intervals(Feature::Gene), variant.span());
+        if !is_in_transcript && let Some(gene) = unmapped_genes.find(has_variant) {
+            return (VariantConsequence { gene: Some(gene.name.clone()), ..Default::default() }, false);
         }
         let Some((named, effect)) = most_severe else {
             let consequence = Some(Name::const_new(Consequence::Intergenic.get_name()));

@@ -116,7 +116,6 @@ impl Planner<'_> {
             references: self.references,
             long_range_lock: self.long_range_lock,
             read_base_count: Default::default(),
-            transcripts: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
         let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);

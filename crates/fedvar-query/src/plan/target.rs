@@ -35,8 +35,6 @@ use itertools::Itertools;
 
 use self::consequences::ConsequenceQuery;
 use self::lift::LiftedLoci;
-use self::transcript_change::TranscriptCache;
-pub(super) use self::transcript_change::{MAX_TRANSLATION_CACHE_SIZE, select_genetic_code};
 pub(crate) use self::unknown_genes::matches_stored_entry;
 use self::variant::ResolvedVariant;
 use super::Annotator;
@@ -143,7 +141,6 @@ pub(crate) struct TargetResolver<'a> {
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
-    pub transcripts: parking_lot::Mutex<TranscriptCache>,
 }
 
 impl TargetResolver<'_> {

@@ -273,6 +273,11 @@ impl Execution<'_> {
 
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
         let TaskSpec { operation, coverage_intervals, early_positions, is_only_task, .. } = &*self.task.spec;
+        if let Some((filter, reference)) =
+            self.task.options.consequences.as_ref().zip(self.access.dataset.reference.as_ref())
+        {
+            filter.load_models(|transcript| reference.translate_transcript(&self.task.contig, transcript)?.ok());
+        }
         let context = self.open_own_contig().await?;
         let mut answer = match self.find_unrefined_hit(&context).await? {
             Some(answer) => answer,

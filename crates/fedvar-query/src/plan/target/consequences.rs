@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use fedvar_api::query::{GeneFeature, QueryRequest, VariantConsequence};
-use fedvar_consequence::{Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, SPLICE_SITE, TranscriptModel};
+use fedvar_consequence::{
+    Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, GeneticCode, SPLICE_SITE, TranscriptModel,
+};
 use fedvar_genome::interval::{Interval, intersect_intervals};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::target::PastedTarget;
@@ -14,7 +16,6 @@ use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, Tran
 use itertools::Itertools;
 
 use super::gene::{add_suggestions, format_choices};
-use super::transcript_change::select_genetic_code;
 use super::variant::ResolvedVariant;
 use super::{Target, TargetContig, TargetForm, TargetResolver};
 use crate::QueryError;
@@ -128,7 +129,7 @@ impl TargetResolver<'_> {
     fn name_transcript(&self, transcript: &AnnotatedTranscript) -> Result<NamedTranscript, QueryError> {
         let placed = self.place_transcript(transcript)?;
         let (gene, id) = (transcript.gene.clone(), transcript.id.clone());
-        Ok(NamedTranscript { gene, id, contig: placed.contig.key.clone(), model: placed.model.clone() })
+        Ok(NamedTranscript { gene, id, contig: placed.contig.key, model: placed.model })
     }
 
     /// Sets the consequence of `variant`, on the transcript of its own change if it has one.
@@ -147,7 +148,7 @@ impl TargetResolver<'_> {
         alleles.end = variant.locus.find_stated_end().unwrap_or(alleles.end);
         let own_copies = variant.transcript_id.iter().flat_map(|id| self.find_transcript(&query.annotation, &[id]));
         let own_transcripts: Vec<_> = own_copies.flatten().map(|copy| self.name_transcript(copy)).try_collect()?;
-        let (consequence, has_terms) = query.annotator.lock().annotate_on(&own_transcripts, key, &alleles);
+        let (consequence, has_terms) = query.annotator.create_cursor().annotate_on(&own_transcripts, key, &alleles);
         // The extent of a deletion or a duplication decides its consequence.
         let class = VariantClass::from_variant(&alleles, Default::default());
         let has_extent = alleles.end > alleles.position
@@ -189,7 +190,7 @@ impl TargetResolver<'_> {
                 }
             }
             transcript_count += parts.transcripts.len();
-            let code = select_genetic_code(&contig.key);
+            let code = GeneticCode::for_contig(&contig.key);
             let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals);
             let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
             if !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty() {
@@ -232,7 +233,7 @@ impl TargetResolver<'_> {
         let transcripts = sort_by_preference(query.annotation.list_transcripts(gene));
         let place_transcript = |transcript: &&AnnotatedTranscript| {
             let placed = self.place_transcript(transcript).ok().filter(|placed| placed.contig == *contig)?;
-            Some((query.transcripts.iter().any(|named| named.id == transcript.id), placed.model.clone()))
+            Some((query.transcripts.iter().any(|named| named.id == transcript.id), placed.model))
         };
         let (is_stated, models): (Vec<_>, Vec<_>) = transcripts.iter().filter_map(place_transcript).unzip();
         // A further copy of the gene can have other identifiers.

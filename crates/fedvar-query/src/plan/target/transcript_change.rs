@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fedvar_consequence::{Agreement, GeneticCode, TranscriptModel};
+use fedvar_consequence::{Agreement, TranscriptModel};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::target::{TargetError, TranscriptText};
 use fedvar_genome::transcript::Transcript;
@@ -14,24 +14,10 @@ use super::variant::{ResolvedVariant, select_only_variant};
 use super::{TargetContig, TargetResolver, prefer_primary_copies};
 use crate::QueryError;
 
-/// Bounds the translations that one query keeps. Those of all main human transcripts take about 70 MiB.
-pub(in crate::plan) const MAX_TRANSLATION_CACHE_SIZE: usize = 96 << 20;
-
 /// A transcript whose positions map to the reference.
 pub(super) struct PlacedTranscript {
     pub contig: TargetContig,
     pub model: Arc<TranscriptModel>,
-}
-
-#[derive(Default)]
-pub(crate) struct TranscriptCache {
-    /// By identifier, contig and first position.
-    transcripts: foldhash::HashMap<(fedvar_protocol::Name, ContigKey, u64), Arc<PlacedTranscript>>,
-    size: usize,
-}
-
-pub(in crate::plan) fn select_genetic_code(contig: &ContigKey) -> GeneticCode {
-    if contig.as_str() == "MT" { GeneticCode::VertebrateMitochondrial } else { GeneticCode::Standard }
 }
 
 impl TargetResolver<'_> {
@@ -43,10 +29,7 @@ impl TargetResolver<'_> {
         self.open_annotation().await.map(Some)
     }
 
-    pub(super) fn place_transcript(
-        &self,
-        transcript: &AnnotatedTranscript,
-    ) -> Result<Arc<PlacedTranscript>, QueryError> {
+    pub(super) fn place_transcript(&self, transcript: &AnnotatedTranscript) -> Result<PlacedTranscript, QueryError> {
         let refuse = |cause: &str| {
             let message = format!("transcript {} {cause}; use genomic coordinates", transcript.id);
             QueryError::unanswerable("unmappable_position", message)
@@ -54,25 +37,14 @@ impl TargetResolver<'_> {
         let Some(alignment) = &transcript.alignment else {
             return Err(refuse("is incomplete or does not align to the genome without gaps"));
         };
-        let key = (transcript.id.clone(), transcript.contig.clone(), alignment.exons[0].start);
-        let mut cache = self.transcripts.lock();
-        if let Some(placed) = cache.transcripts.get(&key) {
-            return Ok(placed.clone());
-        }
         let moved_alignment = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, alignment);
         let contig = self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
         self.check_cambridge_sequence(&contig.key)?;
-        let alignment = moved_alignment.unwrap_or_else(|| alignment.clone());
-        let code = select_genetic_code(&contig.key);
-        let model = self
-            .count_reads(&contig.key, |sequence| Some(TranscriptModel::new(alignment, sequence?, code)))
+        let alignment = moved_alignment.as_ref().unwrap_or(alignment);
+        let model = (self.reference.and_then(|reference| reference.translate_transcript(&contig.key, alignment)))
             .ok_or(TargetError::ReferenceRequired)?
             .map_err(|error| refuse(&format!("does not fit the reference, because {error}")))?;
-        cache.size += size_of::<PlacedTranscript>() + model.estimate_size();
-        if cache.size > MAX_TRANSLATION_CACHE_SIZE {
-            *cache = TranscriptCache::default();
-        }
-        Ok(cache.transcripts.entry(key).or_insert(Arc::new(PlacedTranscript { contig, model: model.into() })).clone())
+        Ok(PlacedTranscript { contig, model })
     }
 
     /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
@@ -108,6 +80,8 @@ impl TargetResolver<'_> {
         let Some(annotation) = self.open_transcripts().await? else {
             return Err(TargetError::Unsupported("without a reference and an annotation_url, transcript HGVS").into());
         };
+        // A transcript's first use translates it.
+        tokio::task::coop::consume_budget().await;
         let main_error = match self.resolve_on_main_transcript(&annotation, change, notations).await {
             Err(error) if !error.is_transient() && !notations.is_empty() => error,
             result => return result,

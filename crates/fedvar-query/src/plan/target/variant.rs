@@ -84,7 +84,10 @@ impl TargetResolver<'_> {
             Box::pin(self.compare_notations(Reading { variant: &variant, transcript: None }, &notations)).await?;
         }
         self.check_variant_coverage(&variant.contig, &variant.locus).await?;
-        query.map_or(Ok(()), |query| self.annotate_variant(query, &mut variant))?;
+        if let Some(query) = query {
+            tokio::task::coop::consume_budget().await;
+            self.annotate_variant(query, &mut variant)?;
+        }
         Ok(variant)
     }
 
