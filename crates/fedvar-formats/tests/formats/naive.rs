@@ -1,6 +1,7 @@
 //! A slow reader of VCF text that shares only allele normalization with the decoder.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use fedvar_evaluate::VariantCounts;
 use fedvar_genome::ambiguity::{compute_affected_bases, compute_certain_interval};
@@ -98,10 +99,13 @@ pub struct NaiveScan {
     /// Each after its contig, and before the ALT that has it.
     pub possible_intervals: Vec<(String, Interval, String)>,
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
-    small_lines: HashMap<String, Vec<SmallLine>>,
+    /// By contig, and by each position of the certain interval divided by [`LINE_BIN_LENGTH`].
+    small_lines: HashMap<String, HashMap<u64, Vec<Arc<SmallLine>>>>,
     sites_only_contigs: std::collections::HashSet<String>,
     file_count: usize,
 }
+
+const LINE_BIN_LENGTH: u64 = 64;
 
 fn is_small(variant: &Variant) -> bool {
     variant.alternate.chars().all(char::is_alphabetic) && variant.alternate.len().abs_diff(variant.reference.len()) < 50
@@ -159,9 +163,8 @@ impl NaiveScan {
 
     pub fn find_position_calls(&self, contig: &str, position: u64) -> NaiveVariant {
         let (base, mut states) = (Interval::new(position, position), BTreeMap::<_, (u32, [bool; 3])>::new());
-        for line in
-            self.small_lines.get(contig).into_iter().flatten().filter(|line| line.certain_interval.contains(base))
-        {
+        let lines = self.small_lines.get(contig).and_then(|bins| bins.get(&(position / LINE_BIN_LENGTH)));
+        for line in lines.into_iter().flatten().filter(|line| line.certain_interval.contains(base)) {
             for (sample_number, genotype, is_carrier) in &line.genotypes {
                 let (ploidy, [is_uncalled, is_half_called, carries_variant]) =
                     states.entry((line.file_index, *sample_number)).or_default();
@@ -231,7 +234,7 @@ impl NaiveScan {
                 let describe_sample = |(&number, &genotype): (&u32, &&str)| {
                     (number, genotype.into(), parse_call(genotype, indexes, true).dosage.0 > 0)
                 };
-                self.small_lines.entry(columns[0].into()).or_default().push(SmallLine {
+                let line = Arc::new(SmallLine {
                     file_index: self.file_count,
                     has_alternate: columns[4] != ".",
                     bases,
@@ -243,6 +246,10 @@ impl NaiveScan {
                         .map(describe_sample)
                         .collect(),
                 });
+                let bins = self.small_lines.entry(columns[0].into()).or_default();
+                for bin in line.certain_interval.start / LINE_BIN_LENGTH..=line.certain_interval.end / LINE_BIN_LENGTH {
+                    bins.entry(bin).or_default().push(line.clone());
+                }
             };
             if !is_block && reference.len() < 50 && alternates.iter().all(|text| [".", "*"].contains(text)) {
                 let span = Interval::new(position, position + reference.len() as u64 - 1);

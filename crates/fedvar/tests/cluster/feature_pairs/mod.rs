@@ -17,6 +17,7 @@ use std::ops::Range;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use self::federation::{Dataset, Federation, PAUSED_SITE_INDEX, SITE_IDS, draw_loci, get_status};
@@ -125,6 +126,20 @@ fn compute_document(question: &Question, datasets: &[&Dataset]) -> Value {
     json!({"result": result, "incomplete_sites": incomplete_sites, "sites": Vec::from_iter(sites)})
 }
 
+/// The model takes longer than the service, so it runs on all cores.
+fn compute_documents(questions: &[Question], datasets: &mut [Dataset]) -> Vec<Value> {
+    let mut documents = vec![Value::Null; questions.len()];
+    for pass_only in [false, true] {
+        datasets.iter_mut().for_each(|dataset| dataset.model.pass_only = pass_only);
+        let entries = questions.par_iter().zip(&mut documents).filter(|(question, _)| question.pass_only == pass_only);
+        entries.for_each(|(question, document)| {
+            let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
+            *document = compute_document(question, &datasets);
+        });
+    }
+    documents
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_equal_the_model() {
     let (federation, mut pair_counts, mut failures) =
@@ -139,8 +154,9 @@ async fn answers_equal_the_model() {
             |index| Dataset::generate(random, format!("d{seed}-{index}"), [0, 1, 2, 0, 2][index], index == 3, &loci);
         let mut datasets: Vec<_> = (0..5).map(generate_dataset).collect();
         federation.register_datasets(&datasets).await;
-        for _ in 0..QUESTIONS_PER_SEED {
-            let question = Question::draw(random, &loci, datasets.len());
+        let questions = Vec::from_iter((0..QUESTIONS_PER_SEED).map(|_| Question::draw(random, &loci, datasets.len())));
+        let expected_documents = tokio::task::block_in_place(|| compute_documents(&questions, &mut datasets));
+        for (question, expected) in questions.iter().zip(expected_documents) {
             datasets.iter_mut().for_each(|dataset| dataset.model.pass_only = question.pass_only);
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
             let (request, features) = (question.build_request(&datasets), question.list_features(&datasets));
@@ -148,7 +164,6 @@ async fn answers_equal_the_model() {
                 Ok(document) => json!(document),
                 Err(error) => json!({"error": error.get_detail().unwrap_or_else(|| panic!("{error} for {request}"))}),
             };
-            let expected = compute_document(&question, &datasets);
             let failure = find_difference("document", &expected, &document);
             failures.extend(failure.map(|failure| format!("{failure}\n  for {request}")));
             shapes.insert(question.list_shapes());
