@@ -49,6 +49,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
 - [load-driver](load-driver.md): A load driver for 50,000 queries/s
+- [memory-by-range](memory-by-range.md): Memory by genome range
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
@@ -66,6 +67,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [recovery-faults](recovery-faults.md): Faults in recovery and operation
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
+- [resident-counts](resident-counts.md): Resident counts
 - [resident-keys](resident-keys.md): Resident keys
 - [restart-rule](restart-rule.md): The restart rule
 - [result-segments](result-segments.md): Finished queries outside Raft

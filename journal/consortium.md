@@ -40,3 +40,16 @@ changes that, because one period dominates.
 
 The target did not register. The largest site has 1.7 million gVCFs, and a site could have 1 million files, although a file behind
 a dataset's summary costs the catalog a tenth of a listed one. Those now have their own limit.
+
+## Registration
+
+Scale 0.25 on a busy machine, with about four cores:
+
+| Change | Datasets a second |
+| --- | ---: |
+| Before | 6 |
+| Duplicate sources are compared outside the catalog's lock, with decoded records kept; the first attempt to commit needs no barrier; a site's datasets are sent concurrently | 14, while resident counts load |
+
+A quarter of the CPU had been decoding the other datasets' records under the lock. A commit of the catalog takes about 20 ms, and there is one for each
+dataset, so 3,000 take a minute at best until commits are batched. In what remained, the planner of grants was 35% of the leader's control thread,
+half of that a comparison of every pair of pools' URLs. Checkpoints were 15%, and the catalog's view in each heartbeat 12%.

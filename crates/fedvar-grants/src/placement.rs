@@ -24,8 +24,16 @@ pub(crate) struct Group {
     pub excluded_workers: BTreeSet<WorkerId>,
 }
 
-pub(crate) fn compute_group_size(permit_count: usize, worker_count: usize, site_count: usize) -> usize {
-    let size = (SITES_PER_WORKER * worker_count).div_ceil(site_count.max(1));
+/// `total_cap` is the sum of the caps of `site_count` sites. A site with more than the mean cap counts as several sites.
+pub(crate) fn compute_group_size(
+    permit_count: usize,
+    worker_count: usize,
+    site_count: usize,
+    total_cap: usize,
+) -> usize {
+    let membership_count = SITES_PER_WORKER * worker_count;
+    let equal_size = membership_count.div_ceil(site_count.max(1));
+    let size = equal_size.max(membership_count * permit_count / total_cap.max(1));
     size.min(permit_count / MIN_PERMITS_PER_READER).max(MIN_GROUP_SIZE)
 }
 

@@ -203,6 +203,7 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let crash_counts = workers.keys().map(|worker| (*worker, table.workers[worker].crash_count));
     let crash_counts: Vec<_> = crash_counts.filter(|&(_, crash_count)| crash_count > 0).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
+    let total_cap = table.pools.values().map(|pool| pool.cap as usize).sum();
 
     let available_counts: Vec<_> =
         table.pools.keys().map(|key| compute_available_count(table, key, &workers)).collect();
@@ -211,7 +212,7 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let has_slack = available_count >= MIN_COUNT_WITH_SLACK;
         Contacts { key, observations, workers: &workers }.promote_candidate(pool, has_slack);
         let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2).max(has_slack.into());
-        let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
+        let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count, total_cap);
         let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
         let is_pinned = Contacts { key, observations, workers: &workers }.is_lost_anywhere();

@@ -133,6 +133,15 @@ fn groups_are_balanced_and_a_new_worker_moves_only_its_share() {
 }
 
 #[test]
+fn site_with_a_large_share_of_the_caps_has_more_readers() {
+    let mut fixture = Fixture::new(100, 50, 20);
+    assert_eq!(fixture.list_readers().len(), 3);
+    fixture.put_site(build_site(0, 500));
+    fixture.run_planner();
+    assert_eq!((fixture.list_readers().len(), fixture.table.list_readers("s1").len()), (8 * 20 * 500 / 5450, 3));
+}
+
+#[test]
 fn report_from_before_a_grant_releases_nothing() {
     let mut fixture = Fixture::new(1, 2, 1);
     fixture.start_worker(1, 1);

@@ -155,11 +155,9 @@ impl GrantTable {
     /// Returns an upper bound on the concurrent requests at the site of `key`.
     pub fn count_held_permits(&self, key: &PoolKey) -> u32 {
         // No two registered sites overlap, which spares most comparisons of URLs.
-        let is_registered = self.pools.get(key).is_some_and(|pool| pool.cap > 0);
-        let pools = self
-            .pools
-            .iter()
-            .filter(|&(other, pool)| other == key || (!(is_registered && pool.cap > 0) && other.overlaps(key)));
-        pools.flat_map(|(_, pool)| pool.grants.values()).map(|grant| grant.held_count).sum()
+        let registered_pool = self.pools.get(key).filter(|pool| pool.cap > 0);
+        let candidates = self.pools.iter().filter(|(_, pool)| registered_pool.is_none() || pool.cap == 0);
+        let other_pools = candidates.filter(|&(other, _)| other == key || other.overlaps(key)).map(|(_, pool)| pool);
+        other_pools.chain(registered_pool).flat_map(|pool| pool.grants.values()).map(|grant| grant.held_count).sum()
     }
 }

@@ -120,9 +120,9 @@ async fn steward_manages_a_site_from_the_command_line() {
         (
             "admin site set s1 --max-concurrent-reads 7 --max-bytes-per-day 90000000",
             0,
-            "s1 active 7 300 0 - 90000000 2",
+            "s1 active 7 300 0 keys - 90000000 2",
         ),
-        ("admin site set s1 --max-bytes-per-day none --cache-ttl-s 0", 0, "s1 active 7 0 0 - - 2"),
+        ("admin site set s1 --max-bytes-per-day none --cache-ttl-s 0", 0, "s1 active 7 0 0 keys - - 2"),
         ("query exists chr1:100:A:G", 0, "present"),
         ("admin site audit s1", 0, "sue exists chr1:100:A:G"),
         ("admin site pause s1", 0, "s1 paused"),
