@@ -61,9 +61,12 @@ class LocalCluster:
         return send_request("DELETE", f"{self.control_url}/counters")
 
     def measure_cpu_s(self, role: str) -> float:
-        process_ids = [node["pid"] for node in self.description["nodes"] if node["role"] == role]
-        statuses = [pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in process_ids]
-        return sum(int(fields[11]) + int(fields[12]) for fields in statuses) / os.sysconf("SC_CLK_TCK")
+        return measure_cpu_s([node["pid"] for node in self.description["nodes"] if node["role"] == role])
+
+
+def measure_cpu_s(process_ids: Sequence[int]) -> float:
+    statuses = [pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in process_ids]
+    return sum(int(fields[11]) + int(fields[12]) for fields in statuses) / os.sysconf("SC_CLK_TCK")
 
 
 @contextlib.contextmanager
