@@ -13,6 +13,11 @@ use crate::schedule::LatencyWindow;
 const FIXED_DELAY: Duration = Duration::from_millis(80);
 /// The latency quantile after which adaptive hedging sends a second request (journal/hedging.md).
 const ADAPTIVE_QUANTILE: f64 = 0.9;
+/// The quantile while permits are spare. With a second hedge soon after, a read then takes about 1.26 requests.
+const EAGER_QUANTILE: f64 = 0.77;
+const EAGER_REPEAT_FRACTION: f64 = 0.7;
+/// Permits are spare while there are more of them than interactive reads in this time.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// With larger parts, a region waits several times longer than a variant (journal/site-scheduling.md).
 const CONGESTED_PART_SIZE: u64 = 160 << 10;
 
@@ -28,11 +33,29 @@ const CONGESTION_DURATION: Duration = Duration::from_secs(3);
 
 /// Hedges are at most this share of the first attempts, plus the saved tokens.
 const TOKENS_PER_READ: f64 = 0.15;
+/// While permits are spare, a read that needed no hedge earns this in addition. A site that has become slow earns none.
+const TOKENS_PER_FAST_READ: f64 = 0.19;
 const INITIAL_TOKEN_COUNT: f64 = 10.0;
 const MAX_TOKEN_COUNT: f64 = 20.0;
 
 /// Early hedges shorten the ordinary tail. They leave this many tokens for reads that have stalled.
 const STALL_TOKEN_COUNT: f64 = 6.0;
+
+/// When the hedges of one read start.
+#[derive(Clone, Copy)]
+pub(crate) struct HedgeSchedule {
+    /// The time after which the read counts as slow.
+    pub delay: Duration,
+    /// Permits were spare when the read started.
+    pub is_eager: bool,
+}
+
+impl HedgeSchedule {
+    /// Returns the time from a hedge that started at `age` to the next one.
+    pub fn compute_interval(self, age: Duration) -> Duration {
+        age.min(self.delay * 4).mul_f64(if self.is_eager { EAGER_REPEAT_FRACTION } else { 1.0 })
+    }
+}
 
 pub(crate) struct Hedging {
     tuning: StorageTuning,
@@ -42,6 +65,9 @@ pub(crate) struct Hedging {
     base_latency: Option<(Duration, Instant)>,
     last_congestion_time: Option<Instant>,
     token_count: f64,
+    /// The interactive reads of the current and of the previous [`RATE_INTERVAL`], and the end of the current one.
+    read_counts: [usize; 2],
+    interval_end: Instant,
 }
 
 impl Hedging {
@@ -52,6 +78,8 @@ impl Hedging {
             base_latency: None,
             last_congestion_time: None,
             token_count: INITIAL_TOKEN_COUNT,
+            read_counts: [0; 2],
+            interval_end: Instant::now(),
         }
     }
 
@@ -78,15 +106,39 @@ impl Hedging {
         if own.len() >= MIN_SAMPLE_COUNT.min(other.len()) { own } else { other }
     }
 
-    /// Adds a first attempt to the budget, and returns the time after which it counts as slow.
-    pub fn start_read(&mut self, class: WorkClass) -> Option<Duration> {
-        self.token_count = (self.token_count + TOKENS_PER_READ).min(MAX_TOKEN_COUNT);
+    /// Adds a first attempt to the budget of a reader with `permit_count`. Returns `None` if hedging is off.
+    pub fn start_read(&mut self, class: WorkClass, permit_count: usize) -> Option<HedgeSchedule> {
+        self.add_tokens(TOKENS_PER_READ);
+        let has_spare_permits = class == WorkClass::Interactive && self.count_read() < permit_count;
+        let is_eager = has_spare_permits && self.tuning.hedging == HedgingPolicy::Adaptive && !self.is_congested();
         let delay = match self.tuning.hedging {
             HedgingPolicy::Off => return None,
             HedgingPolicy::Fixed => None,
-            HedgingPolicy::Adaptive => self.compute_adaptive_delay(class),
+            HedgingPolicy::Adaptive => {
+                self.compute_adaptive_delay(class, if is_eager { EAGER_QUANTILE } else { ADAPTIVE_QUANTILE })
+            }
         };
-        Some(delay.unwrap_or(FIXED_DELAY).max(MIN_DELAY))
+        Some(HedgeSchedule { delay: delay.unwrap_or(FIXED_DELAY).max(MIN_DELAY), is_eager })
+    }
+
+    /// Call it for an eager read that ended within its delay.
+    pub fn record_fast_read(&mut self) {
+        self.add_tokens(TOKENS_PER_FAST_READ);
+    }
+
+    fn add_tokens(&mut self, token_count: f64) {
+        self.token_count = (self.token_count + token_count).min(MAX_TOKEN_COUNT);
+    }
+
+    /// Counts an interactive read, and returns the recent number in one [`RATE_INTERVAL`].
+    fn count_read(&mut self) -> usize {
+        let now = Instant::now();
+        if now >= self.interval_end {
+            let previous_count = if now < self.interval_end + RATE_INTERVAL { self.read_counts[0] } else { 0 };
+            (self.read_counts, self.interval_end) = ([0, previous_count], now + RATE_INTERVAL);
+        }
+        self.read_counts[0] += 1;
+        self.read_counts[0].max(self.read_counts[1])
     }
 
     /// Takes a token if `acquire_permit` then succeeds.
@@ -110,13 +162,9 @@ impl Hedging {
 
     /// The lower bound spares a site whose reads all take the same time. The upper bound keeps hedging
     /// useful when stalls are more frequent than the quantile allows for.
-    fn compute_adaptive_delay(&self, class: WorkClass) -> Option<Duration> {
+    fn compute_adaptive_delay(&self, class: WorkClass, quantile: f64) -> Option<Duration> {
         let latencies = Some(self.get_latencies(class)).filter(|latencies| latencies.len() >= MIN_SAMPLE_COUNT)?;
         let median = latencies.get_quantile(0.5)?;
-        Some(
-            latencies
-                .get_quantile(ADAPTIVE_QUANTILE)?
-                .clamp(median + MIN_DELAY.max(median / 8).min(median / 2), median * 4),
-        )
+        Some(latencies.get_quantile(quantile)?.clamp(median + MIN_DELAY.max(median / 8).min(median / 2), median * 4))
     }
 }

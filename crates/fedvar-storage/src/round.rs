@@ -109,7 +109,7 @@ impl Round {
     }
 
     /// With the site's hedge delay `d`, hedges start at `d`, `2d`, `4d` and `8d`. Bulk reads omit the
-    /// first, because they need protection only from stalls.
+    /// first, because they need protection only from stalls. While permits are spare, they start sooner.
     async fn run_attempts<T>(
         self: &Arc<Self>,
         validate: &impl Fn(Response) -> Result<T, Failure>,
@@ -118,8 +118,9 @@ impl Round {
         let Admission { permit, mut window_charge } =
             state.permits.acquire_permit(self.context, size, Some(self.request.clone())).await?;
         let (class, start_time) = (self.context.class, permit.start.time);
-        let hedge_delay = state.hedging.lock().start_read(class);
-        let delay = hedge_delay.unwrap_or_default();
+        let permit_count = state.permits.lock_schedule().permit_count;
+        let schedule = state.hedging.lock().start_read(class, permit_count);
+        let delay = schedule.map_or(Duration::ZERO, |schedule| schedule.delay);
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
         let (mut hedge_count, mut window_check_time) = (0, start_time + WINDOW_CHECK_INTERVAL);
         let mut open = OpenAttempts { permits: &state.permits, attempts: vec![self.start_attempt(permit)] };
@@ -131,6 +132,9 @@ impl Round {
                     match result.and_then(validate) {
                         Ok(value) => {
                             window_charge.iter_mut().for_each(|charge| charge.duration = Some(start_time.elapsed()));
+                            if schedule.is_some_and(|schedule| schedule.is_eager && start_time.elapsed() < delay) {
+                                state.hedging.lock().record_fast_read();
+                            }
                             return Ok(value);
                         }
                         Err(Failure::Retryable(..)) if !open.attempts.is_empty() => drop(state.metrics.failures.inc()),
@@ -140,7 +144,7 @@ impl Round {
                 Some(permit) = OptionFuture::from(pending_hedge.as_mut()) => {
                     pending_hedge = None;
                     let age = start_time.elapsed().max(hedge_age);
-                    hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
+                    hedge_age = age + schedule.filter(|_| Option::is_some(&permit)).map_or(delay, |schedule| schedule.compute_interval(age));
                     if let Some(permit) = permit {
                         hedge_count += 1;
                         state.metrics.hedges.inc();
@@ -148,7 +152,7 @@ impl Round {
                     }
                 }
                 () = sleep_until(start_time + hedge_age),
-                    if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedge.is_none() =>
+                    if schedule.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedge.is_none() =>
                 {
                     let body_stall = MIN_BODY_STALL.max(delay * 4);
                     pending_hedge = Some(self.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());

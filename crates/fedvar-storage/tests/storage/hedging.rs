@@ -62,3 +62,17 @@ async fn stalled_read_is_hedged_while_every_permit_is_in_use() {
     let _load = start_load(&reader, 100, 1, INTERACTIVE);
     assert!(read.await.unwrap().unwrap() < Duration::from_millis(300));
 }
+
+#[tokio::test(start_paused = true)]
+async fn spare_permits_shorten_the_tail_for_at_most_30_percent_more_requests() {
+    const READ_COUNT: usize = 10_000;
+    let measure_reads = async |rate| {
+        let site = ModelSite::with_random_latency(1, 30.0, 0.0);
+        let reader = site.open_reader(90, &StorageTuning::default());
+        let times = time_reads(&reader, READ_COUNT as u32, rate, 1000, INTERACTIVE).await;
+        (times[READ_COUNT - READ_COUNT / 200], site.get_request_count() as f64 / READ_COUNT as f64)
+    };
+    let ((eager_time, eager_ratio), (busy_time, busy_ratio)) = (measure_reads(20).await, measure_reads(400).await);
+    assert!(eager_ratio <= 1.3 && busy_ratio <= 1.15, "{eager_ratio} and {busy_ratio} requests for each read");
+    assert!(eager_time < busy_time.mul_f64(0.9), "{eager_time:?} with spare permits, and {busy_time:?} without");
+}
