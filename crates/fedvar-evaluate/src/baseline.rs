@@ -69,18 +69,21 @@ impl BaselineView<'_> {
         (self.tracks.get(index)?.interval.start <= position).then_some(index)
     }
 
+    /// Moves `cursor` forward to the tracks that hold `position`. Returns their index, unless there are none at all.
+    #[inline]
+    fn open_tracks(&self, cursor: &mut TracksCursor, position: u64) -> Result<Option<usize>, EvaluateError> {
+        if !self.tracks.is_empty() && cursor.index.is_none_or(|index| position > self.tracks[index].interval.end) {
+            let index = self.find_tracks(position).ok_or(EvaluateError::MissingBlock { position })?;
+            cursor.cursors = self.tracks[index].create_cursors().ok_or(EvaluateError::Malformed { position })?;
+            cursor.index = Some(index);
+        }
+        Ok(cursor.index)
+    }
+
     /// Moves `cursor` forward to `position`, and returns the last position with the same callability.
     #[inline]
     fn seek_position(&self, cursor: &mut TracksCursor, position: u64) -> Result<u64, EvaluateError> {
-        let index = match cursor.index {
-            _ if self.tracks.is_empty() => return Ok(u64::MAX),
-            Some(index) if position <= self.tracks[index].interval.end => index,
-            _ => {
-                let index = self.find_tracks(position).ok_or(EvaluateError::MissingBlock { position })?;
-                cursor.cursors = self.tracks[index].create_cursors().ok_or(EvaluateError::Malformed { position })?;
-                *cursor.index.insert(index)
-            }
-        };
+        let Some(index) = self.open_tracks(cursor, position)? else { return Ok(u64::MAX) };
         advance_cursors(&mut cursor.cursors, &self.tracks[index], position)
     }
 
@@ -107,30 +110,13 @@ impl BaselineView<'_> {
     }
 
     pub fn count_variant(&self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        Ok(self.count_next_variant(&mut TracksCursor::default(), key, types)?.0)
-    }
-
-    /// Also returns the last position up to which the counted bases of a later variant have the same callability.
-    fn count_next_variant(
-        &self,
-        cursor: &mut TracksCursor,
-        key: &RowKey<'_>,
-        types: TypeSet,
-    ) -> Result<(VariantCounts, u64), EvaluateError> {
-        let (position, certain_interval) = (key.span.start, key.get_certain_interval());
-        let mut total = VariantCounts::default();
-        let last_position =
-            if self.coverage.needs_tracks(types) { self.seek_position(cursor, position)? } else { u64::MAX };
-        if last_position == u64::MAX {
-            self.count_strata(std::iter::empty(), certain_interval, types).for_each(|counts| total += counts);
-            return Ok((total, last_position));
+        let (position, mut cursor, mut total) = (key.span.start, TracksCursor::default(), VariantCounts::default());
+        if self.coverage.needs_tracks(types) {
+            self.seek_position(&mut cursor, position)?;
         }
         let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
-        self.count_bases(cursor, position, bases, (certain_interval, types), |counts| total += counts)?;
-        // Different people can make up a constant number, unless it is 0.
-        let is_one_base = types == VariantClass::Snv.into() || !TypeSet::SMALL.contains(types);
-        let is_constant = is_one_base || cursor.cursors.iter().all(|cursor| cursor.person_count == 0);
-        Ok((total, if is_constant { last_position } else { 0 }))
+        self.count_bases(&mut cursor, position, bases, (key.get_certain_interval(), types), |counts| total += counts)?;
+        Ok(total)
     }
 
     /// Visits the counts of each stratum over `bases`, for a variant that is covered as `span` and `types` are.
@@ -295,13 +281,14 @@ impl Baseline {
     }
 }
 
-/// Evaluates a [`Baseline`] for variants in ascending order of position.
+/// A [`Baseline`] that is added to variants in ascending order of position, by a [`crate::BaselineSum`].
 pub struct BaselineCursor {
     baseline: Baseline,
     cursor: TracksCursor,
-    /// The baseline of every variant of these types inside this interval, which holds no edge of a target or track.
-    cached_counts: Option<(Interval, TypeSet, VariantCounts)>,
 }
+
+/// Tracks, and the position in each.
+type OpenTracks<'a> = (&'a Tracks, &'a mut [TrackCursor]);
 
 impl BaselineCursor {
     /// As [`Self::count_variant`], for a variant at any position. It does not move the cursor.
@@ -310,45 +297,20 @@ impl BaselineCursor {
     }
 
     pub fn new(baseline: Baseline) -> Self {
-        Self { baseline, cursor: TracksCursor::default(), cached_counts: None }
+        Self { baseline, cursor: TracksCursor::default() }
     }
 
-    /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
-    /// of every variant that starts in `positions`. Returns whether they are.
-    pub fn list_uniform_counts(&self, positions: Interval, output: &mut Vec<(TypeSet, u32)>) -> bool {
-        if self.baseline.coverage.has_only_carriers {
-            return false;
-        }
-        let (old_length, has_empty_tracks) = (output.len(), self.baseline.has_empty_tracks(positions));
-        for (stratum, &person_count) in (0..).zip(&self.baseline.person_counts) {
-            match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| has_empty_tracks) {
-                Some(types) => output.push((types, person_count)),
-                None => {
-                    output.truncate(old_length);
-                    return false;
-                }
-            }
-        }
-        true
-    }
-
-    /// Returns what the dataset adds to its row of the variant `key`, if it has one. `types` are those of `key`, which
-    /// has its attributes.
-    ///
-    /// Fails with [`EvaluateError::MissingBlock`] if the baseline [`Baseline::lacks_variant`].
-    #[inline]
-    pub fn count_variant(&mut self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        // The base after an insertion counts too.
-        let span = key.get_certain_interval().extend_right((types != VariantClass::Snv.into()).into());
-        match self.cached_counts {
-            Some((interval, cached_types, counts)) if interval.contains(span) && cached_types == types => Ok(counts),
-            _ => {
-                let (counts, last_position) =
-                    self.baseline.as_view().count_next_variant(&mut self.cursor, key, types)?;
-                let end = last_position.min(self.baseline.coverage.find_next_edge(span.start));
-                self.cached_counts = (span.end <= end).then_some((Interval::new(span.start, end), types, counts));
-                Ok(counts)
-            }
+    /// Returns the tracks that hold `position`, if there are any. Fails if a variant of `types` there needs them.
+    pub(crate) fn seek_tracks(
+        &mut self,
+        position: u64,
+        types: TypeSet,
+    ) -> Result<(BaselineView<'_>, Option<OpenTracks<'_>>), EvaluateError> {
+        let baseline = self.baseline.as_view();
+        match baseline.open_tracks(&mut self.cursor, position) {
+            Ok(index) => Ok((baseline, index.map(|index| (&baseline.tracks[index], &mut self.cursor.cursors[..])))),
+            Err(EvaluateError::MissingBlock { .. }) if !baseline.coverage.needs_tracks(types) => Ok((baseline, None)),
+            Err(error) => Err(error),
         }
     }
 }

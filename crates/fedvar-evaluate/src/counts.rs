@@ -131,6 +131,11 @@ impl VariantCounts {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn add_multiple(&mut self, counts: &Self, factor: i32) {
+        *self = self.combine(*counts, |sum, count| sum.wrapping_add(count.wrapping_mul(factor)));
+    }
+
     #[inline]
     pub fn exists(&self) -> bool {
         self.carrier_count > 0 || self.has_uncounted_evidence()

@@ -6,6 +6,7 @@
 
 mod answer;
 mod baseline;
+mod baseline_sum;
 mod block;
 mod build;
 mod call;
@@ -37,6 +38,7 @@ pub use answer::{
     GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer, RelatedVariant, TaskAnswer,
 };
 pub use baseline::{Baseline, BaselineCursor};
+pub use baseline_sum::{BaselineSum, sum_baselines};
 pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, SliceTotals, StrataMapping, Totals};
 pub use build::{BlockBuilder, BlockOptions, CallSpans, CalledSpan, FileColumns, Line, SampleNumbering};
 pub use call::{Call, CallClass, Genotype, SitesOnlyEvidence};
@@ -54,7 +56,7 @@ pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRI
 pub use lookup_results::LookupResults;
 pub use merged::composites::may_have_composite_at_edge;
 pub use merged::{MergedBlock, PartRows, PartSums, RegionCounts, RowSelection, RowTotals, count_region};
-pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
+pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use quality::{CallFilter, CallQuality};
 pub use row_batch::{RowBatch, RowCursor};
 pub use row_table::{ROW_TABLE_LENGTH, RowTable};

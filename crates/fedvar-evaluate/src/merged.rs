@@ -20,6 +20,7 @@ use fedvar_genome::varint::{read_varint, write_varint};
 
 use crate::answer::{LookupResult, RegionAnswer};
 use crate::baseline::{Baseline, BaselineCursor, create_unlisted_result};
+use crate::baseline_sum::sum_baselines;
 use crate::composite_query::CompositeQuery;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
@@ -156,7 +157,7 @@ pub struct RowSelection {
 }
 
 impl RowSelection {
-    fn iter_indexes(&self) -> impl Iterator<Item = usize> {
+    fn iter_indexes(&self) -> impl Iterator<Item = usize> + Clone {
         self.earlier_indexes.iter().copied().chain(self.indexes.clone()).map(|index| index as usize)
     }
 }
@@ -208,6 +209,28 @@ impl MergedBlock {
         block.rows.shrink_to_fit();
         block.entries.shrink_to_fit();
         Ok(block)
+    }
+
+    /// Returns the parts that were merged. A variant has the attributes that all of them give it.
+    pub fn split_parts(&self) -> Vec<RegionAnswer> {
+        let copy_part = |part: &Part| RegionAnswer {
+            baseline: part.baseline.clone(),
+            saturated_intervals: part.saturated_intervals.clone(),
+            possible_intervals: part.possible_intervals.clone(),
+            ..RegionAnswer::default()
+        };
+        let mut answers = Vec::from_iter(self.parts.iter().map(copy_part));
+        for row_index in 0..self.rows.len() {
+            let key = self.get_key(row_index);
+            self.iter_entries(row_index)
+                .for_each(|(part_index, counts)| answers[part_index].rows.push_row(&key, counts));
+        }
+        answers
+    }
+
+    /// Returns the variants that start before the block.
+    pub fn list_early_keys(&self) -> impl Iterator<Item = RowKey<'_>> {
+        (0..self.rows.len()).map(|index| self.get_key(index)).take_while(|key| key.span.start < self.interval.start)
     }
 
     fn merge_batches(&mut self, batches: &[RowBatch]) {
@@ -272,37 +295,23 @@ impl MergedBlock {
     /// `row_indexes` ascend, and `is_counted` is by part.
     fn sum_parts(
         &self,
-        row_indexes: impl Iterator<Item = usize>,
+        row_indexes: impl Iterator<Item = usize> + Clone,
         is_counted: &[bool],
     ) -> Result<Vec<RowTotals>, EvaluateError> {
         let counted_parts = self.parts.iter().zip(is_counted).filter(|(_, is_counted)| **is_counted);
         let mut cursors: Vec<_> = counted_parts.map(|(part, _)| BaselineCursor::new(part.baseline.clone())).collect();
-        let (mut all_totals, mut uniform_counts) = (Vec::with_capacity(row_indexes.size_hint().0), Vec::new());
-        let positions = self.rows.first().map_or(self.interval, |row| self.interval.enclose(row.variant.span()));
-        cursors.retain(|cursor| !cursor.list_uniform_counts(positions, &mut uniform_counts));
-        uniform_counts.dedup_by(|(types, person_count), (kept_types, kept_count)| {
-            *kept_count += if types == kept_types { *person_count } else { 0 };
-            types == kept_types
-        });
-        for row_index in row_indexes {
-            let (mut totals, mut last_site_index) = (RowTotals::default(), None);
+        let keys = Vec::from_iter(row_indexes.clone().map(|row_index| self.get_key(row_index)));
+        let add_entries = |(row_index, counts)| {
+            let (mut totals, mut last_site_index) = (RowTotals { counts, site_count: 0 }, None);
             for (part_index, counts) in self.iter_entries(row_index).filter(|entry| is_counted[entry.0]) {
                 let site_index = self.parts[part_index].site_index;
                 totals.counts += counts;
                 totals.site_count +=
                     u32::from(counts.exists() && last_site_index.replace(site_index) != Some(site_index));
             }
-            let key = self.get_key(row_index);
-            let types = key.classify();
-            for (_, person_count) in uniform_counts.iter().filter(|(covered_types, _)| covered_types.overlaps(types)) {
-                totals.counts.unlisted_sample_count += person_count.cast_signed();
-            }
-            for cursor in &mut cursors {
-                totals.counts += cursor.count_variant(&key, types)?;
-            }
-            all_totals.push(totals);
-        }
-        Ok(all_totals)
+            totals
+        };
+        Ok(row_indexes.zip(sum_baselines(&keys, &mut cursors)?).map(add_entries).collect())
     }
 
     /// Returns the rows of the region `interval` that belong to this block, and not to an earlier one that the

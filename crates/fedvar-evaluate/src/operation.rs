@@ -51,6 +51,23 @@ impl Selection {
     }
 }
 
+/// What the reference around a variant implies for its lookups. It is the same for all datasets of an assembly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Surroundings {
+    /// Every matching, overlapping or related variant overlaps it, wherever in a repeat it is written.
+    pub interval: Interval,
+    /// See [`fedvar_genome::haplotype::compute_neighborhood`].
+    pub neighborhood: Interval,
+}
+
+impl Surroundings {
+    pub fn new(contig: &ContigKey, variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Self {
+        let matcher = VariantMatcher::new(contig, variant, None, sequence);
+        let interval = matcher.get_interval().enclose(compute_affected_bases(variant, sequence));
+        Self { interval, neighborhood: matcher.get_neighborhood() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lookup {
     /// A normalized variant. A symbolic ALT matches every `end`.
@@ -61,6 +78,8 @@ pub struct Lookup {
     pub interval: Interval,
     /// Every record with a spelling of `variant` overlaps it.
     pub search_interval: Interval,
+    /// See [`Surroundings::neighborhood`]. Without it, each dataset's evaluator computes it.
+    pub neighborhood: Option<Interval>,
     /// Set to the contig of the breakend `variant` if the intervals are those of its mate, where nothing matches.
     pub breakend_contig: Option<ContigKey>,
     /// Set if the lookup only searches for the composites that are related to this part of a region, and not for `variant`.
@@ -82,16 +101,24 @@ impl Lookup {
             other_reading: other_reading.map(Box::new),
             interval,
             search_interval,
+            neighborhood: None,
             breakend_contig: None,
             composite_region: None,
         }
     }
 
-    /// Returns the lookup with an `interval` that includes the related variants elsewhere in a repeat of `sequence`.
-    pub fn include_repeat(&self, contig: &ContigKey, sequence: Option<&dyn ContigSequence>) -> Self {
-        let interval = VariantMatcher::new(contig, &self.variant, None, sequence).get_interval();
-        let interval = interval.enclose(compute_affected_bases(&self.variant, sequence));
-        Self { interval: self.interval.enclose(interval), ..self.clone() }
+    /// Returns the lookup with an `interval` that includes the related variants elsewhere in a repeat.
+    pub fn with_surroundings(self, Surroundings { interval, neighborhood }: Surroundings) -> Self {
+        Self { interval: self.interval.enclose(interval), neighborhood: Some(neighborhood), ..self }
+    }
+
+    pub(crate) fn create_matcher<'a>(
+        &'a self,
+        contig: &'a ContigKey,
+        sequence: Option<&'a dyn ContigSequence>,
+    ) -> VariantMatcher<'a> {
+        VariantMatcher::new(contig, &self.variant, self.other_reading.as_deref(), sequence)
+            .with_neighborhood(self.neighborhood)
     }
 
     /// Returns the variant with the span that decides who is covered. For a symbolic ALT, that includes the stated
@@ -133,7 +160,10 @@ impl Lookup {
     pub fn create_mate_search(&self, contig: &ContigKey) -> Option<(ContigKey, Self)> {
         let (mate_contig, interval) = VariantMatcher::new(contig, &self.variant, None, None).get_mate_interval()?;
         let breakend_contig = Some(contig.clone());
-        Some((mate_contig, Self { interval, search_interval: interval, breakend_contig, ..self.clone() }))
+        Some((
+            mate_contig,
+            Self { interval, search_interval: interval, neighborhood: None, breakend_contig, ..self.clone() },
+        ))
     }
 }
 

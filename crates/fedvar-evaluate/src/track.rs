@@ -253,9 +253,41 @@ impl TrackCursor {
         Some(cursor.person_count)
     }
 
+    /// Visits the bases and the number of each correction that ends after `starts.start` and up to `last_base`. Takes
+    /// those that end in `starts` or before, which no later variant needs.
+    #[inline]
+    pub fn visit_corrections(
+        &mut self,
+        tracks: &Tracks,
+        starts: Interval,
+        last_base: u64,
+        mut visit: impl FnMut(Interval, i32),
+    ) -> Option<()> {
+        let mut corrections = self.corrections.clone();
+        while !corrections.unread_range.is_empty() {
+            let (position, distance, person_count) = corrections.read_correction(tracks)?;
+            if position > last_base {
+                break;
+            }
+            if position <= starts.end {
+                self.corrections = corrections.clone();
+            }
+            if position > starts.start {
+                visit(Interval { start: position.checked_sub(distance.into())?, end: position }, person_count as i32);
+            }
+        }
+        Some(())
+    }
+
     /// Takes the steps up to `position`, and returns the position of the next one, or `u64::MAX` after the last.
     #[inline]
     pub fn advance(&mut self, tracks: &Tracks, position: u64) -> Option<u64> {
+        self.visit_steps(tracks, position, |_, _| {})
+    }
+
+    /// Does [`Self::advance`], and visits the position and the change of each step that it takes.
+    #[inline]
+    pub fn visit_steps(&mut self, tracks: &Tracks, position: u64, mut visit: impl FnMut(u64, i32)) -> Option<u64> {
         let mut input = &tracks.bytes[self.steps.clone()];
         while !input.is_empty() {
             let code = read_varint(&mut input)?;
@@ -263,7 +295,9 @@ impl TrackCursor {
             if step_position > position {
                 return Some(step_position);
             }
-            self.person_count = self.person_count.wrapping_add(decode_zigzag(code >> 1) as i32);
+            let change = decode_zigzag(code >> 1) as i32;
+            visit(step_position, change);
+            self.person_count = self.person_count.wrapping_add(change);
             (self.position, self.steps.start) = (step_position, self.steps.end - input.len());
         }
         Some(u64::MAX)

@@ -81,6 +81,11 @@ impl<'a> VariantMatcher<'a> {
         }
     }
 
+    /// Sets the result of [`Self::get_neighborhood`], if it is known.
+    pub fn with_neighborhood(self, neighborhood: Option<Interval>) -> Self {
+        Self { neighborhood: neighborhood.map_or_else(OnceLock::new, OnceLock::from), ..self }
+    }
+
     /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
     /// apart from those in [`Self::get_mate_interval`].
     pub fn get_interval(&self) -> Interval {

@@ -146,7 +146,7 @@ impl Evaluator<'_> {
             let query = self.create_region_query(region);
             return (!query.needs_carriers(self.select_composite_keys(keys, false))).then(LookupResult::default);
         }
-        let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
+        let matcher = lookup.create_matcher(self.contig, self.sequence);
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
         let (mut last_end, mut needs_blocks) = (0, self.strata.has_blocks());
         let bases = compute_affected_bases(&lookup.variant, self.sequence);

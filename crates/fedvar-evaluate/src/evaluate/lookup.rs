@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
-use fedvar_genome::matching::{Relation, VariantMatcher};
+use fedvar_genome::matching::Relation;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 
@@ -62,8 +62,7 @@ impl Evaluator<'_> {
         }
         let mut nearby_rows = Vec::new();
         let query_contig = lookup.breakend_contig.as_ref().unwrap_or(self.contig);
-        let matcher =
-            VariantMatcher::new(query_contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
+        let matcher = lookup.create_matcher(query_contig, self.sequence);
         let (is_mate_search, span) = (lookup.breakend_contig.is_some(), lookup.variant.span());
         let (mut result, mut details) = (LookupResult::default(), LookupDetails::default());
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());

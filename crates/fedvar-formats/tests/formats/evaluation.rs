@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{
     BaselineCursor, BlockOptions, ContigCoverage, Declarations, EvaluateError, EvaluationOptions, Evaluator,
-    FileColumns, Group, Lookup, Operation, RegionAnswer, Strata, TaskAnswer, VariantCounts,
+    FileColumns, Group, Lookup, Operation, RegionAnswer, Strata, TaskAnswer, VariantCounts, sum_baselines,
 };
 use fedvar_formats::summary::{
     EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SummaryMetadata, SummaryWriter,
@@ -104,18 +104,18 @@ impl Query {
 
     /// Returns the rows of `answer` with their baselines, or `None` for a row whose baseline the answer lacks.
     pub fn list_rows(&self, interval: Interval, answer: &RegionAnswer) -> Vec<(Variant, Option<VariantCounts>)> {
-        let (mut cursor, mut rows) = (BaselineCursor::new(answer.baseline.clone()), Vec::new());
-        for (key, mut counts) in answer.rows.iter() {
-            match cursor.count_variant(&key, key.classify()) {
-                Err(EvaluateError::MissingBlock { .. }) if key.span.start < interval.start => {
-                    rows.push((key.to_variant(), None));
-                }
-                baseline => {
-                    counts += baseline.unwrap();
-                    rows.push((key.to_variant(), Some(counts)));
-                }
-            }
+        let (mut keys, mut rows) = (Vec::new(), Vec::new());
+        for (key, counts) in answer.rows.iter() {
+            let lacks_baseline =
+                key.span.start < interval.start && answer.baseline.lacks_variant(key.span.start, key.classify());
+            keys.extend((!lacks_baseline).then_some(key));
+            rows.push((key.to_variant(), (!lacks_baseline).then_some(counts)));
         }
+        let baselines = sum_baselines(&keys, &mut [BaselineCursor::new(answer.baseline.clone())]).unwrap();
+        rows.iter_mut()
+            .filter_map(|row| row.1.as_mut())
+            .zip(baselines)
+            .for_each(|(counts, baseline)| *counts += baseline);
         rows
     }
 }
@@ -123,6 +123,7 @@ impl Query {
 pub fn create_lookup(variant: Variant) -> Lookup {
     let interval = variant.span().enclose(compute_affected_bases(&variant, None));
     Lookup {
+        neighborhood: None,
         variant,
         other_reading: None,
         interval,

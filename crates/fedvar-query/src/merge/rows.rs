@@ -6,11 +6,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use fedvar_api::query::DatasetRow;
-use fedvar_evaluate::{BaselineCursor, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, VariantCounts};
+use fedvar_evaluate::{
+    BaselineCursor, BaselineSum, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, VariantCounts,
+};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use super::totals::{TotalsBuilder, VariantTotals};
 use super::{Merger, TaskRows};
@@ -59,6 +60,8 @@ pub(crate) struct RowMerger<'a> {
     /// The datasets with row tasks, of the sites that had not failed at the start, grouped by site.
     cursors: Vec<Cursor>,
     table: RowTable<TotalsBuilder>,
+    /// The existing variants of `table`, in order.
+    window_rows: Vec<(Variant, VariantAttributes, TotalsBuilder)>,
     /// The first cursor whose rows are not all in the table.
     next_cursor_index: usize,
     /// `None` before the first contig.
@@ -93,6 +96,7 @@ impl<'a> RowMerger<'a> {
             plan,
             cursors,
             table: RowTable::default(),
+            window_rows: Vec::new(),
             next_cursor_index: 0,
             contig_index: None,
             loci: &plan.target.loci,
@@ -156,35 +160,43 @@ impl<'a> RowMerger<'a> {
         positions: Interval,
         emit: &mut impl FnMut(u32, &Variant, VariantTotals),
     ) -> Result<(), BaselineError> {
-        let (uniform_counts, mut varying_cursors) = partition_baselines(&mut self.cursors, positions);
-        let (ploidy, mut outcome) = (self.plan.get_ploidy(contig_index), Ok(()));
+        let (rows, first_early_index) = (&mut self.window_rows, self.early_positions.len());
+        rows.clear();
         self.table.drain_entries(|variant, attributes, totals| {
             if !totals.exists() {
                 return;
             }
-            let (key, position) = (RowKey::new(variant, attributes), (contig_index, variant.position));
+            let position = (contig_index, variant.position);
             while self.loci.len() > 1 && (self.loci[0].contig_index, self.loci[0].interval.end) < position {
                 self.loci = &self.loci[1..];
             }
-            let (types, is_early) = (key.classify(), variant.position < self.loci[0].interval.start);
-            self.early_positions.extend(is_early.then_some(position));
-            for &(_, person_count) in uniform_counts.iter().filter(|(covered_types, _)| covered_types.overlaps(types)) {
-                totals.counts.unlisted_sample_count += person_count.cast_signed();
-            }
-            for cursor in &mut varying_cursors {
-                match cursor.find_baseline(variant.position).count_variant(&key, types) {
-                    Ok(baseline) => totals.counts += baseline,
-                    Err(EvaluateError::MissingBlock { .. }) if is_early && !self.plan.has_early_positions() => {
-                        self.lacks_early_baseline = true;
-                    }
-                    Err(_) => outcome = Err(BaselineError::Malformed { site_index: cursor.site_index as usize }),
-                }
-            }
-            if !self.lacks_early_baseline && outcome.is_ok() {
-                emit(contig_index, variant, totals.finish(ploidy.is_unknown(variant.position)));
-            }
+            self.early_positions.extend((variant.position < self.loci[0].interval.start).then_some(position));
+            rows.push((variant.clone(), attributes, *totals));
         });
-        outcome
+        // The rows are discarded, and the merge goes on only to find all early ones.
+        if self.lacks_early_baseline {
+            return Ok(());
+        }
+        let mut sum = BaselineSum::new(rows.iter().map(|(variant, attributes, _)| RowKey::new(variant, *attributes)));
+        for cursor in &mut self.cursors {
+            let is_early = |position| self.early_positions[first_early_index..].contains(&(contig_index, position));
+            match cursor.add_baselines(&mut sum, positions) {
+                Ok(()) => {}
+                Err(EvaluateError::MissingBlock { position })
+                    if is_early(position) && !self.plan.has_early_positions() =>
+                {
+                    self.lacks_early_baseline = true;
+                    return Ok(());
+                }
+                Err(_) => return Err(BaselineError::Malformed { site_index: cursor.site_index as usize }),
+            }
+        }
+        sum.add_to_rows(rows, |(.., totals)| &mut totals.counts);
+        let ploidy = self.plan.get_ploidy(contig_index);
+        for (variant, _, totals) in rows {
+            emit(contig_index, variant, totals.finish(ploidy.is_unknown(variant.position)));
+        }
+        Ok(())
     }
 
     /// Returns false after the last contig.
@@ -198,26 +210,6 @@ impl<'a> RowMerger<'a> {
         }
         true
     }
-}
-
-/// Returns the unlisted people, by covered types, of the datasets whose baseline is the same throughout
-/// `positions`, and the cursors of the other datasets.
-fn partition_baselines(cursors: &mut [Cursor], positions: Interval) -> (Vec<(TypeSet, u32)>, Vec<&mut Cursor>) {
-    let (mut uniform_counts, mut varying_cursors, mut counts) = (Vec::<(TypeSet, u32)>::new(), Vec::new(), Vec::new());
-    for cursor in cursors.iter_mut().filter(|cursor| !cursor.baselines.is_empty()) {
-        cursor.find_baseline(positions.start);
-        let (end, baseline) = &cursor.baselines[0];
-        if *end < positions.end || !baseline.list_uniform_counts(positions, &mut counts) {
-            varying_cursors.push(cursor);
-        }
-        for (types, person_count) in counts.drain(..) {
-            match uniform_counts.iter_mut().find(|(other_types, _)| *other_types == types) {
-                Some((_, total_count)) => *total_count += person_count,
-                None => uniform_counts.push((types, person_count)),
-            }
-        }
-    }
-    (uniform_counts, varying_cursors)
 }
 
 #[cold]
@@ -247,12 +239,16 @@ fn build_dataset_row(
 }
 
 impl Cursor {
-    /// Returns the baseline of the task that would list a variant at `position`. Positions ascend from call to call.
-    fn find_baseline(&mut self, position: u64) -> &mut BaselineCursor {
-        while self.baselines.len() > 1 && self.baselines[0].0 < position {
-            self.baselines.pop_front();
+    /// Adds to each row that starts in `starts` the baseline of the task that would list it. They ascend from call to call.
+    fn add_baselines(&mut self, sum: &mut BaselineSum, mut starts: Interval) -> Result<(), EvaluateError> {
+        while self.baselines.len() > 1 && self.baselines[0].0 < starts.end {
+            let (end, mut baseline) = self.baselines.pop_front().expect("there are several");
+            if starts.start <= end {
+                sum.add_baseline(&mut baseline, Interval::new(starts.start, end))?;
+                starts.start = end + 1;
+            }
         }
-        &mut self.baselines[0].1
+        self.baselines.front_mut().map_or(Ok(()), |(_, baseline)| sum.add_baseline(baseline, starts))
     }
 
     /// Adds the dataset's rows in `table`, and returns their number, or else the task that is missing.

@@ -18,6 +18,7 @@ use std::sync::atomic::AtomicUsize;
 
 use fedvar_api::query::{QueryRequest, VariantConsequence};
 use fedvar_consequence::ConsequenceFilter;
+use fedvar_evaluate::Surroundings;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
 use fedvar_genome::assembly_names::{HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH};
 use fedvar_genome::contig::ContigKey;
@@ -62,6 +63,8 @@ pub(crate) struct Locus {
     pub variant: Option<Variant>,
     /// For SPDI, the variant that the same text means as VCF fields. For a symbolic allele, that with its stated end.
     pub other_reading: Option<Variant>,
+    /// Set with `variant`.
+    pub surroundings: Option<Surroundings>,
     /// For a region, the least right margin of its tasks.
     pub repeat_margin: u64,
 }
@@ -114,8 +117,14 @@ impl Target {
         let contigs = contigs.into_iter().map(|(key, name)| TargetContig { rank: key.compute_rank(), key, name });
         let contigs: Vec<_> = contigs.sorted().collect();
         let interval = Interval::new(1, 1);
-        let create_locus =
-            |contig_index| Locus { contig_index, interval, variant: None, other_reading: None, repeat_margin: 0 };
+        let create_locus = |contig_index| Locus {
+            contig_index,
+            interval,
+            variant: None,
+            other_reading: None,
+            surroundings: None,
+            repeat_margin: 0,
+        };
         let list_loci = || (0..contigs.len() as u32).map(create_locus);
         let lifts = self
             .lifts
@@ -424,7 +433,7 @@ impl TargetResolver<'_> {
         let sequence = self.get_sequence(&contig.key);
         let create_locus = |interval: Interval| {
             let repeat_margin = sequence.map_or(0, |sequence| compute_repeat_margin(sequence, interval.end));
-            Locus { contig_index, interval, variant: None, other_reading: None, repeat_margin }
+            Locus { contig_index, interval, variant: None, other_reading: None, surroundings: None, repeat_margin }
         };
         let loci: Vec<_> = merge_intervals(intervals).into_iter().map(create_locus).collect();
         self.check_coverage(&contig)?;

@@ -86,7 +86,10 @@ impl Plan {
         let contig = self.target.contigs[task.contig_index as usize].key.clone();
         let build_lookup = |locus_index| {
             let locus = self.target.get_locus(planned.lift_index, locus_index)?;
-            Some(Lookup::new(&contig, locus.variant.clone()?, locus.other_reading.clone(), locus.interval))
+            Some(
+                Lookup::new(&contig, locus.variant.clone()?, locus.other_reading.clone(), locus.interval)
+                    .with_surroundings(locus.surroundings?),
+            )
         };
         let operation = match (&task.work, self.get_dataset_kind(task.dataset_index as usize)) {
             (Work::Lookups(locus_indexes), _) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SampleSet, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Group, RowBatch, RowCursor, SampleSet, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_protocol::task::{
@@ -98,7 +98,7 @@ async fn answer_groups(
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
         }
-        Operation::Lookup(lookups) => look_up_in_repeats(&execution.open_own_contig().await?, lookups).await?,
+        Operation::Lookup(_) => answer_operation(&execution.open_own_contig().await?, &task.operation).await?,
         &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
             Box::pin(execution.answer_region(selection)).await?
         }
@@ -236,7 +236,7 @@ impl Execution<'_> {
         let has_all_mates = mate_searches.len() == lookups.len();
         let own_search = async {
             match self.open_contig(&self.task.contig).await? {
-                Some(context) => look_up_in_repeats(&context, lookups).await,
+                Some(context) => answer_operation(&context, &self.task.operation).await,
                 // The dataset does not cover the breakends, and is searched only for the variants at their mates.
                 None if has_all_mates => {
                     let value = TaskAnswer::Lookup(lookups.iter().map(|_| LookupResult::default()).collect());
@@ -302,13 +302,6 @@ impl Execution<'_> {
         groups.sets.iter().for_each(|(_, set)| people.insert_all(set));
         people
     }
-}
-
-/// Answers `lookups`, and also searches the repeat of each for related variants.
-async fn look_up_in_repeats(context: &TaskContext, lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
-    let Evaluator { contig, sequence, .. } = context.create_evaluator();
-    let lookups = lookups.iter().map(|lookup| lookup.include_repeat(contig, sequence)).collect();
-    answer_operation(context, &Operation::Lookup(lookups)).await
 }
 
 fn check_allele_sizes(rows: &RowBatch) -> Result<(), DataFailure> {

@@ -1,5 +1,6 @@
 //! Maps the variants of a target to the other assemblies of its scope.
 
+use fedvar_evaluate::Surroundings;
 use fedvar_genome::normalize::compute_search_interval;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Assembly;
@@ -39,6 +40,7 @@ impl TargetResolver<'_> {
             let other_reading = locus.other_reading.as_ref().and_then(lift_variant).filter(|other| other.0 == key);
             let locus = Locus {
                 interval: compute_search_interval(&variant, reference.get_contig(&key)),
+                surroundings: Some(Surroundings::new(&key, &variant, reference.get_contig(&key))),
                 variant: Some(variant),
                 other_reading: other_reading.map(|(_, variant)| variant),
                 ..*locus

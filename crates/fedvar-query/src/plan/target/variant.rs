@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_api::query::VariantConsequence;
+use fedvar_evaluate::Surroundings;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
 use fedvar_genome::target::{IdentifierText, PastedTarget, TargetError, VariantSpelling, VariantText, parse_spelling};
@@ -114,7 +115,9 @@ impl TargetResolver<'_> {
         self.check_position(&contig.key, variant.position)?;
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
-        let locus = Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 };
+        let surroundings = Some(Surroundings::new(&contig.key, &variant, self.get_sequence(&contig.key)));
+        let locus =
+            Locus { contig_index: 0, interval, variant: Some(variant), other_reading, surroundings, repeat_margin: 0 };
         Ok(ResolvedVariant {
             contig,
             locus,

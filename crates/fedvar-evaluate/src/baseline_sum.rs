@@ -1,0 +1,274 @@
+//! Adds the baselines of many datasets to merged rows, in a time that follows the steps of their tracks.
+//!
+//! A baseline is linear in the number of people with each coverage and callability. So people are summed over the
+//! datasets first, in difference arrays by row, and become counts once (journal/engine-cost.md).
+
+use std::ops::Range;
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant_type::TypeSet;
+
+use crate::EvaluateError;
+use crate::baseline::{BaselineCursor, find_counted_bases};
+use crate::call::Call;
+use crate::callability::Callability;
+use crate::counts::VariantCounts;
+use crate::coverage::VariantCoverage;
+use crate::key::RowKey;
+use crate::row_table::ROW_TABLE_LENGTH;
+use crate::track::{TrackCursor, Tracks};
+use crate::track_steps::MAX_COUNTED_BASE_COUNT;
+
+const NO_LINK: u32 = u32::MAX;
+
+struct SummedRow {
+    /// Its certain interval, which decides who is covered.
+    span: Interval,
+    /// See [`find_counted_bases`].
+    bases: Interval,
+    /// An index into [`RowIndex::types`].
+    type_index: usize,
+}
+
+/// Finds rows by position.
+#[derive(Default)]
+struct RowIndex {
+    rows: Vec<SummedRow>,
+    /// The distinct types of the rows.
+    types: Vec<TypeSet>,
+    /// By the offset from the first row's start, the number of rows that start before it.
+    ranks: Vec<u32>,
+    /// The indexes of the rows that span several bases.
+    long_rows: Vec<usize>,
+    /// The last base of any of them.
+    max_end: u64,
+    /// By offset, the head of a list of the rows that start before the position and count a base at or after it.
+    link_heads: Vec<u32>,
+    /// A row's index, and the next link.
+    links: Vec<(usize, u32)>,
+}
+
+impl RowIndex {
+    fn get_offset(&self, position: u64) -> usize {
+        (position - self.rows[0].span.start) as usize
+    }
+
+    /// Returns the number of rows that start at or before `position`.
+    fn count_rows_through(&self, position: u64) -> usize {
+        let Some(offset) = position.checked_sub(self.rows[0].span.start) else { return 0 };
+        self.ranks.get((offset as usize).saturating_add(1)).map_or(self.rows.len(), |&rank| rank as usize)
+    }
+
+    /// Returns the rows from `row` on that start up to `last_start` and end up to `edge`, or else only `row`.
+    fn find_run(&self, row: usize, last_start: u64, edge: u64) -> Range<usize> {
+        let mut end = self.count_rows_through(edge.min(last_start));
+        if edge < self.max_end {
+            let later_rows = self.long_rows[self.long_rows.partition_point(|&other| other < row)..].iter().copied();
+            end = later_rows
+                .take_while(|&other| other < end)
+                .find(|&other| self.rows[other].span.end > edge)
+                .unwrap_or(end);
+        }
+        row..end.max(row + 1)
+    }
+
+    /// Returns the last base that a row counts.
+    fn get_last_base(&self) -> u64 {
+        self.rows[0].span.start + self.link_heads.len() as u64 - 1
+    }
+
+    #[inline]
+    fn list_spanning_rows(&self, position: u64) -> impl Iterator<Item = usize> {
+        let head = self.links.get(self.link_heads[self.get_offset(position)] as usize);
+        std::iter::successors(head, |link| self.links.get(link.1 as usize)).map(|link| link.0)
+    }
+}
+
+/// The people with one coverage of each type and one callability.
+struct PeopleSum {
+    /// For each of [`RowIndex::types`].
+    coverages: Vec<VariantCoverage>,
+    /// `None` for all people, whatever their callability.
+    callability: Option<Callability>,
+    /// By row, the difference from the previous row's number.
+    differences: Vec<i32>,
+}
+
+impl PeopleSum {
+    #[inline]
+    fn add_people(&mut self, rows: Range<usize>, person_count: i32) {
+        self.differences[rows.start] = self.differences[rows.start].wrapping_add(person_count);
+        self.differences[rows.end] = self.differences[rows.end].wrapping_sub(person_count);
+    }
+
+    /// Adds `track` to `rows`, and advances it to the start of the last of them. Returns `None` if it is malformed.
+    fn add_track(
+        &mut self,
+        index: &RowIndex,
+        rows: Range<usize>,
+        (track, tracks): (&mut TrackCursor, &Tracks),
+        counts_all_bases: bool,
+    ) -> Option<()> {
+        let [first_start, last_start] = [rows.start, rows.end - 1].map(|row| index.rows[row].span.start);
+        let last_base =
+            if counts_all_bases { index.get_last_base().min(last_start + MAX_COUNTED_BASE_COUNT) } else { last_start };
+        let select_spanning_rows =
+            |position| index.list_spanning_rows(position).filter(|row| counts_all_bases && rows.contains(row));
+        track.advance(tracks, first_start)?;
+        self.add_people(rows.clone(), track.person_count);
+        let mut add_step = |position: u64, change: i32| {
+            self.add_people(index.count_rows_through(position - 1).min(rows.end)..rows.end, change);
+            for row in select_spanning_rows(position).filter(|&row| position <= index.rows[row].bases.start) {
+                self.add_people(row..row + 1, change);
+            }
+        };
+        track.visit_steps(tracks, last_start, &mut add_step)?;
+        // The counted bases of the last row can start after its anchor base.
+        track.clone().visit_steps(tracks, last_base.min(last_start + 1), &mut add_step)?;
+        if !counts_all_bases || index.links.is_empty() {
+            return Some(());
+        }
+        track.visit_corrections(tracks, Interval::new(first_start, last_start), last_base, |bases, change| {
+            for row in select_spanning_rows(bases.end).filter(|&row| index.rows[row].bases.start <= bases.start) {
+                self.add_people(row..row + 1, change);
+            }
+        })
+    }
+}
+
+/// The sum of some baselines, for the rows of a short range of positions.
+pub struct BaselineSum {
+    index: RowIndex,
+    sums: Vec<PeopleSum>,
+}
+
+impl BaselineSum {
+    /// Starts a sum for `keys`, which ascend. Its memory is proportional to the distance between their starts.
+    pub fn new<'k>(keys: impl Iterator<Item = RowKey<'k>>) -> Self {
+        let mut index = RowIndex::default();
+        let RowIndex { rows, types, ranks, long_rows, max_end, link_heads, links } = &mut index;
+        rows.reserve(keys.size_hint().0);
+        for (row_index, key) in keys.enumerate() {
+            let (span, row_types) = (key.get_certain_interval(), key.classify());
+            let type_index = types.iter().position(|&other| other == row_types).unwrap_or_else(|| {
+                types.push(row_types);
+                types.len() - 1
+            });
+            let bases = find_counted_bases(&key, row_types, false);
+            debug_assert!(bases.start <= span.start + 1, "only an anchor base precedes the counted bases");
+            rows.push(SummedRow { span, bases, type_index });
+            let [offset, last_offset] =
+                [span.start, bases.end.max(bases.start)].map(|position| (position - rows[0].span.start) as usize);
+            ranks.resize(offset + 1, row_index as u32);
+            link_heads.resize(link_heads.len().max(last_offset + 1), NO_LINK);
+            for head in &mut link_heads[offset + 1..=last_offset] {
+                links.push((row_index, std::mem::replace(head, links.len() as u32)));
+            }
+            *max_end = span.end.max(*max_end);
+            long_rows.extend((span.end > span.start).then_some(row_index));
+        }
+        Self { index, sums: Vec::new() }
+    }
+
+    /// Adds the baseline of `cursor` to the rows that start in `starts`. They follow its rows of earlier sums.
+    ///
+    /// Fails with [`EvaluateError::MissingBlock`] if the baseline [`crate::Baseline::lacks_variant`].
+    pub fn add_baseline(&mut self, cursor: &mut BaselineCursor, starts: Interval) -> Result<(), EvaluateError> {
+        let index = &self.index;
+        if index.rows.is_empty() {
+            return Ok(());
+        }
+        let mut row = starts.start.checked_sub(1).map_or(0, |position| index.count_rows_through(position));
+        let (end_row, mut coverages) = (index.count_rows_through(starts.end), Vec::new());
+        while row < end_row {
+            let SummedRow { span, type_index, .. } = index.rows[row];
+            let (baseline, tracks) = cursor.seek_tracks(span.start, index.types[type_index])?;
+            let last_start = match &tracks {
+                Some((tracks, _)) => tracks.interval.end,
+                None if baseline.tracks.is_empty() => starts.end,
+                None => 0,
+            };
+            let mut run = index.find_run(row, last_start, baseline.coverage.find_next_edge(span.start));
+            run.end = run.end.min(end_row);
+            let (tracks, mut track_cursors) =
+                tracks.map_or((None, &mut [][..]), |(tracks, cursors)| (Some(tracks), cursors));
+            for (stratum, &person_count) in (0..).zip(baseline.person_counts) {
+                coverages.clear();
+                coverages
+                    .extend(index.types.iter().map(|&types| baseline.coverage.cover_variant(stratum, span, types)));
+                let row_count = index.rows.len();
+                find_sum(&mut self.sums, &coverages, None, row_count)
+                    .add_people(run.clone(), person_count.cast_signed());
+                let track_count = track_cursors.iter().take_while(|track| track.stratum == stratum).count();
+                let stratum_tracks = track_cursors.split_off_mut(..track_count).unwrap_or_default();
+                for (track, tracks) in stratum_tracks.iter_mut().zip(tracks.iter().cycle()) {
+                    find_sum(&mut self.sums, &coverages, Some(track.callability), row_count)
+                        .add_track(index, run.clone(), (track, tracks), !baseline.coverage.has_version_4_blocks)
+                        .ok_or(EvaluateError::Malformed { position: span.start })?;
+                }
+            }
+            row = run.end;
+        }
+        Ok(())
+    }
+
+    /// Adds the sum to the counts of each row.
+    pub fn add_to_rows<T>(&self, rows: &mut [T], get_counts: impl Fn(&mut T) -> &mut VariantCounts) {
+        assert_eq!(rows.len(), self.index.rows.len(), "the rows are those of `new`");
+        for PeopleSum { coverages, callability, differences } in &self.sums {
+            let count_person = |&coverage: &VariantCoverage| {
+                let mut counts = VariantCounts::default();
+                counts.add_people(1, (&Call::default(), callability.unwrap_or_default()), coverage, false);
+                // The people of a track are also in the sum of all people.
+                counts.add_people(
+                    -i32::from(callability.is_some()),
+                    (&Call::default(), Callability::NONE),
+                    coverage,
+                    false,
+                );
+                counts
+            };
+            let counts_by_type = Vec::from_iter(coverages.iter().map(count_person));
+            if counts_by_type.iter().all(|&counts| counts == VariantCounts::default()) {
+                continue;
+            }
+            let mut person_count = 0i32;
+            for ((row, summed_row), &difference) in rows.iter_mut().zip(&self.index.rows).zip(differences) {
+                person_count = person_count.wrapping_add(difference);
+                get_counts(row).add_multiple(&counts_by_type[summed_row.type_index], person_count);
+            }
+        }
+    }
+}
+
+/// Returns the sum of all `baselines` for each of the ascending `keys`.
+pub fn sum_baselines(
+    mut keys: &[RowKey<'_>],
+    baselines: &mut [BaselineCursor],
+) -> Result<Vec<VariantCounts>, EvaluateError> {
+    let mut totals = vec![VariantCounts::default(); keys.len()];
+    let mut remaining_totals = &mut totals[..];
+    while let Some(first) = keys.first() {
+        let starts = Interval::new(first.span.start, first.span.start + ROW_TABLE_LENGTH - 1);
+        let row_count = keys.partition_point(|key| key.span.start <= starts.end);
+        let mut sum = BaselineSum::new(keys[..row_count].iter().copied());
+        baselines.iter_mut().try_for_each(|cursor| sum.add_baseline(cursor, starts))?;
+        sum.add_to_rows(&mut remaining_totals[..row_count], |counts| counts);
+        (keys, remaining_totals) = (&keys[row_count..], &mut remaining_totals[row_count..]);
+    }
+    Ok(totals)
+}
+
+fn find_sum<'s>(
+    sums: &'s mut Vec<PeopleSum>,
+    coverages: &[VariantCoverage],
+    callability: Option<Callability>,
+    row_count: usize,
+) -> &'s mut PeopleSum {
+    let index = sums.iter().position(|sum| sum.callability == callability && sum.coverages == coverages);
+    let index = index.unwrap_or_else(|| {
+        sums.push(PeopleSum { coverages: coverages.to_vec(), callability, differences: vec![0; row_count + 1] });
+        sums.len() - 1
+    });
+    &mut sums[index]
+}
