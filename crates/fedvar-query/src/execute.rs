@@ -541,6 +541,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             }
         };
         let dataset_index = self.plan.tasks[task_index].dataset_index as usize;
+        if self.merger.is_open(dataset_index) && self.hot_rows.take_if(|view| view.lacks_rows(dataset_index)).is_some()
+        {
+            // Its site has recovered since the blocks were loaded.
+            self.is_streaming = self.plan.estimate_row_bytes() > self.plan.row_buffer_size;
+            self.restart_datasets();
+            return Ok(());
+        }
         let dataset = &self.plan.datasets[dataset_index];
         let window = &mut self.windows[dataset_index];
         if let TaskAnswer::Region(_) = &output.answer {

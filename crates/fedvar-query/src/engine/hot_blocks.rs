@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::QueryEngine;
-use crate::hot::{HotBlock, LoadRequest, build_load_request, load_block};
+use crate::hot::{BlockLoad, HotBlock, LoadRequest};
 
 const MAX_CONCURRENT_LOAD_COUNT: usize = 32;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,7 +53,7 @@ impl QueryEngine {
         let follow_catalog = async {
             let mut catalogs = self.0.ledger.watch_catalog();
             while catalogs.changed().await.is_ok() {
-                blocks.remove_outdated_blocks(&self.0.ledger.get_local_catalog());
+                blocks.apply_catalog(&self.0.ledger.get_local_catalog());
             }
         };
         let expire_blocks = async {
@@ -66,18 +66,23 @@ impl QueryEngine {
     }
 
     async fn run_load(self, request: LoadRequest) {
-        let block = self.plan_and_load(&request).await;
-        self.0.directory.hot_blocks.finish_load(request.key, block, || self.0.ledger.get_local_catalog());
+        let mut block = self.plan_and_load(&request, request.previous_block.as_deref()).await;
+        // A kept part can lack the start of a new one's row.
+        if block.is_none() && request.previous_block.is_some() {
+            block = self.plan_and_load(&request, None).await;
+        }
+        self.0.directory.hot_blocks.finish_load(request, block, || self.0.ledger.get_local_catalog());
     }
 
-    async fn plan_and_load(&self, request: &LoadRequest) -> Option<HotBlock> {
+    async fn plan_and_load(&self, request: &LoadRequest, previous_block: Option<&HotBlock>) -> Option<HotBlock> {
         let catalog = self.0.ledger.get_local_catalog();
-        let mut plan = self.plan_query(&build_load_request(request, &catalog)?, &catalog).await.ok()?;
+        let load = BlockLoad::new(request, previous_block, &catalog);
+        let mut plan = self.plan_query(&load.build_request(&catalog)?, &catalog).await.ok()?;
         plan.lists_possible_intervals = true;
         let reference = match &catalog.assemblies.get(plan.echo.assembly.as_str())?.reference {
             Some(pinned_reference) => Some(self.0.references.open_reference(pinned_reference).await.ok()?),
             None => None,
         };
-        load_block(&plan, &self.0.directory, self.0.ledger.create_query_id().to_u128(), reference).await
+        load.load_block(&plan, &self.0.directory, self.0.ledger.create_query_id().to_u128(), reference).await
     }
 }

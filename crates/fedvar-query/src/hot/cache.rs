@@ -22,12 +22,16 @@ use super::{BlockKey, HotBlock};
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
 /// A block that could not be loaded or kept is tried again after this many load intervals.
 const REJECTION_INTERVAL_COUNT: u32 = 16;
+/// A block keeps the unused part of a replaced dataset for at most this long, while it waits for its next load.
+const MAX_OUTDATED_DURATION: Duration = Duration::from_secs(5);
 const MAX_SLOT_COUNT: usize = 1 << 16;
 const MAX_QUEUED_LOAD_COUNT: usize = 32;
 
 pub(crate) struct LoadRequest {
     pub key: BlockKey,
     pub(super) dataset_ids: BTreeSet<Name>,
+    /// The load keeps its parts that are still fresh.
+    pub previous_block: Option<Arc<HotBlock>>,
 }
 
 #[derive(Default)]
@@ -38,6 +42,8 @@ struct Slot {
     /// Cancelled when the running load ends.
     load: Option<CancellationToken>,
     next_load_time: Option<Instant>,
+    /// Since when `block` has had a part of a replaced dataset.
+    outdated_time: Option<Instant>,
 }
 
 struct State {
@@ -103,10 +109,15 @@ impl HotBlocks {
 
     pub(super) fn request_load(&self, key: BlockKey, list_dataset_ids: impl FnOnce() -> BTreeSet<Name>) {
         let Ok(permit) = self.load_sender.try_reserve() else { return };
-        let start_load = |slot: &mut Slot| slot.load.is_none().then(|| slot.load = Some(CancellationToken::new()));
-        let is_started = self.state.lock().slots.get_mut(&key).and_then(start_load).is_some();
-        if is_started {
-            permit.send(LoadRequest { key, dataset_ids: list_dataset_ids() });
+        let start_load = |slot: &mut Slot| {
+            slot.load.is_none().then(|| {
+                slot.load = Some(CancellationToken::new());
+                slot.block.clone()
+            })
+        };
+        let started_load = self.state.lock().slots.get_mut(&key).and_then(start_load);
+        if let Some(previous_block) = started_load {
+            permit.send(LoadRequest { key, dataset_ids: list_dataset_ids(), previous_block });
         }
     }
 
@@ -115,20 +126,41 @@ impl HotBlocks {
         self.state.lock().slots.get(key)?.load.clone()
     }
 
-    /// Ends the load of `key`.
-    pub fn finish_load(&self, key: BlockKey, block: Option<HotBlock>, get_catalog: impl FnOnce() -> Arc<Catalog>) {
+    /// Ends the load of `request`.
+    pub fn finish_load(
+        &self,
+        request: LoadRequest,
+        block: Option<HotBlock>,
+        get_catalog: impl FnOnce() -> Arc<Catalog>,
+    ) {
         let state = &mut *self.state.lock();
-        let slot = state.slots.entry(key).or_default();
+        let slot = state.slots.entry(request.key).or_default();
         slot.load.take().inspect(CancellationToken::cancel);
         let interval_count = if block.is_some() { 1 } else { REJECTION_INTERVAL_COUNT };
         slot.next_load_time = Some(Instant::now() + interval_count * self.load_interval);
         // The catalog is read under the lock, so a block cannot outlive a concurrent `remove_outdated_blocks`.
-        slot.block = block.filter(|block| block.is_current(&get_catalog())).map(Arc::new);
+        let catalog = get_catalog();
+        // The load has kept parts of the previous block, so it is void if that was removed meanwhile.
+        let block = block.filter(|_| request.previous_block.is_none() || slot.block.is_some());
+        slot.block = block.filter(|block| block.can_be_updated(&catalog)).map(Arc::new);
+        slot.outdated_time = slot.block.as_ref().filter(|block| !block.is_current(&catalog)).map(|_| Instant::now());
         self.evict_blocks(state);
     }
 
     pub fn remove_outdated_blocks(&self, catalog: &Catalog) {
         self.remove_blocks(|block| !block.is_current(catalog));
+    }
+
+    /// As [`Self::remove_outdated_blocks`], but keeps for a short time the blocks that [`HotBlock::can_be_updated`].
+    pub fn apply_catalog(&self, catalog: &Catalog) {
+        let state = &mut *self.state.lock();
+        for slot in state.slots.values_mut() {
+            if slot.block.as_ref().is_some_and(|block| !block.is_current(catalog)) {
+                slot.block.take_if(|block| !block.can_be_updated(catalog));
+                slot.outdated_time.get_or_insert_with(Instant::now);
+            }
+        }
+        self.evict_blocks(state);
     }
 
     /// Call it when a worker has found that a file of the dataset has changed.
@@ -141,6 +173,11 @@ impl HotBlocks {
         let now = Instant::now();
         self.remove_blocks(|block| block.expiry_time <= now);
         let state = &mut *self.state.lock();
+        for slot in state.slots.values_mut() {
+            if slot.outdated_time.take_if(|time| now >= *time + MAX_OUTDATED_DURATION).is_some() {
+                slot.block = None;
+            }
+        }
         if now >= state.next_decay_time {
             state.next_decay_time = now + SCORE_HALF_LIFE;
             state.slots.values_mut().for_each(|slot| slot.score /= 2);

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer, TotalsKey};
+use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
 use fedvar_reference::Reference;
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use tokio::time::Instant;
 
-use super::{HotBlock, LoadRequest, Source, SourcePart};
+use super::{BlockKey, HotBlock, LoadRequest, Source, SourcePart};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash};
-use crate::plan::Plan;
+use crate::plan::{Plan, PlannedDataset};
 use crate::request::StoredRequest;
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,98 +24,218 @@ const MAX_PART_AGE: Duration = Duration::from_secs(60);
 /// A block that lacks a dataset is loaded again after this time.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// Returns the query whose plan loads a block.
-pub(crate) fn build_load_request(load: &LoadRequest, catalog: &Catalog) -> Option<StoredRequest> {
-    let (key, mut interval) = (&load.key, load.key.get_interval());
-    let reference = catalog.assemblies.get(&key.assembly)?.reference.as_ref();
-    if let Some(contig) = reference.and_then(|reference| reference.contigs.get(&key.contig)) {
-        interval.end = interval.end.min(contig.base_count);
-    }
-    let datasets = load.dataset_ids.iter().filter_map(|id| catalog.datasets.get(id));
-    let TotalsKey { pass_only } = key.totals;
-    let request = QueryRequest {
-        kind: QueryKind::Records,
-        assembly: key.assembly.to_string(),
-        region: Some(format!("{}:{}-{}", key.contig, interval.start, interval.end)),
-        datasets: Some(datasets.clone().map(|dataset| dataset.id.to_string()).collect()),
-        pass_only,
-        ..QueryRequest::default()
-    };
-    let groups = datasets.flat_map(|dataset| &dataset.groups).cloned().sorted().dedup().collect();
-    Some(StoredRequest { principal: Principal { user: Default::default(), role: Role::Researcher, groups }, request })
+/// One load of a block. It fetches only the datasets of which the previous block has no fresh part.
+pub(crate) struct BlockLoad<'a> {
+    key: &'a BlockKey,
+    previous_block: Option<&'a HotBlock>,
+    start_time: Instant,
+    /// Their times are relative to `start_time`, and their indexes are those in `previous_block`.
+    kept_sources: Vec<Source>,
+    fetched_datasets: Vec<&'a Dataset>,
 }
 
-/// Runs the `plan` of [`build_load_request`]. Returns `None` if it costs more than an interactive query.
-pub(crate) async fn load_block(
-    plan: &Plan,
-    directory: &ReaderDirectory,
-    query_id: u128,
-    reference: Option<Arc<Reference>>,
-) -> Option<HotBlock> {
-    let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
-    let start_time = Instant::now();
-    let mut answers = fetch_rows(plan, directory, query_id).await;
-    let early_keys = answers.iter().flatten().flat_map(|(answer, _)| {
-        answer.rows.iter().map(|(key, _)| key).take_while(|key| key.span.start < locus.interval.start)
-    });
-    let early_rows =
-        early_keys.map(|key| (key.span.start, key.classify())).sorted_by_key(|row| row.0).dedup().collect_vec();
-    let lacks_row =
-        |answer: &RegionAnswer| early_rows.iter().any(|&(start, types)| answer.baseline.lacks_variant(start, types));
-    if answers.iter().flatten().any(|(answer, _)| lacks_row(answer)) {
-        let early_positions = early_rows.iter().map(|&(start, _)| (locus.contig_index, start)).dedup().collect_vec();
-        plan.add_early_positions(early_positions, answers.iter().positions(Option::is_some));
-        // The positions lack those of a dataset without a first answer, so its second one cannot be used.
-        for (answer, second_answer) in answers.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {
-            *answer = answer.take().and(second_answer);
+/// What one dataset's tasks gave.
+#[derive(Default)]
+struct FetchedRows {
+    /// With the age of the site's confirmation.
+    answer: Option<(RegionAnswer, Duration)>,
+    is_unavailable: bool,
+}
+
+impl HotBlock {
+    /// Returns the source of `dataset` with times that are relative to `now`, if its part need not be fetched again.
+    fn find_fresh_source(&self, dataset: &Arc<Dataset>, catalog: &Catalog, now: Instant) -> Option<Source> {
+        let source = self.find_source(dataset, catalog.sites.get(&dataset.site)?, &mut 0)?;
+        let (part, age_ms) = (source.part?, u32::try_from((now - self.load_time).as_millis() + 1).ok()?);
+        if source.is_revoked(age_ms.into()) {
+            return None;
         }
-    }
-    let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
-        (Vec::new(), Vec::new(), MAX_PART_AGE, MAX_PART_AGE);
-    for (planned, answer) in plan.datasets.iter().zip(answers) {
-        let mut source = Source {
-            dataset: Arc::clone(&planned.dataset),
-            site: plan.sites[planned.site_index].site.clone(),
-            part: None,
-            stale_health: None,
+        let part = SourcePart {
+            index: part.index,
+            lifetime_ms: part.lifetime_ms.checked_sub(age_ms)?,
+            fresh_duration_ms: part.fresh_duration_ms.checked_sub(age_ms)?,
+            data_age_ms: part.data_age_ms + u64::from(age_ms),
         };
+        Some(Source { part: Some(part), ..source.clone() })
+    }
+}
+
+impl<'a> BlockLoad<'a> {
+    pub fn new(request: &'a LoadRequest, previous_block: Option<&'a HotBlock>, catalog: &'a Catalog) -> Self {
+        let start_time = Instant::now();
+        let datasets = request.dataset_ids.iter().filter_map(|id| catalog.datasets.get(id));
+        let (kept_sources, fetched_datasets) = datasets.partition_map(|dataset| {
+            let source = previous_block.and_then(|block| block.find_fresh_source(dataset, catalog, start_time));
+            source.map_or(Either::Right(&**dataset), Either::Left)
+        });
+        Self { key: &request.key, previous_block, start_time, kept_sources, fetched_datasets }
+    }
+
+    /// Returns the query whose plan fetches the rows.
+    pub fn build_request(&self, catalog: &Catalog) -> Option<StoredRequest> {
+        let (key, mut interval) = (self.key, self.key.get_interval());
+        let reference = catalog.assemblies.get(&key.assembly)?.reference.as_ref();
+        if let Some(contig) = reference.and_then(|reference| reference.contigs.get(&key.contig)) {
+            interval.end = interval.end.min(contig.base_count);
+        }
+        let TotalsKey { pass_only } = key.totals;
+        let request = QueryRequest {
+            kind: QueryKind::Records,
+            assembly: key.assembly.to_string(),
+            region: Some(format!("{}:{}-{}", key.contig, interval.start, interval.end)),
+            datasets: Some(self.fetched_datasets.iter().map(|dataset| dataset.id.to_string()).collect()),
+            pass_only,
+            ..QueryRequest::default()
+        };
+        let groups =
+            self.fetched_datasets.iter().flat_map(|dataset| &dataset.groups).cloned().sorted().dedup().collect();
+        Some(StoredRequest {
+            principal: Principal { user: Default::default(), role: Role::Researcher, groups },
+            request,
+        })
+    }
+
+    /// Runs the `plan` of [`Self::build_request`]. Returns `None` if it costs more than an interactive query, or if a
+    /// part lacks the start of another's row.
+    pub async fn load_block(
+        self,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+        query_id: u128,
+        reference: Option<Arc<Reference>>,
+    ) -> Option<HotBlock> {
+        let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
+        let all_rows = self.fetch_rows_with_baselines(plan, directory, query_id).await;
+        let create_source = |(planned, rows)| self.create_source(plan, planned, rows, directory);
+        let mut sources = Vec::from_iter(plan.datasets.iter().zip(all_rows).map(create_source));
+        sources.extend(self.kept_sources.iter().map(|source| (source.clone(), None)));
+        sources.sort_by(|(left, _), (right, _)| {
+            (&left.site.id, &left.dataset.id).cmp(&(&right.site.id, &right.dataset.id))
+        });
+        let merged = self.merge_parts(locus.interval, &mut sources)?;
+        let mut sources = Vec::from_iter(sources.into_iter().map(|(source, _)| source));
+        let mut part_count = 0;
+        for part in sources.iter_mut().filter_map(|source| source.part.as_mut()) {
+            (part.index, part_count) = (part_count, part_count + 1);
+        }
+        // Blocks that were loaded together are refreshed at different times.
+        let refresh_percent = (mix_hash(locus.interval.start, query_id as u64) % 80) as u32;
+        let compute_refresh_delay = |source: &Source| match source.part {
+            Some(SourcePart { lifetime_ms, fresh_duration_ms, .. }) => Duration::from_millis(
+                (fresh_duration_ms + (lifetime_ms - fresh_duration_ms) / 100 * refresh_percent).into(),
+            ),
+            None if source.dataset.contigs.contains_key(&self.key.contig) => RETRY_DELAY,
+            None => MAX_PART_AGE,
+        };
+        let lifetimes =
+            sources.iter().filter_map(|source| Some(Duration::from_millis(source.part?.lifetime_ms.into())));
+        Some(HotBlock {
+            interval: locus.interval,
+            memory_size: merged.memory_size() + 2 * sources.len() * size_of::<Source>(),
+            merged,
+            part_count: part_count as usize,
+            source_indexes: sources.iter().map(|source| source.dataset.version).zip(0..).collect(),
+            reference,
+            load_time: self.start_time,
+            refresh_time: self.start_time + sources.iter().map(compute_refresh_delay).min().unwrap_or(MAX_PART_AGE),
+            expiry_time: self.start_time + lifetimes.min().unwrap_or(MAX_PART_AGE),
+            sources,
+        })
+    }
+
+    /// Fetches the rows a second time if a baseline lacks a row that starts before the block.
+    async fn fetch_rows_with_baselines(
+        &self,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+        query_id: u128,
+    ) -> Vec<FetchedRows> {
+        let (locus, mut all_rows) = (&plan.target.loci[0], fetch_rows(plan, directory, query_id).await);
+        let answers = || all_rows.iter().filter_map(|rows| Some(&rows.answer.as_ref()?.0));
+        let early_keys = answers()
+            .flat_map(|answer| {
+                answer.rows.iter().map(|(key, _)| key).take_while(|key| key.span.start < locus.interval.start)
+            })
+            .chain(self.previous_block.into_iter().flat_map(|block| block.merged.list_early_keys()));
+        let early_rows =
+            early_keys.map(|key| (key.span.start, key.classify())).sorted_by_key(|row| row.0).dedup().collect_vec();
+        let lacks_row = |answer: &RegionAnswer| {
+            early_rows.iter().any(|&(start, types)| answer.baseline.lacks_variant(start, types))
+        };
+        if answers().any(lacks_row) {
+            let early_positions =
+                early_rows.iter().map(|&(start, _)| (locus.contig_index, start)).dedup().collect_vec();
+            plan.add_early_positions(early_positions, all_rows.iter().positions(|rows| rows.answer.is_some()));
+            // The positions lack those of a dataset without a first answer, so its second one cannot be used.
+            for (rows, second_rows) in all_rows.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {
+                if rows.answer.is_some() {
+                    *rows = second_rows;
+                }
+            }
+        }
+        all_rows
+    }
+
+    fn create_source(
+        &self,
+        plan: &Plan,
+        planned: &PlannedDataset,
+        rows: FetchedRows, directory: &ReaderDirectory,
+    ) -> (Source, Option<RegionAnswer>) {
+        let (dataset, site) = (Arc::clone(&planned.dataset), plan.sites[planned.site_index].site.clone());
+        let mut source = Source { dataset, site, part: None, stale_health: None, is_unavailable: rows.is_unavailable };
+        let Some((answer, data_age)) = rows.answer else { return (source, None) };
         let mut max_age = Duration::from_millis(source.site.cache_ttl_ms);
-        if answer.as_ref().is_some_and(|&(_, data_age)| data_age > max_age) {
+        if data_age > max_age {
             source.stale_health = directory.get_site_health(&source.site.id);
             max_age = Duration::from_millis(source.stale_health.as_ref().map_or(0, |_| source.site.stale_if_error_ms));
         }
-        match answer {
-            Some((answer, data_age)) if data_age + start_time.elapsed() < max_age => {
-                let part_lifetime = MAX_PART_AGE.min(max_age - data_age);
-                let (lifetime_ms, data_age_ms) = (part_lifetime.as_millis() as u32, data_age.as_millis() as u64);
-                source.part = Some(SourcePart { index: parts.len() as u32, lifetime_ms, data_age_ms });
-                lifetime = lifetime.min(part_lifetime);
-                parts.push(PartRows { site_index: planned.site_index as u32, answer });
-            }
-            _ if planned.tasks.is_empty() => {}
-            _ => refresh_delay = RETRY_DELAY,
+        if data_age + self.start_time.elapsed() >= max_age {
+            return (source, None);
         }
-        sources.push(source);
+        let (lifetime_ms, data_age_ms) =
+            (MAX_PART_AGE.min(max_age - data_age).as_millis() as u32, data_age.as_millis() as u64);
+        source.part = Some(SourcePart { index: 0, lifetime_ms, fresh_duration_ms: lifetime_ms / 2, data_age_ms });
+        (source, Some(answer))
     }
-    let (part_count, merged) = (parts.len(), MergedBlock::new(locus.interval, parts).ok()?);
-    // Blocks that were loaded together are refreshed at different times.
-    let refresh_percent = 50 + (mix_hash(locus.interval.start, query_id as u64) % 40) as u32;
-    Some(HotBlock {
-        interval: locus.interval,
-        memory_size: merged.memory_size() + 2 * sources.len() * size_of::<Source>(),
-        merged,
-        part_count,
-        source_indexes: sources.iter().map(|source| source.dataset.version).zip(0..).collect(),
-        sources,
-        reference,
-        load_time: start_time,
-        refresh_time: start_time + refresh_delay.min(lifetime / 100 * refresh_percent),
-        expiry_time: start_time + lifetime,
-    })
+
+    /// Takes the answers out of `sources`. A part without one is that of the previous block.
+    fn merge_parts(
+        &self,
+        interval: Interval,
+        sources: &mut [(Source, Option<RegionAnswer>)],
+    ) -> Option<Arc<MergedBlock>> {
+        let get_version = |source: &Source| source.part.map(|_| source.dataset.version);
+        let mut previous_answers = Vec::new();
+        if let Some(block) = self.previous_block {
+            // A version is immutable, so it has given the same rows again.
+            if block
+                .sources
+                .iter()
+                .filter_map(get_version)
+                .eq(sources.iter().filter_map(|(source, _)| get_version(source)))
+            {
+                return Some(block.merged.clone());
+            }
+            if !self.kept_sources.is_empty() {
+                previous_answers = block.merged.split_parts();
+            }
+        }
+        let mut parts = Vec::new();
+        for (site_index, sources) in (0..).zip(sources.chunk_by_mut(|left, right| left.0.site.id == right.0.site.id)) {
+            for (source, answer) in sources {
+                let Some(part) = source.part else { continue };
+                let answer =
+                    answer.take().unwrap_or_else(|| std::mem::take(&mut previous_answers[part.index as usize]));
+                parts.push(PartRows { site_index, answer });
+            }
+        }
+        MergedBlock::new(interval, parts).ok().map(Arc::new)
+    }
 }
 
-/// Returns, for each dataset whose tasks all succeed, its rows and the age of its site's confirmation.
-async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<Option<(RegionAnswer, Duration)>> {
+/// Returns the rows of each dataset whose tasks all succeed.
+async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<FetchedRows> {
     let context = CallContext {
         query_id,
         // As one user, all loads would share one turn in the workers' queues just when they are most needed.
@@ -124,6 +246,7 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
     };
     let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
     let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);
+    let mut has_site_failed = vec![false; plan.sites.len()];
     for planned in &plan.datasets {
         let site = &plan.sites[planned.site_index].site;
         if planned.adds_counts && !site.paused && site.cache_ttl_ms > 0 {
@@ -138,7 +261,10 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
                 Event::Output { task_index, output, .. } => {
                     (outputs[task_index], is_pending[task_index]) = (Some(output), false)
                 }
-                Event::SiteFailed { site_index, .. } => is_pending[plan.sites[site_index].tasks.clone()].fill(false),
+                Event::SiteFailed { site_index, .. } => {
+                    has_site_failed[site_index] = true;
+                    is_pending[plan.sites[site_index].tasks.clone()].fill(false)
+                }
                 Event::SummedRows { task_indexes, .. } => {
                     task_indexes.into_iter().for_each(|index| outputs[index] = None)
                 }
@@ -146,7 +272,11 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
             }
         }
     }
-    plan.datasets.iter().map(|planned| combine_outputs(plan, planned.tasks.clone(), &mut outputs)).collect()
+    let collect_rows = |planned: &PlannedDataset| FetchedRows {
+        answer: combine_outputs(plan, planned.tasks.clone(), &mut outputs),
+        is_unavailable: has_site_failed[planned.site_index],
+    };
+    plan.datasets.iter().map(collect_rows).collect()
 }
 
 fn combine_outputs(

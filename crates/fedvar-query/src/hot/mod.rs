@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::dispatch::SiteHealth;
 
 pub(crate) use self::cache::{HotBlocks, LoadRequest};
-pub(crate) use self::load::{build_load_request, load_block};
+pub(crate) use self::load::BlockLoad;
 pub(crate) use self::view::HotView;
 
 const BLOCK_SHIFT: u32 = 15;
@@ -43,6 +43,7 @@ impl BlockKey {
 }
 
 /// A dataset that the load of a block has asked.
+#[derive(Clone)]
 struct Source {
     dataset: Arc<Dataset>,
     site: Arc<Site>,
@@ -50,6 +51,8 @@ struct Source {
     part: Option<SourcePart>,
     /// Present if the part is stale, and so usable only while this allows it.
     stale_health: Option<Arc<SiteHealth>>,
+    /// They failed because of its site.
+    is_unavailable: bool,
 }
 
 /// The times are relative to the block's `load_time`.
@@ -57,6 +60,8 @@ struct Source {
 struct SourcePart {
     index: u32,
     lifetime_ms: u32,
+    /// Half of the lifetime that it had at its own load. A load after this time fetches the part again.
+    fresh_duration_ms: u32,
     /// The age of the site's confirmation.
     data_age_ms: u64,
 }
@@ -77,7 +82,8 @@ impl Source {
 pub(crate) struct HotBlock {
     /// That of its key, up to the end of the reference's contig.
     interval: Interval,
-    merged: MergedBlock,
+    /// A load that only confirms the parts keeps it.
+    merged: Arc<MergedBlock>,
     part_count: usize,
     /// In the order of a plan.
     sources: Vec<Source>,
@@ -107,9 +113,18 @@ impl HotBlock {
 
     /// Returns whether `catalog` still has the dataset and the site of every part, unchanged.
     fn is_current(&self, catalog: &Catalog) -> bool {
+        self.has_only_parts(catalog, Source::is_from)
+    }
+
+    /// Returns whether only registrations have outdated parts. The next load replaces just those.
+    fn can_be_updated(&self, catalog: &Catalog) -> bool {
+        self.has_only_parts(catalog, |source, _, site| Arc::ptr_eq(&source.site, site))
+    }
+
+    fn has_only_parts(&self, catalog: &Catalog, is_valid: fn(&Source, &Arc<Dataset>, &Arc<Site>) -> bool) -> bool {
         self.sources.iter().filter(|source| source.part.is_some()).all(|source| {
             let entries = catalog.datasets.get(&source.dataset.id).zip(catalog.sites.get(&source.site.id));
-            entries.is_some_and(|(dataset, site)| source.is_from(dataset, site))
+            entries.is_some_and(|(dataset, site)| is_valid(source, dataset, site))
         })
     }
 }

@@ -29,6 +29,10 @@ struct UsableBlock {
     block: Arc<HotBlock>,
     part_indexes: Vec<Option<usize>>,
     data_ages_ms: Vec<u64>,
+    /// The indexes of the plan's sites that failed in the block's last load.
+    unavailable_sites: Vec<usize>,
+    /// A dataset that it could hold was registered after its load.
+    lacks_dataset: bool,
     rows: RowSelection,
     /// By part, for a region.
     sums: Vec<PartSums>,
@@ -85,7 +89,11 @@ impl HotBlocks {
             totals,
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
-        let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
+        let mut blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
+        // Rows need every dataset, and a load that adds one is much cheaper than the tasks of all.
+        for (block, block_index) in blocks.iter_mut().zip(first_index..).filter(|_| plan.has_row_tasks()) {
+            block.take_if(|block| block.lacks_dataset && self.find_load(&create_key(block_index)).is_some());
+        }
         let (mut loads, is_waiting) = (
             Vec::new(),
             plan.has_row_tasks()
@@ -105,22 +113,26 @@ impl HotBlocks {
     fn open_block(&self, plan: &Plan, key: BlockKey, interval: Interval) -> Option<UsableBlock> {
         let (now, needed_interval) = (tokio::time::Instant::now(), key.get_interval().intersect(interval)?);
         let (block, may_load) = self.record_query(key.clone(), now);
-        let (mut part_indexes, mut needs_load) =
-            (Vec::new(), block.as_ref().is_none_or(|block| now >= block.refresh_time));
+        let (mut part_indexes, needs_load) = (Vec::new(), block.as_ref().is_none_or(|block| now >= block.refresh_time));
         let mut data_ages_ms = Vec::with_capacity(plan.datasets.len());
+        let (mut unavailable_sites, mut lacks_dataset) = (Vec::new(), false);
         if let Some(block) = &block {
             part_indexes.reserve(plan.datasets.len());
             let (age_ms, mut next_index) = ((now - block.load_time).as_millis() as u64, 0);
             for planned in &plan.datasets {
                 let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site, &mut next_index);
                 let source = source.filter(|source| !source.is_revoked(age_ms));
-                needs_load |= source.is_none() && can_cache_rows(plan, planned);
+                lacks_dataset |= source.is_none() && can_cache_rows(plan, planned);
+                unavailable_sites.extend(source.filter(|source| source.is_unavailable).map(|_| planned.site_index));
                 let part = source.and_then(|source| source.part).filter(|part| age_ms < part.lifetime_ms.into());
                 data_ages_ms.push(part.map_or(0, |part| part.data_age_ms + age_ms));
                 part_indexes.push(part.map(|part| part.index as usize));
             }
         }
-        if may_load && needs_load && plan.datasets.iter().any(|planned| can_cache_rows(plan, planned)) {
+        if may_load
+            && (needs_load || lacks_dataset)
+            && plan.datasets.iter().any(|planned| can_cache_rows(plan, planned))
+        {
             // The block keeps the datasets that users of other groups have asked for.
             let sources = block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
             let datasets =
@@ -130,7 +142,7 @@ impl HotBlocks {
         let block = block.filter(|block| block.interval.contains(needed_interval))?;
         let rows = block.merged.select_rows(interval);
         let sums = if plan.target.loci[0].variant.is_none() { block.merged.sum_rows(&rows) } else { Vec::new() };
-        Some(UsableBlock { rows, sums, block, part_indexes, data_ages_ms })
+        Some(UsableBlock { rows, sums, block, part_indexes, data_ages_ms, unavailable_sites, lacks_dataset })
     }
 }
 
@@ -143,13 +155,24 @@ impl HotView<'_> {
         self.blocks.iter().all(|usable| usable.part_indexes[dataset_index].is_some())
     }
 
+    /// Returns whether the site is probably still down, and the query gives it up at once.
+    fn expects_failure(&self, site_index: usize) -> bool {
+        self.plan.echo.timeout_s.is_none()
+            && self.blocks.iter().any(|usable| usable.unavailable_sites.binary_search(&site_index).is_ok())
+    }
+
+    /// Returns whether the dataset adds rows that [`Self::emit_rows`] lacks.
+    pub fn lacks_rows(&self, dataset_index: usize) -> bool {
+        self.plan.datasets[dataset_index].adds_counts && !self.has_parts(dataset_index)
+    }
+
     /// Completes in `merger` each dataset whose answer the blocks decide. Returns the view if the query's rows
-    /// must be taken from it.
+    /// must be taken from it, unless a dataset that it [`Self::lacks_rows`] of answers.
     pub fn answer_datasets(self, merger: &mut Merger) -> Option<Self> {
         let (plan, has_rows) = (self.plan, self.plan.has_row_tasks());
         let lacks_rows = |(index, planned): (usize, &PlannedDataset)| {
             let adds_rows = merger.is_open(index) && planned.adds_counts && !plan.sites[planned.site_index].site.paused;
-            adds_rows && !self.has_parts(index)
+            adds_rows && !self.has_parts(index) && !self.expects_failure(planned.site_index)
         };
         if has_rows && plan.datasets.iter().enumerate().any(lacks_rows) {
             return None;
@@ -195,7 +218,7 @@ impl HotView<'_> {
             (0..self.plan.datasets.len()).filter(|&index| merger.is_open(index) && self.has_parts(index))
         {
             let parts = self.blocks.iter().filter_map(|usable| {
-                usable.part_indexes[dataset_index].map(|index| (&usable.block.merged, index, usable.sums[index]))
+                usable.part_indexes[dataset_index].map(|index| (&*usable.block.merged, index, usable.sums[index]))
             });
             let block_parts = parts.clone().map(|(block, part_index, _)| (block, part_index));
             let is_exact = |counts: &RegionCounts| {

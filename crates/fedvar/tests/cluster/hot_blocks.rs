@@ -213,6 +213,27 @@ async fn no_change_leaves_a_stale_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn registration_loads_only_its_own_dataset() {
+    let ((cluster, [first_site, second_site]), mut random) = (start_cluster().await, ChaCha8Rng::seed_from_u64(2));
+    first_site.write_file("kept", draw_file(&mut random, &["A", "B"], true), "vcf.gz+tbi");
+    register_dataset(&cluster, "kept", "a", &["kept"], json!({})).await;
+    let request = &json!({"kind": "records", "assembly": "test", "region": "chr1:32600-32700"});
+    let kept_request = &json!({"kind": "records", "assembly": "test", "region": "chr1:32600-32700", "sites": ["a"]});
+    wait_until_hot(&cluster, request).await;
+    for name in ["first", "second", "third"] {
+        second_site.write_file(name, draw_file(&mut random, &["C", "D", "E"], false), "vcf.gz+tbi");
+        register_dataset(&cluster, "replaced", "b", &[name], json!({})).await;
+        assert!(run_query(&cluster, kept_request).await.1, "the other dataset's part stays");
+        wait_until_hot(&cluster, request).await;
+        // A filter that keeps every variant sends the query to the workers.
+        let mut cold_request = request.clone();
+        cold_request["filter"] = json!({"min_position": 1});
+        let [(hot, _), (cold, is_hot)] = [run_query(&cluster, request).await, run_query(&cluster, &cold_request).await];
+        assert_eq!((&hot["result"]["records"], is_hot), (&cold["result"]["records"], false));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn file_change_that_a_worker_finds_removes_the_blocks_of_its_dataset() {
     let (cluster, [site, _]) = start_cluster().await;
     let write_calls = |calls| {
