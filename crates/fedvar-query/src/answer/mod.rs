@@ -49,7 +49,10 @@ pub(crate) struct StoredDocument {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Answer {
+    /// Without `omitted_sites`.
     pub sites: Vec<SiteAnswer>,
+    #[serde(default)]
+    pub omitted_sites: OmittedSites,
     pub unconsulted_datasets: Arc<Vec<(Name, UnconsultedReason)>>,
     /// For each entry of `unconsulted_datasets`.
     pub unconsulted_details: Arc<Vec<Option<String>>>,
@@ -71,6 +74,36 @@ pub(crate) struct Answer {
     /// With `include_consequences`: that of the variant, or of each entry of the list.
     #[serde(default)]
     pub consequences: Vec<VariantConsequence>,
+}
+
+/// The totals of the sites that `site_detail` hides, and that add nothing else to the document.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OmittedSites {
+    pub site_count: u32,
+    pub sample_count: u64,
+    pub uncovered_dataset_count: usize,
+    pub partly_covered_dataset_count: usize,
+}
+
+impl OmittedSites {
+    /// Returns false, and adds nothing, if the document needs more of `site` than these totals.
+    fn add_site(&mut self, site: &SiteAnswer) -> bool {
+        let is_plain = |dataset: &DatasetAnswer| {
+            let DatasetAnswer { hits, decision, is_unverified, lift_index, id: _, coverage: _, sample_count: _ } =
+                dataset;
+            hits.is_none() && *decision != Some(Decision::Present) && !is_unverified && lift_index.is_none()
+        };
+        if site.failure.is_some() || site.is_stale || !site.datasets.iter().all(is_plain) {
+            return false;
+        }
+        self.site_count += 1;
+        for dataset in &site.datasets {
+            self.sample_count += u64::from(dataset.sample_count);
+            self.uncovered_dataset_count += usize::from(dataset.coverage == Coverage::None);
+            self.partly_covered_dataset_count += usize::from(dataset.coverage == Coverage::Part);
+        }
+        true
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,7 +173,13 @@ impl TargetAnswer {
 }
 
 impl StoredDocument {
-    pub fn new(plan: &Plan, answer: Result<Answer, QueryFailure>) -> Self {
+    pub fn new(plan: &Plan, mut answer: Result<Answer, QueryFailure>) -> Self {
+        if let Ok(Answer { sites, omitted_sites, .. }) = &mut answer
+            && !plan.echo.names_datasets()
+            && !plan.echo.include_datasets
+        {
+            sites.retain(|site| !omitted_sites.add_site(site));
+        }
         Self {
             catalog_version: plan.catalog_version,
             matching: plan.matching,
@@ -229,6 +268,7 @@ impl Answer {
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
         Self {
             sites,
+            omitted_sites: OmittedSites::default(),
             unconsulted_datasets: plan.unconsulted_datasets.reasons.clone(),
             unconsulted_details: plan.unconsulted_datasets.details.clone(),
             target,

@@ -12,7 +12,7 @@ use fedvar_protocol::Name;
 
 use super::counts::{add_site_counts, add_unknown_counts, add_variant_counts, build_group, build_row};
 use super::list_datasets::ListDatasets;
-use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
+use super::{Answer, DatasetAnswer, OmittedSites, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
 use crate::merge::{GroupAnswer, VariantAnswer, compute_max_name_count};
 use crate::progress::{Progress, SiteStatus};
 
@@ -55,7 +55,8 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
                 let variant_text = renderer.request.variant.as_deref().unwrap_or_default();
                 site.totals.iter().for_each(|totals| add_site_counts(result, totals, variant_text));
             }
-            document.site_count = (!renderer.request.names_datasets()).then_some(answer.sites.len() as u32);
+            document.site_count = (!renderer.request.names_datasets())
+                .then_some(answer.sites.len() as u32 + answer.omitted_sites.site_count);
             if !renderer.request.has_single_verdict() {
                 for (result, site) in
                     document.sites.iter_mut().zip(shown_sites).filter(|(_, site)| site.datasets.len() > 1)
@@ -98,7 +99,7 @@ pub(crate) async fn render_running_document(id: String, progress: &Progress) -> 
     let site_answers = list_sites(plan);
     let mut result = render_coverage(
         &plan.echo,
-        &site_answers,
+        (&site_answers, OmittedSites::default()),
         &plan.unconsulted_datasets.reasons,
         &plan.unconsulted_datasets.details,
     );
@@ -187,7 +188,7 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
 
 fn render_coverage(
     request: &QueryRequest,
-    sites: &[SiteAnswer],
+    (sites, omitted): (&[SiteAnswer], OmittedSites),
     unconsulted_datasets: &[(Name, UnconsultedReason)],
     details: &[Option<String>],
 ) -> QueryResult {
@@ -202,14 +203,15 @@ fn render_coverage(
         select_datasets(|dataset| dataset.is_unverified),
     ];
     let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
-    let sample_count = complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum();
+    let sample_count =
+        complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum::<u64>() + omitted.sample_count;
     if !request.names_datasets() {
         let omit_zero = |count: usize| (count > 0).then_some(count as u32);
         return QueryResult {
             sample_count,
             uncounted_dataset_count: Some(uncounted.count() as u32),
-            uncovered_dataset_count: Some(uncovered.count() as u32),
-            partly_covered_dataset_count: omit_zero(partly_covered.count()),
+            uncovered_dataset_count: Some((uncovered.count() + omitted.uncovered_dataset_count) as u32),
+            partly_covered_dataset_count: omit_zero(partly_covered.count() + omitted.partly_covered_dataset_count),
             lifted_dataset_count: omit_zero(lifted.count()),
             unverified_dataset_count: omit_zero(unverified.count()),
             unconsulted_dataset_count: Some(unconsulted_datasets.len() as u32),
@@ -261,8 +263,12 @@ impl<'a> Renderer<'a> {
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
-        let mut result =
-            render_coverage(self.request, &answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
+        let mut result = render_coverage(
+            self.request,
+            (&answer.sites, answer.omitted_sites),
+            &answer.unconsulted_datasets,
+            &answer.unconsulted_details,
+        );
         let counts = sum_hits(answer.sites.iter().flat_map(|site| &site.datasets));
         self.set_decision(&mut result, answer.decision);
         (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);

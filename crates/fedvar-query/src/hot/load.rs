@@ -180,7 +180,8 @@ impl<'a> BlockLoad<'a> {
         &self,
         plan: &Plan,
         planned: &PlannedDataset,
-        rows: FetchedRows, directory: &ReaderDirectory,
+        rows: FetchedRows,
+        directory: &ReaderDirectory,
     ) -> (Source, Option<RegionAnswer>) {
         let (dataset, site) = (Arc::clone(&planned.dataset), plan.sites[planned.site_index].site.clone());
         let mut source = Source { dataset, site, part: None, stale_health: None, is_unavailable: rows.is_unavailable };
