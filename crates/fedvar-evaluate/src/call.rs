@@ -351,7 +351,7 @@ const FREQUENT_GENOTYPES: [Genotype; 7] = [
 ];
 
 /// The bits of the calls with a code of four bits: the frequent genotypes on a line that passes FILTER, then on one that fails.
-pub(crate) const FREQUENT_CALLS: [u64; 14] = {
+const FREQUENT_CALLS: [u64; 14] = {
     let (mut calls, mut index) = ([0; 14], 0);
     while index < calls.len() {
         calls[index] = encode_line(FREQUENT_GENOTYPES[index % 7], index < 7);
@@ -399,6 +399,21 @@ const CALLABILITY_SHIFT: u8 = 4;
 const HAS_STRATUM: u8 = 1 << 6;
 const IS_ONE_PERSON: u8 = 1 << 7;
 
+/// The encoded call and callability of a class without facts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ClassCode {
+    call_bits: u64,
+    callability: Callability,
+    code: u8,
+}
+
+impl ClassCode {
+    #[inline(always)]
+    pub fn compute_hash(self) -> u8 {
+        self.code ^ (self.call_bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+    }
+}
+
 impl CallClass {
     /// Appends a code byte, and the fields that it does not hold. A row's first class follows stratum 0.
     #[inline]
@@ -428,19 +443,22 @@ impl CallClass {
         }
     }
 
-    /// Returns the index of a class's call into [`FREQUENT_CALLS`], its quality, its callability and its number of
-    /// people. Returns `None` for a class with another call or stratum.
+    /// Returns the code of a class and its number of people, and sets `stratum`, that of the previous class, to its own.
+    /// Returns `None` for a class with facts.
     #[inline(always)]
-    pub(crate) fn decode_frequent(input: &mut &[u8]) -> Option<(usize, CallQuality, Callability, u32)> {
+    pub(crate) fn decode_code(input: &mut &[u8], stratum: &mut u32) -> Option<(ClassCode, u32)> {
         let code = *input.split_off_first()?;
-        let (index, quality, _) = match code & (HAS_STRATUM | CALL_CODE_MASK) {
-            index if index < FACTS_CODE => (index.into(), CallQuality::Unknown, None),
-            CALL_CODE_MASK => split_code(read_varint(input)?)?,
-            _ => return None,
+        let call_bits = match code & CALL_CODE_MASK {
+            FACTS_CODE => return None,
+            CALL_CODE_MASK => read_varint(input)?,
+            _ => 0,
         };
         let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
+        if code & HAS_STRATUM != 0 {
+            *stratum = read_varint_u32(input)?;
+        }
         let person_count = if code & IS_ONE_PERSON == 0 { read_varint_u32(input)? } else { 1 };
-        Some((index, quality, callability, person_count))
+        Some((ClassCode { call_bits, callability, code: code & !(HAS_STRATUM | IS_ONE_PERSON) }, person_count))
     }
 
     /// Returns the class and its number of people, or `None` if they are malformed.

@@ -321,18 +321,6 @@ impl ContigCoverage {
         coverage
     }
 
-    /// Returns the types that `stratum` covers, if it covers them at every base of `interval`, and no others.
-    pub(crate) fn get_uniform_types(&self, stratum: u32, interval: Interval) -> Option<TypeSet> {
-        let mut types = (!self.has_ploidies()).then_some(TypeSet::NONE)?;
-        for &file in self.get_files(stratum) {
-            let intervals = self.get_intervals(file);
-            if let Some(next) = intervals.get(intervals.partition_point(|covered| covered.end < interval.start)) {
-                types = next.contains(interval).then_some(types.union(file.types))?;
-            }
-        }
-        Some(types)
-    }
-
     /// Returns the last position up to which every base is in the same intervals as `position`.
     pub(crate) fn find_next_edge(&self, position: u64) -> u64 {
         let find_edge = |list: &Vec<Interval>| {

@@ -61,14 +61,15 @@ fn find_last_position(mut input: &[u8]) -> Option<u64> {
     Some(position)
 }
 
-/// The last is the number of called people with only one called allele.
+/// The missing people are in zigzag code, because a half call is missing in the baseline. The last value is the number
+/// of called people with only one called allele.
 #[inline(always)]
 fn list_packed_values(counts: &VariantCounts) -> [i32; 5] {
     let single_allele_count = counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number);
     [
         counts.carrier_count,
         counts.called_sample_count,
-        counts.missing_sample_count,
+        encode_zigzag(counts.missing_sample_count.into()) as i32,
         counts.homozygous_count,
         single_allele_count,
     ]
@@ -80,6 +81,7 @@ fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
     for (field, width) in fields.iter_mut().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
         (*field, bits) = ((bits & ((1 << width) - 1)) as i32, bits >> width);
     }
+    fields[2] = decode_zigzag(fields[2] as u64) as i32;
     let allele_number = -std::mem::take(&mut fields[4]);
     let mut counts = VariantCounts { allele_number, ..VariantCounts::from_array(fields) };
     counts.filtered_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_FILTERED_CARRIERS != 0);

@@ -299,7 +299,7 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let interval = self.add_baseline_margin(selection);
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
-        let table = CallTable::new(self, selection.interval);
+        let mut table = CallTable::new(self);
         let has_uncovered_stratum = self.has_uncovered_stratum(selection.interval);
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
         let keeps_every_variant = self.options.keeps_every_variant();
@@ -307,7 +307,7 @@ impl Evaluator<'_> {
             if !keeps_every_variant && !self.options.keeps_variant(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
             }
-            let result = table.as_ref().and_then(|table| table.count_row(&row));
+            let result = table.as_mut().and_then(|table| table.count_row(&row));
             let (counts, is_listed) = match result {
                 Some(result) => result,
                 None => {
