@@ -42,6 +42,8 @@ fn encode_ploidy(ploidy: u8) -> u8 {
 
 impl Callability {
     pub const NONE: Self = Self([0, 0]);
+    #[cfg(test)]
+    pub(crate) const NO_CALL: Self = Self([NO_CALL_LEVEL, 0]);
     /// The values with a code of two bits. The fourth code is followed by the two levels.
     const FREQUENT: [Self; 3] = [Self::NONE, Self([LINE_LEVEL, 0]), Self([LINE_LEVEL + 2, 0])];
 

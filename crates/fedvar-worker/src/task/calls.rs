@@ -1,7 +1,8 @@
 //! Admits the tasks of a call, runs them concurrently and batches their results. It also runs in a simulation.
 
-use std::future::{poll_fn, ready};
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -10,10 +11,12 @@ use fedvar_protocol::task::{
     DataFailure, Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
 };
 use fedvar_rpc::{ResponseSender, RpcError};
-use futures::{FutureExt, StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, poll};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::error::describe_panic;
@@ -98,51 +101,38 @@ impl CallScheduler {
         let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
         let execute_tasks = async move {
             let mut is_pending = vec![true; tasks.len()];
-            let start_task = |(task_index, task)| {
-                let execution = AssertUnwindSafe(yield_without_budget(Box::pin(execute_task(task))));
-                execution.catch_unwind().map(move |outcome| TaskResult {
-                    task_index,
-                    outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),
-                })
-            };
-            // A burst of scans starts thousands of tasks, which must not delay the interactive work on this thread.
-            let pace_task = |task: (u32, _)| async move {
-                if class != WorkClass::Interactive && task.0.is_multiple_of(TASKS_PER_TURN) {
-                    tokio::task::yield_now().await;
+            let mut report_results = |results: Vec<TaskResult>| {
+                for result in &results {
+                    if let Err(error) = &result.outcome {
+                        metrics.failed_tasks[class as usize].inc();
+                        tracing::debug!(query_id = format_args!("{query_id:032x}"), %error, "task failed");
+                    }
+                    is_pending[result.task_index as usize] = false;
                 }
-                task
+                let _ = result_sender.send(results);
             };
-            let executions =
-                stream::iter((0..).zip(tasks)).then(pace_task).map(start_task).buffer_unordered(usize::MAX);
-            let report_results = executions.for_each(|result| {
-                if let Err(error) = &result.outcome {
-                    metrics.failed_tasks[class as usize].inc();
-                    tracing::debug!(query_id = format_args!("{query_id:032x}"), %error, "task failed");
-                }
-                is_pending[result.task_index as usize] = false;
-                let _ = result_sender.send(result);
-                ready(())
-            });
-            let _ = timeout(Duration::from_millis(timeout_ms), report_results).await;
+            let _ =
+                timeout(Duration::from_millis(timeout_ms), run_tasks(tasks, class, execute_task, &mut report_results))
+                    .await;
+            let error = TaskError::SiteUnavailable(SiteFailure::Timeout { timeout_ms });
             for (task_index, _) in (0..).zip(is_pending).filter(|(_, is_pending)| *is_pending) {
-                let error = TaskError::SiteUnavailable(SiteFailure::Timeout { timeout_ms });
-                let _ = result_sender.send(TaskResult { task_index, outcome: Err(error) });
+                let _ = result_sender.send(vec![TaskResult { task_index, outcome: Err(error.clone()) }]);
             }
         };
         let send_results = async {
-            while let Some(result) = result_receiver.recv().await {
-                let (mut size, mut results) = (estimate_size(&result), vec![result]);
+            while let Some(mut results) = result_receiver.recv().await {
+                let mut size: usize = results.iter().map(estimate_size).sum();
+                // A failed task is retried at once.
+                let mut has_failure = results.iter().any(|result| result.outcome.is_err());
                 while size < RESPONSE_SIZE
-                    && let Some(result) = match results.last() {
-                        // A failed task is retried at once.
-                        Some(TaskResult { outcome: Ok(_), .. }) if Instant::now() < flush_time => {
-                            timeout_at(flush_time, result_receiver.recv()).await.ok().flatten()
-                        }
-                        _ => result_receiver.try_recv().ok(),
+                    && let Some(more_results) = match !has_failure && Instant::now() < flush_time {
+                        true => timeout_at(flush_time, result_receiver.recv()).await.ok().flatten(),
+                        false => result_receiver.try_recv().ok(),
                     }
                 {
-                    size += estimate_size(&result);
-                    results.push(result);
+                    size += more_results.iter().map(estimate_size).sum::<usize>();
+                    has_failure |= more_results.iter().any(|result| result.outcome.is_err());
+                    results.extend(more_results);
                 }
                 if send_reply(&sender, results, &may_merge).await.is_err() {
                     break;
@@ -150,6 +140,58 @@ impl CallScheduler {
             }
         };
         tokio::join!(biased; execute_tasks, send_results);
+    }
+}
+
+/// Polls each of `tasks` once in place. Only one that has to wait, such as for a read, gets its own allocation and waker.
+async fn run_tasks<F: Future<Output = Result<TaskOutput, TaskError>>>(
+    tasks: Vec<Task>,
+    class: WorkClass,
+    execute_task: impl Fn(Task) -> F,
+    mut report_results: impl FnMut(Vec<TaskResult>),
+) {
+    let create_result = |task_index, outcome: std::thread::Result<_>| TaskResult {
+        task_index,
+        outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),
+    };
+    let (mut waiting_tasks, mut spare_allocation) = (FuturesUnordered::new(), None);
+    let (mut results, mut size) = (Vec::new(), 0);
+    for (task_index, task) in (0u32..).zip(tasks) {
+        // A burst of scans starts thousands of tasks, which must not delay the interactive work on this thread.
+        let ends_turn = class != WorkClass::Interactive && task_index.is_multiple_of(TASKS_PER_TURN);
+        if ends_turn || size >= RESPONSE_SIZE || !has_budget_remaining() {
+            if !results.is_empty() {
+                report_results(std::mem::take(&mut results));
+                size = 0;
+            }
+            tokio::task::yield_now().await;
+            while let Poll::Ready(Some(result)) = poll!(waiting_tasks.next()) {
+                report_results(vec![result]);
+            }
+        }
+        let execution = AssertUnwindSafe(execute_task(task)).catch_unwind();
+        let mut execution = match spare_allocation.take() {
+            Some(mut allocation) => {
+                Pin::set(&mut allocation, execution);
+                allocation
+            }
+            None => Box::pin(execution),
+        };
+        match poll!(execution.as_mut()) {
+            Poll::Ready(outcome) => {
+                results.push(create_result(task_index, outcome));
+                size += results.last().map_or(0, estimate_size);
+                spare_allocation = Some(execution);
+            }
+            Poll::Pending => waiting_tasks
+                .push(yield_without_budget(execution).map(move |outcome| create_result(task_index, outcome))),
+        }
+    }
+    if !results.is_empty() {
+        report_results(results);
+    }
+    while let Some(result) = waiting_tasks.next().await {
+        report_results(vec![result]);
     }
 }
 
@@ -181,7 +223,7 @@ async fn send_reply(
 /// stops early only for futures that wake themselves at once.
 fn yield_without_budget<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {
     poll_fn(move |context| {
-        if tokio::task::coop::has_budget_remaining() {
+        if has_budget_remaining() {
             return future.poll_unpin(context);
         }
         context.waker().wake_by_ref();
