@@ -19,7 +19,7 @@ from fedvar.transport import Transport
 if TYPE_CHECKING:
     import pandas
     import polars
-    import pyarrow
+    import pyarrow  # type: ignore[import-untyped, unused-ignore]
 
 Value = TypeVar("Value")
 
