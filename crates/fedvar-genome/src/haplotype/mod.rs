@@ -12,6 +12,8 @@ mod search;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
+
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
 pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
@@ -50,6 +52,14 @@ fn include_repeats(interval: Interval, max_length: u64, sequence: &dyn ContigSeq
 /// Returns the length of the longest repeat of a short unit in the bases at the distances from 1 on, or 0.
 fn measure_repeat(max_length: u64, get_base: impl Fn(u64) -> Option<u8>) -> u64 {
     let Some(first_base) = get_base(1).filter(|&base| is_base(base)) else { return 0 };
+    // Each period compares the same bases, so each is read once. The index is the distance less 1.
+    let bases = RefCell::new(Vec::with_capacity(2 * MIN_STRUCTURAL_LENGTH as usize));
+    let get_base = |distance: u64| {
+        let mut bases = bases.borrow_mut();
+        let next_distance = bases.len() as u64 + 1;
+        bases.extend((next_distance..=distance).map(&get_base));
+        bases[distance as usize - 1]
+    };
     let measure_period = |period: u64| {
         let is_repeated =
             |&distance: &u64| get_base(distance).is_some_and(|base| get_base(distance + period) == Some(base));
