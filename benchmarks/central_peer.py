@@ -64,7 +64,10 @@ class System:
 
     def send_query(self, body: str | bytes, path: str = "") -> bytes:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"} if self.token else {}
-        url, body = f"http://127.0.0.1:{self.ports[0]}{path or self.path}", body.encode() if isinstance(body, str) else body
+        url, body = (
+            f"http://127.0.0.1:{self.ports[0]}{path or self.path}",
+            body.encode() if isinstance(body, str) else body,
+        )
         with urllib.request.urlopen(urllib.request.Request(url, body, headers)) as response:
             return bytes(response.read())
 

@@ -57,7 +57,8 @@ class Targets:
         first, last = self.compute_key(contig, start), self.compute_key(contig, end)
         return (
             f"SELECT {ROW_COLUMNS} FROM variants WHERE (xpos BETWEEN {first - MAX_SHORT_LENGTH} AND {last} OR xpos "
-            f"BETWEEN {LONG_VARIANT_OFFSET + first - self.max_span} AND {LONG_VARIANT_OFFSET + last}) AND `end` >= {start}"
+            f"BETWEEN {LONG_VARIANT_OFFSET + first - self.max_span} AND {LONG_VARIANT_OFFSET + last}) "
+            f"AND `end` >= {start}"
         )
 
 
