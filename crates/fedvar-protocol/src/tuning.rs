@@ -27,6 +27,10 @@ pub struct ResultTuning {
     /// The voters beyond a segment's majority copy it too, so that it survives the loss of more disks. Off saves that
     /// space. Only tests of repair turn it off (`journal/bugs/loss-17-extra-copies.md`).
     pub makes_extra_copies: bool,
+    /// Acknowledges short queries from a write-ahead log. Off, each is written once instead of twice, but costs several
+    /// times the CPU and waits for elections. Turn it off at every coordinator, only to measure it
+    /// (`journal/write-ahead-log.md`).
+    pub uses_wal: bool,
 }
 
 impl Default for ResultTuning {
@@ -35,6 +39,7 @@ impl Default for ResultTuning {
             segment_kib: (64 << 10).try_into().expect("the size is not 0"),
             index_query_count: (1 << 17).try_into().expect("the count is not 0"),
             makes_extra_copies: true,
+            uses_wal: true,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Finished queries, their rows and the audit log, in append-only segments outside Raft.
 //!
 //! A coordinator syncs a batch of frames on a majority of the voters, and then commits the segment's
-//! new length and the batch's keys to the ledger's [manifest](fedvar_ledger::manifest). Only then is a
-//! query acknowledged. Uncommitted bytes are never served.
+//! new length and the batch's keys to the ledger's [manifest](fedvar_ledger::manifest). Uncommitted bytes are never served.
+//! A short query is acknowledged earlier, from a write-ahead log.
 
 #![forbid(unsafe_code)]
 
@@ -15,6 +15,7 @@ mod metrics;
 mod queries;
 mod segment;
 mod store;
+mod wal;
 
 pub use audit::{AuditFilter, AuditPage, AuditPosition, AuditRecord, AuditSubject, EventDraft};
 pub use background::StoreStatus;

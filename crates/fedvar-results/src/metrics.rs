@@ -10,6 +10,7 @@ pub struct Metrics {
     pub batch_count: Counter,
     pub appended_byte_count: Counter,
     pub rewritten_byte_count: Counter,
+    pub wal_record_count: Counter,
     pub segment_count: Gauge,
     pub under_replicated_count: Gauge,
     pub lost_count: Gauge,
@@ -22,10 +23,11 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("results");
         let write_duration = Histogram::new(exponential_buckets(1e-4, 2.0, 17));
         registry.register("write_duration_seconds", "Time to store a finished query", write_duration.clone());
-        let [batch_count, appended_byte_count, rewritten_byte_count] = [
+        let [batch_count, appended_byte_count, rewritten_byte_count, wal_record_count] = [
             ("batches", "Batches that this node has written"),
             ("appended_bytes", "Bytes of the batches that this node has written"),
             ("rewritten_bytes", "Bytes that this node has written to copy, repair or shrink segments"),
+            ("wal_records", "Queries and audit records that this node has acknowledged from the write-ahead log"),
         ]
         .map(|(name, help)| {
             let counter = Counter::default();
@@ -49,6 +51,7 @@ impl Metrics {
             batch_count,
             appended_byte_count,
             rewritten_byte_count,
+            wal_record_count,
             segment_count,
             under_replicated_count,
             lost_count,

@@ -1,7 +1,7 @@
 //! The state that the result store's calls and tasks share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::audit::{MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
-use crate::background;
 use crate::directory::Directory;
 use crate::index::IndexCache;
 use crate::metrics::Metrics;
@@ -25,6 +24,8 @@ use crate::segment::local::LocalCopies;
 use crate::segment::placement::HolderLatencies;
 use crate::segment::remote::{AppendFrames, MeasureDamage, ReadSpans, add_holder_method};
 use crate::segment::writer::{Writer, run_writer};
+use crate::wal::Wal;
+use crate::{background, wal};
 
 const SEGMENT_KINDS: [SegmentKind; 4] =
     [SegmentKind::Queries, SegmentKind::Rows, SegmentKind::Index, SegmentKind::Audit];
@@ -40,6 +41,9 @@ pub(crate) struct Store {
     pub transport: Transport,
     pub tuning: ResultTuning,
     pub local: LocalCopies,
+    pub wal: Wal,
+    /// As of the last update of the metrics.
+    pub recent_quota_byte_count: AtomicU64,
     pub latencies: HolderLatencies,
     pub index_cache: IndexCache,
     /// The rows of the queries that have not ended.
@@ -120,6 +124,8 @@ impl ResultStore {
             ledger,
             transport,
             tuning,
+            wal: Wal::open(&*directory)?,
+            recent_quota_byte_count: 0.into(),
             local: LocalCopies::open(directory)?,
             latencies: Default::default(),
             index_cache: Default::default(),
@@ -140,6 +146,7 @@ impl ResultStore {
             store.spawn(run_writer(store.clone(), kind, queue));
         }
         background::start_tasks(&store);
+        wal::start_tasks(&store);
         Ok(Self { _shutdown: Arc::new(store.shutdown.clone().drop_guard()), store })
     }
 
@@ -148,7 +155,7 @@ impl ResultStore {
     }
 
     pub fn build_router(&self) -> Router {
-        let router = self.store.row_leases.clone().add_method(Router::new());
+        let router = self.store.row_leases.clone().add_method(wal::add_methods(Router::new(), &self.store));
         let router = add_holder_method::<AppendFrames>(router, &self.store);
         let router = add_holder_method::<MeasureDamage>(router, &self.store);
         add_holder_method::<SearchAudit>(add_holder_method::<ReadSpans>(router, &self.store), &self.store)

@@ -38,6 +38,7 @@ fn draw_tuning() -> ResultTuning {
         segment_kib: [4, 32, 1 << 16][rand::random_range(0..3)].try_into().expect("no size is 0"),
         index_query_count: [1, 20, 1 << 17][rand::random_range(0..3)].try_into().expect("no count is 0"),
         makes_extra_copies: rand::random(),
+        uses_wal: true,
     }
 }
 

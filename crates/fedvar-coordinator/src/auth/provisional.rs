@@ -1,4 +1,4 @@
-//! Starts a query on the local catalog while a distant leader confirms that catalog, which saves a round trip.
+//! Starts a query on the local catalog while a distant voter confirms that catalog, which saves a round trip.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use super::{Authenticated, Caller, get_bearer_token};
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
-/// A near leader answers within this time, and then nothing runs before the confirmation.
-const NEAR_LEADER_TIMEOUT: Duration = Duration::from_millis(5);
+/// A near voter answers within this time, and then nothing runs before the confirmation.
+const NEAR_VOTER_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// A caller whom the local catalog authenticates. Nothing is committed or shown for it until that is confirmed.
 pub struct ProvisionalCaller {
@@ -42,9 +42,10 @@ impl ProvisionalCaller {
     /// `submission` has this caller's principal and catalog. If the catalog is outdated, the query starts again.
     pub async fn submit_query(&self, state: &SharedState, submission: QuerySubmission) -> ApiResult<QueryDocument> {
         let provisional = ProvisionalSubmission::default();
-        let mut barrier = pin!(state.ledger.read_catalog());
+        let (key, principal) = (submission.idempotency_key.clone(), &self.caller.principal);
+        let mut barrier = pin!(state.engine.confirm_catalog(principal, key.as_deref()));
         if !state.engine.is_refusing_queries()
-            && let Ok(catalog) = timeout(NEAR_LEADER_TIMEOUT, &mut barrier).await
+            && let Ok(catalog) = timeout(state.results.get_barrier_delay() + NEAR_VOTER_TIMEOUT, &mut barrier).await
         {
             return self.submit_on_catalog(state, submission, catalog?, &provisional).await;
         }

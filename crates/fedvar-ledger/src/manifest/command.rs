@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BitSet, CopyState, ImportProgress, IndexEntry, KeyHash, Location, OwnerHash, PendingEvent, RunningQuery, SegmentId,
-    SegmentKind, Summary,
+    SegmentKind, Summary, WalCommand, WalEpochId,
 };
 use crate::{ExecutorId, QueryId};
 
@@ -19,6 +19,8 @@ pub enum Precondition {
     IsNew { checked_batch_count: u64 },
     /// As [`Self::IsRunning`], and no plan of the query is on a later catalog. It needs command version 3.
     IsRunningOnCatalog { catalog_version: u64 },
+    /// As [`Self::IsNew`], and the write-ahead log has no later epoch, in which a query may have got the key.
+    IsNewInEpoch { checked_batch_count: u64, wal_epoch: WalEpochId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,7 +92,11 @@ pub enum ManifestCommand {
     StartQuery {
         query: RunningQuery,
         checked_batch_count: u64,
+        /// As in [`Precondition::IsNewInEpoch`].
+        #[serde(default)]
+        wal_epoch: Option<WalEpochId>,
     },
+    ChangeWalEpoch(WalEpochId, WalCommand),
     ClaimQuery {
         id: QueryId,
         previous_executor: ExecutorId,

@@ -9,6 +9,7 @@ mod command;
 mod generation;
 mod handle;
 mod segment;
+mod wal_epoch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::command::{
 pub use self::generation::{Generation, IndexEntry};
 pub use self::handle::{HolderStatus, Topology};
 pub use self::segment::{CopyState, Location, Segment, SegmentId, SegmentKind, Summary, Tombstone};
+pub use self::wal_epoch::{WalCommand, WalEpoch, WalEpochId, WalState};
 pub use crate::command::Clock;
 use crate::{ExecutorId, QueryId};
 
@@ -107,6 +109,7 @@ pub struct Header {
     /// The entries of this many batches have left the manifest.
     pub indexed_batch_count: u64,
     pub import: ImportProgress,
+    pub wal_epoch: Arc<WalEpoch>,
     /// The bounds of audit records that are lost, apart from those of the listed segments.
     pub audit_gaps: Vec<Summary>,
     /// The writers of the recorded rows of each query that is not running.
@@ -126,6 +129,8 @@ pub struct Manifest {
     pub header: Header,
     /// The ledger clock at the last command that the manifest includes.
     pub clock: Clock,
+    /// Rises when the replica is loaded from a store, after which it can lack what it had applied.
+    pub load_number: u64,
     pub(crate) has_format_1_rows: bool,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     pub running_queries: BTreeMap<QueryId, Arc<RunningQuery>>,

@@ -1,6 +1,6 @@
 //! The Raft log and vote, with group commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
@@ -20,6 +20,7 @@ use crate::disk::{
     ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
     read_value,
 };
+use crate::log_position::is_visible_change;
 use crate::migration::log_rewrite::{FORMAT_1_RESULTS_KEY, copy_log, has_format_1_result, replace_log_by_copy};
 use crate::repair::position::Position;
 
@@ -44,6 +45,8 @@ pub struct LogIndex {
     entries: VecDeque<(LogId, u32)>,
     byte_count: u64,
     memberships: Vec<StoredMembership>,
+    /// The indexes of the entries for which [`is_visible_change`] holds.
+    change_indexes: BTreeSet<u64>,
     /// The last entries and their sizes, by index.
     cache: BTreeMap<u64, (Entry, usize)>,
     cache_size: usize,
@@ -88,6 +91,7 @@ impl LogIndex {
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.push(StoredMembership::new(Some(entry.log_id), membership.clone()));
         }
+        self.change_indexes.extend(is_visible_change(&entry).then_some(entry.log_id.index));
         if has_format_1_result(&entry) {
             self.format_1_end_index = self.format_1_end_index.max(Some(entry.log_id.index + 1));
         }
@@ -105,6 +109,7 @@ impl LogIndex {
     fn forget_entry(&mut self, (log_id, size): (LogId, u32)) {
         self.byte_count -= u64::from(size);
         self.cache_size -= self.cache.remove(&log_id.index).map_or(0, |(_, size)| size);
+        self.change_indexes.remove(&log_id.index);
         self.memberships.retain(|membership| *membership.log_id() != Some(log_id));
     }
 }
@@ -156,6 +161,14 @@ impl Log {
 
     pub fn get_last_membership(&self) -> Option<StoredMembership> {
         self.index.lock().memberships.last().cloned()
+    }
+
+    /// Returns the index after the last entry that may be a visible change. That includes the purged entries, and those of
+    /// a snapshot before `applied_end_index` that the log does not reflect yet.
+    pub fn find_change_end_index(&self, applied_end_index: u64) -> u64 {
+        let index = self.index.lock();
+        let change_end_index = index.change_indexes.last().map_or(index.purged_log_id.next_index(), |last| last + 1);
+        if applied_end_index > index.get_last_log_id().next_index() { applied_end_index } else { change_end_index }
     }
 
     /// Returns the last update of the ledger clock among the cached entries.

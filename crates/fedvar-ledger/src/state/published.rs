@@ -26,7 +26,8 @@ pub struct Published {
 }
 
 impl Published {
-    pub(super) fn replace_state(&self, state: &State, manifest: Manifest) {
+    pub(super) fn replace_state(&self, state: &State, mut manifest: Manifest) {
+        manifest.load_number = self.manifest.read().load_number + 1;
         let _previous = std::mem::replace(&mut *self.manifest.write(), manifest);
         self.update_state(state);
         *self.clock_change_time.lock() = Some(Instant::now());

@@ -64,7 +64,7 @@ const MAX_LARGE_DOCUMENT_COUNT: usize = 1;
 pub struct QuerySubmission {
     pub request: QueryRequest,
     pub principal: Principal,
-    /// From [`Ledger::read_catalog`], called after the request arrived.
+    /// From [`QueryEngine::confirm_catalog`] or [`Ledger::read_catalog`], called after the request arrived.
     pub catalog: Arc<Catalog>,
     pub idempotency_key: Option<String>,
     /// How long to wait for a terminal state.

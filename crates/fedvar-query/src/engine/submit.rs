@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
+use fedvar_protocol::catalog::{Catalog, Principal};
 use fedvar_results::{AuditPosition, IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
@@ -63,7 +64,21 @@ impl Drop for UncommittedQuery {
     }
 }
 
+fn hash_idempotency_key(key: &str, principal: &Principal, catalog: &Catalog) -> IdempotencyKey {
+    match catalog.user_removal_times_ms.get(&principal.user) {
+        // A header has no line break, so no former holder of the name has used this key.
+        Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
+        None => IdempotencyKey::new(&principal.user, key),
+    }
+}
+
 impl QueryEngine {
+    /// The read barrier of a submission: returns a catalog with every change that was acknowledged before the call.
+    pub async fn confirm_catalog(&self, principal: &Principal, idempotency_key: Option<&str>) -> Result<Arc<Catalog>, QueryError> {
+        let key = idempotency_key.map(|key| hash_idempotency_key(key, principal, &self.0.ledger.get_local_catalog()));
+        Ok(self.0.results.confirm_catalog(key.as_ref()).await?)
+    }
+
     /// Returns `None` for a query that was taken over.
     pub(super) fn build_submission(&self, query: &RunningQuery) -> Option<Submission> {
         let submission = query.submission.get()?;
@@ -100,16 +115,15 @@ impl QueryEngine {
         {
             confirmation.cancelled().await;
         }
-        let mut idempotency_key = idempotency_key.map(|key| match catalog.user_removal_times_ms.get(&principal.user) {
-            // A header has no line break, so no former holder of the name has used this key.
-            Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
-            None => IdempotencyKey::new(&principal.user, &key),
-        });
+        let mut idempotency_key = idempotency_key.map(|key| hash_idempotency_key(&key, &principal, &catalog));
         if let Some(key) = &mut idempotency_key {
             let mut lookup = results.find_query_by_key(key).await;
-            // Until the barrier, the manifest can lack an ending or a release. The commit checks an unused key again.
-            if let Some(confirmation) = confirmation.filter(|_| !matches!(lookup, Ok(None))) {
-                confirmation.cancelled().await;
+            // The manifest can lack an ending or a release. The commit checks an unused key again.
+            if !matches!(lookup, Ok(None)) {
+                if let Some(confirmation) = confirmation {
+                    confirmation.cancelled().await;
+                }
+                Box::pin(self.0.ledger.read_catalog()).await?;
                 lookup = results.find_query_by_key(key).await;
             }
             if let Some(record) = lookup? {
@@ -193,9 +207,9 @@ impl QueryEngine {
             Box::pin(self.release_query(&query.id.to_string(), &query.stored_request.principal)).await?;
             return Err(error.clone());
         }
-        let record = if early_outcome.is_some() {
+        let record = if let Some(outcome) = early_outcome {
             let commit =
-                self.0.admission.observe_commit(results.submit_query(uncommitted.build_submission(), early_outcome));
+                self.0.admission.observe_commit(results.log_query(uncommitted.build_submission(), outcome));
             self.0.ledger.require_contact(commit).await.inspect(|_| uncommitted.confirm_commit())?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;

@@ -9,6 +9,7 @@ use super::AuditRecord;
 use crate::Submission;
 use crate::queries::QueryHeader;
 use crate::store::ResultStore;
+use crate::wal::Record;
 
 /// Bounds the memory of the records that wait for a quorum.
 pub const MAX_ABANDONED_RECORDS_SIZE: usize = 256 << 20;
@@ -17,14 +18,17 @@ const TASK_SIZE: usize = 8 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 fn build_record(submission: Submission) -> AuditRecord {
-    let Submission { id, owner, submitted_at_unix_ms, request, sites, .. } = submission;
-    AuditRecord::from_query(QueryHeader { id, owner, submitted_at_unix_ms, sites }, request)
+    AuditRecord::from_query(QueryHeader::from(&submission), submission.request)
 }
 
 impl ResultStore {
     /// Returns when a majority has the audit record of `submission`. Readers merge it with any other record of its ID.
     pub async fn record_started_query(&self, submission: Submission) -> LedgerResult<()> {
-        self.store.write_records(&[build_record(submission)]).await
+        let (header, request) = (QueryHeader::from(&submission), submission.request.clone());
+        if self.store.append_to_wal(Record { header, request, result: None }).await {
+            return Ok(());
+        }
+        Box::pin(self.store.write_records(&[build_record(submission)])).await
     }
 
     /// Stores the audit record of `submission` in the background. Readers merge it with any other record of its ID.

@@ -39,6 +39,15 @@ impl From<PendingEvent> for AuditRecord {
     }
 }
 
+pub(crate) fn encode_audit_frames(records: &[AuditRecord]) -> PlainFrames {
+    let mut frames = PlainFrames::new(FrameKind::Event, Summary::default());
+    for record in records {
+        frames.summary.add_record(record.id, record.time_unix_ms, &record.sites);
+        frames.add_payload(codec::encode(record).into(), None);
+    }
+    frames
+}
+
 impl Store {
     fn create_event(&self, draft: &EventDraft, is_provisional: bool) -> PendingEvent {
         let (id, time_unix_ms) = (self.ledger.create_query_id(), self.ledger.get_unix_time_ms());
@@ -51,12 +60,7 @@ impl Store {
 
     /// Writes `records` to a segment of queries. They are outside the quota.
     pub(super) async fn write_records(&self, records: &[AuditRecord]) -> LedgerResult<()> {
-        let mut frames = PlainFrames::new(FrameKind::Event, Summary::default());
-        for record in records {
-            frames.summary.add_record(record.id, record.time_unix_ms, &record.sites);
-            frames.add_payload(codec::encode(record).into(), None);
-        }
-        self.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
+        self.get_writer(SegmentKind::Queries).write_frames(encode_audit_frames(records)).await.map(drop)
     }
 
     async fn add_pending_event(&self, event: PendingEvent, draft: &EventDraft) -> LedgerResult<()> {

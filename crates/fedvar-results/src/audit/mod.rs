@@ -1,6 +1,6 @@
 //! The audit log: every query and event, newest first.
 //!
-//! A record is first in the manifest, while its query runs, then in the query's segment, and once that
+//! A record is first in the write-ahead log or, while its query runs, in the manifest, then in the query's segment, and once that
 //! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
 
 mod abandoned;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::abandoned::MAX_ABANDONED_RECORDS_SIZE;
 pub use self::events::EventDraft;
+pub(crate) use self::events::encode_audit_frames;
 pub use self::page::AuditPage;
 pub use self::position::AuditPosition;
 pub use self::search::AuditFilter;

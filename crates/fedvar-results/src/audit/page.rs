@@ -109,8 +109,12 @@ impl ResultStore {
     ) -> LedgerResult<AuditPage> {
         loop {
             self.store.wait_for_import().await?;
+            let uncommitted_records = match filter.excludes_queries {
+                true => Vec::new(),
+                false => self.store.list_uncommitted_audit_records().await?,
+            };
             let clock = self.store.ledger.get_clock();
-            let selection = Selection {
+            let mut selection = Selection {
                 filter: filter.clone(),
                 end: cursor,
                 horizon_ms: clock.audit_horizon_ms.min(clock.query_horizon_ms),
@@ -120,6 +124,7 @@ impl ResultStore {
                 size: 0,
                 has_gap: false,
             };
+            uncommitted_records.into_iter().for_each(|record| selection.add_record(record));
             match self.store.search_segments(selection).await {
                 // A segment's records have moved to an audit segment during the search.
                 Err(LedgerError::QueryExpired) => {}

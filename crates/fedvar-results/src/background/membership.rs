@@ -56,6 +56,12 @@ fn check_removal(address: &str, topology: &Topology, segments: &Segments) -> Led
 }
 
 impl Store {
+    /// Returns whether no answer is expected from `address`, because it was removed or declared lost.
+    pub(crate) fn is_holder_lost(&self, address: &String) -> bool {
+        let is_declared_lost = self.ledger.read_manifest().header.holders.get(address) == Some(&LOST_INCARNATION);
+        is_declared_lost || !self.ledger.list_member_addresses().contains(address)
+    }
+
     /// Returns segments that include the reports of every member that the topology lists as reporting.
     async fn read_placement(&self) -> LedgerResult<(Topology, Segments)> {
         self.pass_barrier().await?;
@@ -78,7 +84,7 @@ impl Store {
                 (is_at_risk || !topology.is_quorum(list_presumed_holders(segment, &topology)))
                     && can_copy_segment(segment, &topology)
             });
-            match segments.len() {
+            match segments.len() + usize::from(self.is_wal_degraded(&topology)) {
                 0 => return Ok(()),
                 count if count < min_count => (min_count, progress_time) = (count, Instant::now()),
                 count if progress_time.elapsed() > PROGRESS_TIMEOUT => {

@@ -43,19 +43,19 @@ pub(crate) fn start_tasks(store: &Arc<Store>) {
 }
 
 /// Paces one loop, and logs each of its errors once.
-struct Passes {
+pub(crate) struct Passes {
     store: Arc<Store>,
     activity: &'static str,
     last_error: Option<LedgerError>,
 }
 
 impl Passes {
-    async fn start(store: &Arc<Store>, activity: &'static str) -> Self {
+    pub async fn start(store: &Arc<Store>, activity: &'static str) -> Self {
         store.ledger.wait_until_ready().await;
         Self { store: store.clone(), activity, last_error: None }
     }
 
-    async fn wait_for_next(&mut self, result: LedgerResult<()>) {
+    pub async fn wait_for_next(&mut self, result: LedgerResult<()>) {
         let (ledger, error) = (&self.store.ledger, result.err());
         match &error {
             None | Some(LedgerError::NoQuorum(_) | LedgerError::QueryExpired) => {}
@@ -77,7 +77,7 @@ fn rank_addresses<'a>(id: SegmentId, addresses: impl Iterator<Item = &'a String>
 }
 
 impl Store {
-    fn is_leader(&self) -> bool {
+    pub(crate) fn is_leader(&self) -> bool {
         self.ledger.get_leader_address().as_ref() == Some(self.ledger.get_rpc_address())
     }
 }

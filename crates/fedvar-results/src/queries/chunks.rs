@@ -36,7 +36,28 @@ pub(crate) struct InlineChunk {
     compressed: OnceLock<Bytes>,
 }
 
+/// Encodes the inline chunks of a [`ChunkSet`]. The decoded ones are stored without compression.
+pub(crate) mod inline_chunks {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Bytes, ChunkSet, InlineChunk};
+
+    pub fn serialize<S: Serializer>(chunks: &ChunkSet, output: S) -> Result<S::Ok, S::Error> {
+        assert!(chunks.locations.is_empty(), "stored chunks are no part of the encoding");
+        output.collect_seq(chunks.inline_chunks.iter().map(|chunk| &chunk.content))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<ChunkSet, D::Error> {
+        let chunks = Vec::<Bytes>::deserialize(input)?.into_iter().map(|content| InlineChunk::new(content, Bytes::clone));
+        Ok(ChunkSet { inline_chunks: chunks.collect(), ..Default::default() })
+    }
+}
+
 impl InlineChunk {
+    fn new(content: Bytes, compress: Compress) -> Self {
+        Self { digest: blake3::hash(&content).into(), content, compress, compressed: OnceLock::new() }
+    }
+
     pub fn get_compressed(&self) -> &Bytes {
         self.compressed.get_or_init(|| (self.compress)(&self.content))
     }
@@ -115,6 +136,10 @@ impl ChunkSet {
 
     pub fn count_chunks(&self) -> usize {
         self.inline_chunks.len() + self.locations.len()
+    }
+
+    pub(crate) fn measure_inline_chunks(&self) -> usize {
+        self.inline_chunks.iter().map(|chunk| chunk.content.len()).sum()
     }
 
     pub(crate) fn get_upload_query_id(&self) -> Option<QueryId> {
@@ -262,10 +287,9 @@ impl ChunkWriter {
         }
         let shared_chunks = &self.store.get_writer(SegmentKind::Queries).shared_chunks;
         let inline_chunks = self.buffer.into_iter().map(|content| {
-            let digest = blake3::hash(&content).into();
-            let chunk = InlineChunk { digest, content, compress: self.compress, compressed: OnceLock::new() };
+            let chunk = InlineChunk::new(content, self.compress);
             // Compressing here keeps that work off the segment's only writer.
-            let is_stored = shared_chunks.lock().contains_key(&digest);
+            let is_stored = shared_chunks.lock().contains_key(&chunk.digest);
             if !is_stored {
                 chunk.get_compressed();
             }

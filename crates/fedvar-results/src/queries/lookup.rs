@@ -11,19 +11,20 @@ use futures::{StreamExt, stream};
 use super::{ChunkSet, IdempotencyKey, Outcome, QueryRecord, QueryState, StoredQuery, hash_owner};
 use crate::index::{IndexTable, Indexes, compute_owner_key};
 use crate::store::{ResultStore, Store};
+use crate::wal::Selector;
 
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
 /// A listing ends early when its requests and documents reach this size.
 const MAX_LISTING_SIZE: usize = 64 << 20;
 
 #[derive(Clone)]
-pub(super) enum Entry {
+pub(crate) enum Entry {
     Running(Arc<RunningQuery>),
     Finished(Location),
 }
 
 /// Turns the errors that say that a query or an index is gone for good into `None`.
-pub(super) fn ignore_removal<T>(result: LedgerResult<T>) -> LedgerResult<Option<T>> {
+pub(crate) fn ignore_removal<T>(result: LedgerResult<T>) -> LedgerResult<Option<T>> {
     match result {
         Err(LedgerError::QueryExpired | LedgerError::QueryRemoved(_)) => Ok(None),
         result => result.map(Some),
@@ -37,7 +38,7 @@ impl Store {
         (search(&manifest), self.index_cache.get_indexes(&manifest.index_files))
     }
 
-    pub(super) async fn find_entry(&self, id: QueryId) -> LedgerResult<Option<Entry>> {
+    pub(crate) async fn find_entry(&self, id: QueryId) -> LedgerResult<Option<Entry>> {
         let (entry, indexes) = self.search_manifest(|manifest| {
             let running = manifest.running_queries.get(&id).cloned().map(Entry::Running);
             running.or_else(|| manifest.find_entry(id).map(|entry| Entry::Finished(entry.location)))
@@ -173,6 +174,9 @@ impl ResultStore {
             return self.store.read_record(entry).await;
         }
         self.store.pass_barrier().await?;
+        if ignore_removal(self.store.find_entry(id).await)?.flatten().is_none() {
+            Box::pin(self.store.flush_wal(Selector::Query(id))).await?;
+        }
         self.store.read_local_query(id).await
     }
 
@@ -201,7 +205,7 @@ impl ResultStore {
         self.get_query(id).await
     }
 
-    /// Looks up an idempotency key. Call it after [`fedvar_ledger::Ledger::read_catalog`], and submit the same `key`.
+    /// Looks up an idempotency key. Submit the same `key`, because the commit checks an unused one again.
     pub async fn find_query_by_key(&self, key: &mut IdempotencyKey) -> LedgerResult<Option<QueryRecord>> {
         match self.store.ledger.find_format_1_key(&key.hash)? {
             Some(id) => Box::pin(self.store.read_local_query(id)).await.map(Some),
@@ -228,6 +232,7 @@ impl ResultStore {
     ) -> LedgerResult<(Vec<QueryRecord>, Option<QueryId>)> {
         let (store, owner_hash) = (&self.store, hash_owner(owner));
         store.wait_for_import().await?;
+        store.flush_wal(Selector::Owner(owner_hash)).await?;
         // An owner key lacks the last bits of the ID, so the query at `cursor` is read again.
         let mut max_key = compute_owner_key(owner_hash, cursor.map_or(u128::MAX, |id| id.to_u128()));
         let is_listed = |record: &QueryRecord| record.owner == owner && cursor.is_none_or(|id| record.id < id);

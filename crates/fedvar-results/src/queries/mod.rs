@@ -8,7 +8,8 @@ mod release;
 mod revocation;
 mod submit;
 
-pub(crate) use self::chunks::UploadedChunks;
+pub(crate) use self::chunks::{UploadedChunks, inline_chunks};
+pub(crate) use self::lookup::ignore_removal;
 pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
@@ -16,4 +17,4 @@ pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
 pub(crate) use self::revocation::RowLeases;
 pub use self::revocation::{LeasedRows, RowLease};
 pub use self::submit::MAX_QUERY_SIZE;
-pub(crate) use self::submit::NewQuery;
+pub(crate) use self::submit::{FinishedQuery, NewQuery};

@@ -109,6 +109,13 @@ impl From<&RunningQuery> for QueryHeader {
     }
 }
 
+impl From<&Submission> for QueryHeader {
+    fn from(submission: &Submission) -> Self {
+        let Submission { id, submitted_at_unix_ms, .. } = *submission;
+        Self { id, owner: submission.owner.clone(), submitted_at_unix_ms, sites: submission.sites.clone() }
+    }
+}
+
 impl QueryHeader {
     pub fn into_record(self, request: Bytes, state: QueryState) -> QueryRecord {
         let Self { id, owner, submitted_at_unix_ms, sites } = self;

@@ -128,7 +128,14 @@ impl ResultStore {
     /// As [`Self::check_admission`], but first revokes leases if that lifts a refusal for the quota.
     pub async fn request_admission(&self, owner: &str) -> LedgerResult<()> {
         let owner = hash_owner(owner);
-        self.store.reclaim_quota(owner).await?;
+        match self.store.check_quota(owner) {
+            Err(LedgerError::QuotaExceeded { .. }) => {
+                // The manifest can lack a release.
+                Box::pin(self.store.pass_barrier()).await?;
+                Box::pin(self.store.reclaim_quota(owner)).await?;
+            }
+            result => result?,
+        }
         self.store.check_audit_share(owner)
     }
 }

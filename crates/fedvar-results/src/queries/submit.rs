@@ -1,6 +1,7 @@
 //! Commits new queries and their endings. The first committed ID, key or ending wins.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{
@@ -17,19 +18,23 @@ use crate::segment::frame::FrameKind;
 use crate::segment::placement::estimate_transfer_time;
 use crate::segment::writer::WRITE_TIMEOUT;
 use crate::store::{ResultStore, Store};
+use crate::wal::{LoggedResult, Record};
 
 /// The most bytes of a request and its document together, because a batch must fit into one message.
 pub const MAX_QUERY_SIZE: usize = 56 << 20;
 
-struct FinishedQuery {
-    header: QueryHeader,
-    owner: OwnerHash,
-    request: Bytes,
-    key_hash: Option<KeyHash>,
-    outcome: Outcome,
+/// The write-ahead log takes no query of a user who is nearer to the quota, which its records do not count in yet.
+const QUOTA_MARGIN: u64 = 256 << 20;
+
+pub(crate) struct FinishedQuery {
+    pub header: QueryHeader,
+    pub owner: OwnerHash,
+    pub request: Bytes,
+    pub key_hash: Option<KeyHash>,
+    pub outcome: Outcome,
     /// `None` stands for the time of the batch.
-    finished_at_ms: Option<u64>,
-    precondition: Precondition,
+    pub finished_at_ms: Option<u64>,
+    pub precondition: Precondition,
 }
 
 impl Item for FinishedQuery {
@@ -52,7 +57,7 @@ impl Item for FinishedQuery {
         let stored = StoredQuery {
             header: header.clone(),
             finished_at_ms,
-            was_running: !matches!(precondition, Precondition::IsNew { .. }),
+            was_running: !matches!(precondition, Precondition::IsNew { .. } | Precondition::IsNewInEpoch { .. }),
             request: &self.request,
             document: &self.outcome.document,
             shared_chunks,
@@ -87,9 +92,18 @@ pub(crate) struct NewQuery {
 }
 
 impl Store {
+    fn has_quota_margin(&self, owner: OwnerHash) -> bool {
+        let manifest = self.ledger.read_manifest();
+        let byte_count = manifest.byte_count + manifest.byte_counts_by_owner.get(&owner).copied().unwrap_or(0);
+        byte_count + QUOTA_MARGIN < self.recent_quota_byte_count.load(Ordering::Relaxed)
+    }
+
     /// Refuses a user who holds more of the quota than is free, so that no user can take over half of it.
     pub fn check_quota(&self, owner: OwnerHash) -> LedgerResult<()> {
         self.ledger.check_disks()?;
+        if self.has_quota_margin(owner) {
+            return Ok(());
+        }
         let quota_byte_count = self.ledger.compute_quota_byte_count();
         let manifest = self.ledger.read_manifest();
         let (stored_byte_count, owned_byte_count) =
@@ -143,10 +157,20 @@ impl Store {
         if checked_batch_count < self.ledger.read_manifest().header.indexed_batch_count {
             return Ok(false);
         }
+        let wal_epoch = match key_hash {
+            Some(key_hash) => match Box::pin(self.lock_key(key_hash, header.id)).await? {
+                None => return Ok(false),
+                wal_epoch => wal_epoch,
+            },
+            None => None,
+        };
         match query.state.clone() {
             QueryState::Finished(outcome) => {
                 let (owner, finished_at_ms) = (hash_owner(&header.owner), query.finished_at_ms);
-                let precondition = Precondition::IsNew { checked_batch_count };
+                let precondition = match wal_epoch {
+                    Some(wal_epoch) => Precondition::IsNewInEpoch { checked_batch_count, wal_epoch },
+                    None => Precondition::IsNew { checked_batch_count },
+                };
                 self.write_query(FinishedQuery {
                     header,
                     owner,
@@ -175,7 +199,7 @@ impl Store {
                     discarded_row_segments: Default::default(),
                     finish_token,
                 };
-                let command = ManifestCommand::StartQuery { query, checked_batch_count };
+                let command = ManifestCommand::StartQuery { query, checked_batch_count, wal_epoch };
                 Ok(self.ledger.propose_manifest_change(command).await? == Verdict::Accepted)
             }
         }
@@ -240,18 +264,40 @@ impl ResultStore {
     ///
     /// If the owner has used the idempotency key before, returns that query, which has another ID.
     pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
+        self.store.commit_query(self.build_new_query(submission, outcome)).await
+    }
+
+    /// As [`Self::submit_query`], but acknowledges a small result from the write-ahead log, before the manifest has it.
+    pub async fn log_query(&self, submission: Submission, outcome: Outcome) -> LedgerResult<QueryRecord> {
+        let (store, query) = (&self.store, self.build_new_query(submission, Some(outcome.clone())));
+        let NewQuery { header, request, key, checked_batch_count, .. } = &query;
+        store.ledger.check_disks()?;
+        if outcome.chunks.locations.is_empty() && store.has_quota_margin(hash_owner(&header.owner)) {
+            let result = LoggedResult {
+                key_hash: key.map(|key| key.hash),
+                checked_batch_count: key.map_or(*checked_batch_count, |key| key.checked_batch_count),
+                finished_at_ms: store.ledger.estimate_time_ms().max(header.id.get_ledger_time_ms()),
+                document: outcome.document,
+                chunks: outcome.chunks,
+            };
+            if store.append_to_wal(Record { header: header.clone(), request: request.clone(), result: Some(result) }).await {
+                return Ok(query.header.into_record(query.request, query.state));
+            }
+        }
+        Box::pin(store.commit_query(query)).await
+    }
+
+    fn build_new_query(&self, submission: Submission, outcome: Option<Outcome>) -> NewQuery {
         let (Submission { id, owner, idempotency_key: key, submitted_at_unix_ms, request, sites }, ledger) =
             (submission, &self.store.ledger);
-        let checked_batch_count = ledger.read_manifest().batch_count;
-        let query = NewQuery {
+        NewQuery {
             header: QueryHeader { id, owner, submitted_at_unix_ms, sites },
             request,
             key,
             state: outcome.map_or(QueryState::Running { executor: ledger.get_executor_id() }, QueryState::Finished),
             finished_at_ms: None,
-            checked_batch_count,
-        };
-        self.store.commit_query(query).await
+            checked_batch_count: ledger.read_manifest().batch_count,
+        }
     }
 
     /// Commits `outcome` unless the query has one, and returns the record with the first outcome.

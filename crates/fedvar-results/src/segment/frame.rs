@@ -35,6 +35,8 @@ pub enum FrameKind {
     ErasedRanges = 7,
     /// The idempotency keys of one generation with their finish times, in a segment of rows.
     Keys = 8,
+    /// In a file of the write-ahead log only.
+    WalBatch = 9,
 }
 
 pub struct Frame {

@@ -108,6 +108,15 @@ impl HolderLatencies {
 }
 
 impl Store {
+    /// Returns a key that is lower for a better holder.
+    pub fn rank_candidate(&self, address: &String, topology: &Topology) -> impl Ord + use<> {
+        let is_remote = address != self.ledger.get_rpc_address();
+        let round_trip = topology.round_trips.get(address).copied().unwrap_or_default();
+        let distance = round_trip.div_duration_f64(DISTANCE_UNIT) as u32;
+        let is_unwritable = !topology.writable_members.contains(address);
+        (is_unwritable, self.latencies.rank_holder(address), distance, is_remote, self.ledger.draw_random_number())
+    }
+
     pub fn choose_holders(&self, kind: SegmentKind) -> LedgerResult<Vec<(String, ExecutorId)>> {
         let topology = self.ledger.get_topology();
         let mut candidates: Vec<_> = self.ledger.read_manifest().header.holders.clone().into_iter().collect();
@@ -115,13 +124,7 @@ impl Store {
         let uses_reserve = kind == SegmentKind::Queries && self.ledger.check_disks().is_err();
         let members = if uses_reserve { &topology.live_members } else { &topology.writable_members };
         candidates.retain(|(address, _)| topology.voters.contains(address) && members.contains(address));
-        candidates.sort_by_cached_key(|(address, _)| {
-            let is_remote = address != self.ledger.get_rpc_address();
-            let round_trip = topology.round_trips.get(address).copied().unwrap_or_default();
-            let distance = round_trip.div_duration_f64(DISTANCE_UNIT) as u32;
-            let is_unwritable = !topology.writable_members.contains(address);
-            (is_unwritable, self.latencies.rank_holder(address), distance, is_remote, self.ledger.draw_random_number())
-        });
+        candidates.sort_by_cached_key(|(address, _)| self.rank_candidate(address, &topology));
         for count in 1..=candidates.len() {
             if topology.is_quorum(candidates[..count].iter().map(|(address, _)| address)) {
                 return Ok(candidates[..count].to_vec());

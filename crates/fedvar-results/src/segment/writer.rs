@@ -75,7 +75,7 @@ impl Writer {
         }
     }
 
-    /// Returns the locations of `item` once it is committed, or `None` if the ledger has rejected its entry.
+    /// Returns the locations of `item` once it is committed, or `None` if the ledger has rejected one of its entries.
     ///
     /// The frames can be committed more than once, and also after an error.
     pub async fn write_item(&self, item: Arc<dyn Item>, timeout: Duration) -> LedgerResult<Option<Vec<Location>>> {
@@ -341,7 +341,7 @@ impl OpenSegment {
         };
         for (reply, locations) in pending.replies {
             let is_rejected =
-                locations.last().is_some_and(|location| rejected_offsets.binary_search(&location.offset).is_ok());
+                locations.iter().any(|location| rejected_offsets.binary_search(&location.offset).is_ok());
             let _ = reply.send(Ok((!is_rejected).then_some(locations)));
         }
         true

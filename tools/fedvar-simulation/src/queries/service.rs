@@ -101,9 +101,12 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
         return Ok(handle_store_call(results, call).await?);
     }
     let ledger = results.get_ledger();
-    let catalog = ledger.read_catalog().await?;
-    assert_eq!(ledger.get_unix_time_ms() / DAY_MS, TRUE_DAY, "one clock has changed the cluster's time");
     let principal = Principal { user: "researcher".into(), role: Role::Researcher, groups: Vec::new() };
+    let catalog = match &call {
+        Call::Submit { idempotency_key, .. } => engine.confirm_catalog(&principal, Some(idempotency_key)).await?,
+        _ => ledger.read_catalog().await?,
+    };
+    assert_eq!(ledger.get_unix_time_ms() / DAY_MS, TRUE_DAY, "one clock has changed the cluster's time");
     Ok(match call {
         Call::SetUp { worker_addresses } => {
             let mut table = GrantTable::clone(&ledger.get_local_grants());

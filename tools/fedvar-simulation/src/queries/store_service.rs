@@ -55,16 +55,23 @@ async fn submit_query(
     mut key: Option<IdempotencyKey>,
     is_running: bool,
 ) -> LedgerResult<QueryRecord> {
-    let catalog = results.get_ledger().read_catalog().await?;
+    let catalog = results.confirm_catalog(key.as_ref()).await?;
     if let Some(key) = &mut key
-        && let Some(record) = results.find_query_by_key(key).await?
+        && !matches!(results.find_query_by_key(key).await, Ok(None))
     {
-        return Ok(record);
+        results.get_ledger().read_catalog().await?;
+        if let Some(record) = results.find_query_by_key(key).await? {
+            return Ok(record);
+        }
+    }
+    // As a site read would, this lets other queries with the key pass their barriers.
+    if rand::random_bool(0.3) {
+        super::sleep_up_to(60).await;
     }
     let submission = create_submission(results, owner, key);
     let document = json!((catalog.version, rand::random::<u32>())).to_string().into();
     let outcome = Outcome { document, chunks: Default::default() };
-    results.submit_query(submission, (!is_running).then_some(outcome)).await
+    if is_running { results.submit_query(submission, None).await } else { results.log_query(submission, outcome).await }
 }
 
 pub async fn handle_store_call(results: &ResultStore, call: StoreCall) -> LedgerResult<Value> {

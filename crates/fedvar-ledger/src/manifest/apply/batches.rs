@@ -133,20 +133,18 @@ impl Manifest {
         }
     }
 
-    pub(super) fn is_new_query(
-        &self,
-        id: QueryId,
-        key_hash: Option<KeyHash>,
-        checked_batch_count: u64,
-        clock: &Clock,
-    ) -> bool {
+    /// Returns whether a running or retained query that is in no index file has `key_hash`.
+    pub fn is_key_used(&self, key_hash: &KeyHash, clock: &Clock) -> bool {
         let is_retained = |entry: &IndexEntry| entry.finished_at_ms >= clock.query_horizon_ms;
-        let is_used =
-            |key| self.running_keys.contains_key(&key) || self.find_entry_by_key(&key).is_some_and(is_retained);
+        self.running_keys.contains_key(key_hash) || self.find_entry_by_key(key_hash).is_some_and(is_retained)
+    }
+
+    /// Evaluates [`Precondition::IsNew`].
+    pub fn is_new_query(&self, id: QueryId, key_hash: Option<KeyHash>, checked_batch_count: u64, clock: &Clock) -> bool {
         checked_batch_count >= self.header.indexed_batch_count
             && !self.running_queries.contains_key(&id)
             && self.find_entry(id).is_none()
-            && !key_hash.is_some_and(is_used)
+            && !key_hash.is_some_and(|key_hash| self.is_key_used(&key_hash, clock))
     }
 
     fn is_precondition_met(&self, proposed: &BatchEntry, clock: &Clock) -> bool {
@@ -159,6 +157,9 @@ impl Manifest {
                 Precondition::IsRunning => self.running_queries.contains_key(&id),
                 Precondition::IsRunningOnCatalog { catalog_version } => {
                     self.running_queries.get(&id).is_some_and(|query| query.min_catalog_version <= catalog_version)
+                }
+                Precondition::IsNewInEpoch { checked_batch_count, wal_epoch } => {
+                    wal_epoch == self.header.wal_epoch.id && self.is_new_query(id, key_hash, checked_batch_count, clock)
                 }
                 Precondition::IsNew { checked_batch_count } => {
                     self.is_new_query(id, key_hash, checked_batch_count, clock)

@@ -120,8 +120,15 @@ impl Manifest {
                 }
             }
             ManifestCommand::RetainSegments(ids) => self.retain_segments(context, ids, context.clock.time_ms),
-            ManifestCommand::StartQuery { query, checked_batch_count } => {
-                if !self.is_new_query(query.id, query.key_hash, *checked_batch_count, &context.clock) {
+            ManifestCommand::ChangeWalEpoch(epoch_id, command) => {
+                let verdict = self.header.change_wal_epoch(*epoch_id, command, context.membership);
+                self.save_header(context);
+                return Ok(verdict);
+            }
+            ManifestCommand::StartQuery { query, checked_batch_count, wal_epoch } => {
+                if wal_epoch.is_some_and(|epoch_id| epoch_id != self.header.wal_epoch.id)
+                    || !self.is_new_query(query.id, query.key_hash, *checked_batch_count, &context.clock)
+                {
                     return Ok(Verdict::Rejected);
                 }
                 self.byte_count += query.request.len() as u64;

@@ -1,0 +1,87 @@
+//! The coordinators that hold the write-ahead log of short queries (`journal/write-ahead-log.md`).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Header, Verdict};
+use crate::ExecutorId;
+use crate::raft::{Membership, list_voter_sets};
+
+/// Drawn at random, so that no file of another cluster has it.
+pub type WalEpochId = u64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WalState {
+    Open,
+    /// No holder that has applied this accepts a record.
+    Fenced,
+    /// Every acknowledged record is in the manifest.
+    #[default]
+    Closed,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WalEpoch {
+    pub id: WalEpochId,
+    pub state: WalState,
+    /// The address of each holder, and the only process there that accepts records.
+    pub holders: Vec<(String, ExecutorId)>,
+    /// A majority of all voters at the opening.
+    pub write_quorum_size: usize,
+    /// By writer, the sequence number below which each batch is committed or was never acknowledged.
+    pub checkpoints: BTreeMap<ExecutorId, u64>,
+}
+
+impl WalEpoch {
+    /// Returns the number of holders of which one is in every write quorum.
+    pub fn get_read_quorum_size(&self) -> usize {
+        self.holders.len() + 1 - self.write_quorum_size
+    }
+
+    pub fn is_checkpointed(&self, writer: ExecutorId, sequence_number: u64) -> bool {
+        self.checkpoints.get(&writer).is_some_and(|checkpoint| sequence_number < *checkpoint)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WalCommand {
+    /// Replaces the closed epoch, if `holders` are the registered processes of a majority of the voters.
+    Open { id: WalEpochId, holders: Vec<(String, ExecutorId)> },
+    Fence,
+    Close,
+    AdvanceCheckpoint { writer: ExecutorId, sequence_number: u64 },
+}
+
+impl Header {
+    /// Rejects `command` unless the epoch is still `epoch_id`.
+    pub(super) fn change_wal_epoch(&mut self, epoch_id: WalEpochId, command: &WalCommand, membership: &Membership) -> Verdict {
+        if self.wal_epoch.id != epoch_id {
+            return Verdict::Rejected;
+        }
+        let epoch = Arc::make_mut(&mut self.wal_epoch);
+        match (command, epoch.state) {
+            (WalCommand::Open { id, holders }, WalState::Closed) => {
+                let [voters] = &list_voter_sets(membership)[..] else { return Verdict::Rejected };
+                let is_registered_voter = |(address, incarnation): &(String, ExecutorId)| {
+                    voters.contains(address) && self.holders.get(address) == Some(incarnation)
+                };
+                let write_quorum_size = voters.len() / 2 + 1;
+                if holders.len() < write_quorum_size || !holders.iter().all(is_registered_voter) {
+                    return Verdict::Rejected;
+                }
+                let (holders, checkpoints) = (holders.clone(), BTreeMap::new());
+                *epoch = WalEpoch { id: *id, state: WalState::Open, holders, write_quorum_size, checkpoints };
+            }
+            (WalCommand::Fence, WalState::Open) => epoch.state = WalState::Fenced,
+            (WalCommand::Close, WalState::Fenced) => epoch.state = WalState::Closed,
+            (WalCommand::AdvanceCheckpoint { writer, sequence_number }, WalState::Open | WalState::Fenced) => {
+                let checkpoint = epoch.checkpoints.entry(*writer).or_default();
+                *checkpoint = (*checkpoint).max(*sequence_number);
+            }
+            _ => return Verdict::Rejected,
+        }
+        Verdict::Accepted
+    }
+}

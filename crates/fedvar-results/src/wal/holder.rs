@@ -1,0 +1,290 @@
+//! The records that this process has accepted. It answers surveys from memory, so no state of its disk can hide one.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::manifest::{KeyHash, Manifest, WalEpoch, WalEpochId, WalState};
+use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, QueryId};
+use fedvar_rpc::Method;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::record::{Batch, BatchId, Record, Selector};
+use crate::segment::remote::HolderMethod;
+use crate::store::Store;
+
+/// Bounds the memory while checkpoints fail or lag.
+const MAX_HELD_SIZE: usize = 256 << 20;
+const PAGE_SIZE: usize = 4 << 20;
+/// The writer of an older batch is gone, so only a closing removes it.
+const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
+/// The same for a lock whose proposer is gone.
+const MAX_LOCK_AGE: Duration = Duration::from_secs(60);
+
+struct HeldBatch {
+    batch: Arc<Batch>,
+    arrival_time: Instant,
+    /// The queries that this process, as their writer, will never acknowledge from this batch.
+    abandoned_ids: Vec<QueryId>,
+}
+
+struct KeyUse {
+    query_id: QueryId,
+    batch_count: usize,
+}
+
+/// What this process holds of one epoch.
+#[derive(Default)]
+struct HeldEpoch {
+    id: WalEpochId,
+    is_fenced: bool,
+    batches: BTreeMap<BatchId, HeldBatch>,
+    size: usize,
+    key_uses: HashMap<KeyHash, KeyUse>,
+    lock_times: HashMap<KeyHash, Instant>,
+}
+
+#[derive(Default)]
+struct State {
+    epoch: HeldEpoch,
+    /// The manifest with this `load_number` has passed a barrier, so it has every key that left `epoch`.
+    confirmed_load_number: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Holder(Mutex<State>);
+
+impl State {
+    /// Returns the held part of the manifest's epoch, if that is `epoch_id` and is not closed.
+    fn follow_manifest(&mut self, manifest: &Manifest, epoch_id: WalEpochId) -> LedgerResult<&mut HeldEpoch> {
+        if self.confirmed_load_number != Some(manifest.load_number) {
+            return Err(LedgerError::Unavailable("the holder's ledger is catching up".into()));
+        }
+        let epoch = &manifest.header.wal_epoch;
+        if self.epoch.id != epoch.id || epoch.state == WalState::Closed {
+            self.epoch = HeldEpoch { id: epoch.id, ..Default::default() };
+        }
+        self.epoch.is_fenced |= epoch.state != WalState::Open;
+        match epoch.id == epoch_id && epoch.state != WalState::Closed {
+            true => Ok(&mut self.epoch),
+            false => Err(LedgerError::Unavailable(format!("epoch {epoch_id:016x} is not the holder's current one"))),
+        }
+    }
+}
+
+impl HeldEpoch {
+    /// Returns whether `record` is the first with its key, and then reserves that.
+    fn claim_key(&mut self, record: &Record, manifest: &Manifest) -> bool {
+        let Some((result, key_hash)) = record.result.as_ref().zip(record.get_key_hash()) else { return true };
+        let query_id = record.header.id;
+        let is_unused = result.checked_batch_count >= manifest.header.indexed_batch_count
+            && !manifest.is_key_used(&key_hash, &manifest.clock);
+        if !is_unused || self.lock_times.contains_key(&key_hash) {
+            return false;
+        }
+        let key_use = self.key_uses.entry(key_hash).or_insert(KeyUse { query_id, batch_count: 0 });
+        key_use.batch_count += usize::from(key_use.query_id == query_id);
+        key_use.query_id == query_id
+    }
+
+    /// Returns the removed batches, so that they are freed outside the locks.
+    fn remove_checkpointed_batches(&mut self, manifest: &Manifest) -> Vec<HeldBatch> {
+        let is_checkpointed = |id: &BatchId| manifest.header.wal_epoch.is_checkpointed(id.writer, id.sequence_number);
+        let removed = Vec::from_iter(self.batches.extract_if(.., |id, _| is_checkpointed(id)).map(|(_, held)| held));
+        for HeldBatch { batch, .. } in &removed {
+            self.size -= batch.estimate_size();
+            for key_hash in batch.records.iter().filter_map(|record| record.get_key_hash()) {
+                let key_use = self.key_uses.get_mut(&key_hash).expect("each held record has claimed its key");
+                key_use.batch_count -= 1;
+                if key_use.batch_count == 0 {
+                    self.key_uses.remove(&key_hash);
+                }
+            }
+        }
+        removed
+    }
+}
+
+impl Store {
+    /// Adds the records of `batch` whose keys are free to the memory. Returns them, and the IDs of the others.
+    pub(super) fn accept_batch(&self, batch: &Batch) -> LedgerResult<(Arc<Batch>, Vec<QueryId>)> {
+        let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+        let epoch = state.follow_manifest(&manifest, batch.epoch_id)?;
+        if epoch.is_fenced || epoch.size > MAX_HELD_SIZE {
+            let cause = if epoch.is_fenced { "is fenced" } else { "is full" };
+            return Err(LedgerError::Unavailable(format!("epoch {:016x} of the write-ahead log {cause}", epoch.id)));
+        }
+        let (records, refused): (Vec<_>, Vec<_>) =
+            batch.records.iter().cloned().partition(|record| epoch.claim_key(record, &manifest));
+        let batch = Arc::new(batch.with_records(records));
+        epoch.size += batch.estimate_size();
+        let held = HeldBatch { batch: batch.clone(), arrival_time: Instant::now(), abandoned_ids: Vec::new() };
+        assert!(epoch.batches.insert(batch.id, held).is_none(), "a writer sends each batch once");
+        Ok((batch, refused.iter().map(|record| record.header.id).collect()))
+    }
+
+    /// Omits queries of this node's batch from surveys, which then need no answer of its other holders.
+    pub(super) fn abandon_records(&self, batch_id: BatchId, query_ids: Vec<QueryId>) {
+        if let Some(held) = self.wal.holder.0.lock().epoch.batches.get_mut(&batch_id) {
+            held.abandoned_ids = query_ids;
+        }
+    }
+
+    pub(super) fn list_known_keys(&self, key_hashes: &[KeyHash]) -> Vec<KeyHash> {
+        let (state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+        let is_known = |key_hash: &&KeyHash| {
+            state.epoch.key_uses.contains_key(*key_hash)
+                || state.epoch.lock_times.contains_key(*key_hash)
+                || manifest.is_key_used(key_hash, &manifest.clock)
+        };
+        key_hashes.iter().filter(is_known).copied().collect()
+    }
+
+    /// Lets this holder use a manifest that was loaded since the last call.
+    pub(super) async fn confirm_manifest(&self) -> LedgerResult<()> {
+        let load_number = Some(self.ledger.read_manifest().load_number);
+        if self.wal.holder.0.lock().confirmed_load_number != load_number {
+            self.pass_barrier().await?;
+            self.wal.holder.0.lock().confirmed_load_number = load_number;
+        }
+        Ok(())
+    }
+
+    /// Returns the manifest's epoch, unless it may be older than one that this node has seen before.
+    pub(super) fn find_confirmed_epoch(&self) -> Option<Arc<WalEpoch>> {
+        let (state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+        (state.confirmed_load_number == Some(manifest.load_number)).then(|| manifest.header.wal_epoch.clone())
+    }
+
+    /// Drops the batches and the locks that the manifest has made unnecessary.
+    pub(super) fn trim_held_epoch(&self) {
+        let _removed_batches = {
+            let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+            let Ok(epoch) = state.follow_manifest(&manifest, manifest.header.wal_epoch.id) else { return };
+            epoch.lock_times.retain(|key_hash, _| !manifest.is_key_used(key_hash, &manifest.clock));
+            epoch.remove_checkpointed_batches(&manifest)
+        };
+    }
+
+    /// Returns whether this holder has a batch or a lock of `epoch_id` that only a closing will remove.
+    pub(super) fn has_orphans(&self, epoch_id: WalEpochId) -> bool {
+        self.trim_held_epoch();
+        let epoch = &self.wal.holder.0.lock().epoch;
+        let has_orphans = epoch.batches.values().any(|held| held.arrival_time.elapsed() > MAX_BATCH_AGE)
+            || epoch.lock_times.values().any(|time| time.elapsed() > MAX_LOCK_AGE);
+        epoch.id == epoch_id && has_orphans
+    }
+
+    /// Applies the lock or the fence of `request`, and returns the batches from its cursor on, with their abandoned IDs.
+    fn list_held_batches(&self, request: &ListRecords) -> LedgerResult<Vec<(Arc<Batch>, Vec<QueryId>)>> {
+        let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+        let epoch = state.follow_manifest(&manifest, request.epoch_id)?;
+        match &request.selector {
+            Selector::Closing => epoch.is_fenced = true,
+            Selector::Keys(key_hashes) => {
+                epoch.lock_times.extend(key_hashes.iter().map(|key_hash| (*key_hash, Instant::now())));
+                if !key_hashes.iter().any(|key_hash| epoch.key_uses.contains_key(key_hash)) {
+                    return Ok(Vec::new());
+                }
+            }
+            Selector::Query(_) | Selector::Owner(_) | Selector::AuditLog => {}
+        }
+        let is_pending = |id: &BatchId| !manifest.header.wal_epoch.is_checkpointed(id.writer, id.sequence_number);
+        let batches = epoch.batches.range(request.get_batch_range()).filter(|(id, _)| is_pending(id));
+        Ok(batches.map(|(_, held)| (held.batch.clone(), held.abandoned_ids.clone())).collect())
+    }
+
+    fn check_incarnation(&self, incarnation: ExecutorId) -> LedgerResult<()> {
+        match incarnation == self.ledger.get_executor_id() {
+            true => Ok(()),
+            false => Err(LedgerError::Unavailable("the holder of the write-ahead log has restarted".into())),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AppendBatch {
+    /// The process that the epoch counts on.
+    pub incarnation: ExecutorId,
+    pub batch: Arc<Batch>,
+    /// The receiver is the writer, and has already accepted `batch`.
+    #[serde(skip)]
+    pub is_accepted: bool,
+}
+
+impl Method for AppendBatch {
+    const NAME: &str = "results.append_wal_batch";
+    /// The IDs of the queries that were refused for their keys.
+    type Response = LedgerResult<Vec<QueryId>>;
+}
+
+impl HolderMethod for AppendBatch {
+    type Output = Vec<QueryId>;
+
+    async fn handle(self, store: &Store) -> LedgerResult<Vec<QueryId>> {
+        store.check_incarnation(self.incarnation)?;
+        let (batch, refused_ids) = if self.is_accepted { (self.batch, Vec::new()) } else { store.accept_batch(&self.batch)? };
+        store.wal.files.sync_batch(batch).await?;
+        Ok(refused_ids)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ListRecords {
+    pub epoch_id: WalEpochId,
+    /// The process that the epoch counts on. Another one answers from its files.
+    pub incarnation: ExecutorId,
+    pub selector: Selector,
+    /// The last batch of the previous page.
+    pub cursor: Option<BatchId>,
+}
+
+impl ListRecords {
+    fn get_batch_range(&self) -> (Bound<BatchId>, Bound<BatchId>) {
+        (self.cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RecordPage {
+    /// The page is from the memory of the listed process, which lacks only what it never accepted or is checkpointed.
+    pub is_intact: bool,
+    pub batches: Vec<Batch>,
+    pub next_cursor: Option<BatchId>,
+}
+
+impl Method for ListRecords {
+    const NAME: &str = "results.list_wal_records";
+    type Response = LedgerResult<RecordPage>;
+}
+
+impl HolderMethod for ListRecords {
+    type Output = RecordPage;
+
+    async fn handle(self, store: &Store) -> LedgerResult<RecordPage> {
+        let is_intact = store.check_incarnation(self.incarnation).is_ok();
+        let held_batches = if is_intact {
+            store.confirm_manifest().await?;
+            store.list_held_batches(&self)?
+        } else {
+            let batches = store.read_former_batches(self.epoch_id).await?;
+            batches.range(self.get_batch_range()).map(|(_, batch)| (batch.clone(), Vec::new())).collect()
+        };
+        let (mut page, mut size) = (RecordPage { is_intact, batches: Vec::new(), next_cursor: None }, 0);
+        for (batch, abandoned_ids) in held_batches {
+            let is_abandoned = |record: &Record| record.result.is_some() && abandoned_ids.contains(&record.header.id);
+            let records = batch.records.iter().filter(|record| !is_abandoned(record));
+            let selected = batch.with_records(records.filter_map(|record| self.selector.select_record(record)).collect());
+            size += selected.estimate_size();
+            page.batches.extend((!selected.records.is_empty()).then_some(selected));
+            if size >= PAGE_SIZE {
+                page.next_cursor = Some(batch.id);
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
