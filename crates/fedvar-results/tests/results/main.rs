@@ -13,3 +13,4 @@ mod read_errors;
 mod removal;
 mod rewrites;
 mod support;
+mod wal;
