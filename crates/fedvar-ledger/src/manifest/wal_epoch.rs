@@ -48,15 +48,26 @@ impl WalEpoch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WalCommand {
     /// Replaces the closed epoch, if `holders` are the registered processes of a majority of the voters.
-    Open { id: WalEpochId, holders: Vec<(String, ExecutorId)> },
+    Open {
+        id: WalEpochId,
+        holders: Vec<(String, ExecutorId)>,
+    },
     Fence,
     Close,
-    AdvanceCheckpoint { writer: ExecutorId, sequence_number: u64 },
+    AdvanceCheckpoint {
+        writer: ExecutorId,
+        sequence_number: u64,
+    },
 }
 
 impl Header {
     /// Rejects `command` unless the epoch is still `epoch_id`.
-    pub(super) fn change_wal_epoch(&mut self, epoch_id: WalEpochId, command: &WalCommand, membership: &Membership) -> Verdict {
+    pub(super) fn change_wal_epoch(
+        &mut self,
+        epoch_id: WalEpochId,
+        command: &WalCommand,
+        membership: &Membership,
+    ) -> Verdict {
         if self.wal_epoch.id != epoch_id {
             return Verdict::Rejected;
         }

@@ -124,7 +124,7 @@ async fn restarted_members_go_on_once_the_missing_one_is_declared_lost() {
     sleep(Duration::from_secs(10)).await;
     let members = cluster[0].list_members().await;
     assert!(members[0].message.as_ref().unwrap().contains(&get_address(2)) && !members[2].is_reachable);
-    cluster[0].declare_member_lost(&get_address(2)).await.unwrap();
+    wait_until(async || cluster[0].results.declare_member_lost(&get_address(2)).await.is_ok()).await;
     cluster[0].results.remove_member(&get_address(2)).await.unwrap();
     cluster.assert_records(&[record]).await;
 }

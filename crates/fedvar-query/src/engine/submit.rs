@@ -74,7 +74,11 @@ fn hash_idempotency_key(key: &str, principal: &Principal, catalog: &Catalog) -> 
 
 impl QueryEngine {
     /// The read barrier of a submission: returns a catalog with every change that was acknowledged before the call.
-    pub async fn confirm_catalog(&self, principal: &Principal, idempotency_key: Option<&str>) -> Result<Arc<Catalog>, QueryError> {
+    pub async fn confirm_catalog(
+        &self,
+        principal: &Principal,
+        idempotency_key: Option<&str>,
+    ) -> Result<Arc<Catalog>, QueryError> {
         let key = idempotency_key.map(|key| hash_idempotency_key(key, principal, &self.0.ledger.get_local_catalog()));
         Ok(self.0.results.confirm_catalog(key.as_ref()).await?)
     }
@@ -208,8 +212,7 @@ impl QueryEngine {
             return Err(error.clone());
         }
         let record = if let Some(outcome) = early_outcome {
-            let commit =
-                self.0.admission.observe_commit(results.log_query(uncommitted.build_submission(), outcome));
+            let commit = self.0.admission.observe_commit(results.log_query(uncommitted.build_submission(), outcome));
             self.0.ledger.require_contact(commit).await.inspect(|_| uncommitted.confirm_commit())?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;

@@ -61,7 +61,8 @@ impl Store {
         };
         let mut reports: Vec<_> =
             segments.iter().filter_map(|(id, segment)| self.find_unreported_change(*id, segment)).collect();
-        let (topology, mut has_unreported_erased_frames) = (self.ledger.get_topology(), self.wal.files.may_have_sites(&erased_sites));
+        let (topology, mut has_unreported_erased_frames) =
+            (self.ledger.get_topology(), self.wal.files.may_have_sites(&erased_sites));
         reports.retain(|report| {
             let segment = &segments[&report.segment];
             let is_deferred =
@@ -109,7 +110,7 @@ impl Store {
         });
         self.has_repairable_copy.store(self.has_repairable_copy(), Ordering::Relaxed);
         if !self.ledger.has_restored_copies()
-            && !self.has_former_wal_records()
+            && !self.is_wal_degraded(&topology)
             && !self.has_restorable_copy()
             && !self.ledger.lacks_format_1_chunks().await?
         {

@@ -87,6 +87,13 @@ impl Store {
             match segments.len() + usize::from(self.is_wal_degraded(&topology)) {
                 0 => return Ok(()),
                 count if count < min_count => (min_count, progress_time) = (count, Instant::now()),
+                _ if segments.is_empty() && progress_time.elapsed() > PROGRESS_TIMEOUT => {
+                    let unreachable = Vec::from_iter(topology.members.difference(&topology.live_members));
+                    return Err(LedgerError::Unavailable(format!(
+                        "the newest queries may be only at {unreachable:?}; start them, or give those queries up with \
+                         `fedvar admin coordinator declare-lost`"
+                    )));
+                }
                 count if progress_time.elapsed() > PROGRESS_TIMEOUT => {
                     return Err(LedgerError::Unavailable(format!(
                         "{count} segments are not on a majority of the voters yet"

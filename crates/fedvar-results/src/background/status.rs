@@ -100,10 +100,11 @@ impl Store {
         let has_format_1_log = topology.reporting_members.values().any(|status| status.has_format_1_log);
         // A file of the write-ahead log or of the Raft log is no segment.
         let may_be_in_log = |site: u32| {
-            let mut checked_sites = topology.reporting_members.values().filter_map(|status| status.checked_erased_sites.as_ref());
+            let mut checked_sites =
+                topology.reporting_members.values().filter_map(|status| status.checked_erased_sites.as_ref());
             has_format_1_log || checked_sites.any(|sites| !sites.contains(site))
         };
-        status.pending_rewrite_count += u64::from(erased_sites.iter().any(may_be_in_log));
+        status.pending_rewrite_count = status.pending_rewrite_count.max(erased_sites.iter().any(may_be_in_log).into());
         let is_erasing = |site: &u32| may_be_in_log(*site) || unerased_sites.contains(*site);
         status.erasing_sites = erased_sites.iter().filter(is_erasing).collect();
         // A node that has not caught up lacks segments, and the rows of format 1 are in none until their import.
@@ -116,7 +117,10 @@ impl Store {
 
     fn update_metrics(&self) {
         let (status, metrics) = (self.get_status(), &self.metrics);
-        self.recent_quota_byte_count.store(status.quota_byte_count, Ordering::Relaxed);
+        // A starting node does not know the settings of the others yet.
+        if self.ledger.has_restored_copies() {
+            self.recent_quota_byte_count.store(status.quota_byte_count, Ordering::Relaxed);
+        }
         metrics.segment_count.set(status.segment_count as i64);
         metrics.under_replicated_count.set(status.under_replicated_count as i64);
         metrics.lost_count.set(status.lost_count as i64);

@@ -48,7 +48,8 @@ pub(crate) mod inline_chunks {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<ChunkSet, D::Error> {
-        let chunks = Vec::<Bytes>::deserialize(input)?.into_iter().map(|content| InlineChunk::new(content, Bytes::clone));
+        let chunks =
+            Vec::<Bytes>::deserialize(input)?.into_iter().map(|content| InlineChunk::new(content, Bytes::clone));
         Ok(ChunkSet { inline_chunks: chunks.collect(), ..Default::default() })
     }
 }

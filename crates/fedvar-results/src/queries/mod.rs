@@ -8,9 +8,9 @@ mod release;
 mod revocation;
 mod submit;
 
+pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::chunks::{UploadedChunks, inline_chunks};
 pub(crate) use self::lookup::ignore_removal;
-pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};

@@ -280,7 +280,10 @@ impl ResultStore {
                 document: outcome.document,
                 chunks: outcome.chunks,
             };
-            if store.append_to_wal(Record { header: header.clone(), request: request.clone(), result: Some(result) }).await {
+            if store
+                .append_to_wal(Record { header: header.clone(), request: request.clone(), result: Some(result) })
+                .await
+            {
                 return Ok(query.header.into_record(query.request, query.state));
             }
         }

@@ -340,8 +340,7 @@ impl OpenSegment {
             }
         };
         for (reply, locations) in pending.replies {
-            let is_rejected =
-                locations.iter().any(|location| rejected_offsets.binary_search(&location.offset).is_ok());
+            let is_rejected = locations.iter().any(|location| rejected_offsets.binary_search(&location.offset).is_ok());
             let _ = reply.send(Ok((!is_rejected).then_some(locations)));
         }
         true

@@ -55,7 +55,8 @@ fn remove_redundant_audit_records(records: &mut Vec<Arc<Record>>) {
     }
     let results = records.iter().filter(|record| record.result.is_some());
     let sites_by_id: HashMap<_, _> = results.map(|record| (record.header.id, record.header.sites.clone())).collect();
-    records.retain(|record| record.result.is_some() || sites_by_id.get(&record.header.id) != Some(&record.header.sites));
+    records
+        .retain(|record| record.result.is_some() || sites_by_id.get(&record.header.id) != Some(&record.header.sites));
 }
 
 impl Store {

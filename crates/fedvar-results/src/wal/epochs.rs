@@ -40,15 +40,6 @@ impl Store {
         epoch.state != WalState::Closed && !(is_majority && epoch.holders.iter().all(is_registered_voter))
     }
 
-    /// Returns whether the log counts on a former process of this node, whose files may be lost.
-    pub(crate) fn has_former_wal_records(&self) -> bool {
-        let (epoch, ledger) = (self.get_wal_epoch(), &self.ledger);
-        let is_former = |(address, incarnation): &(String, ExecutorId)| {
-            address == ledger.get_rpc_address() && *incarnation != ledger.get_executor_id()
-        };
-        epoch.state != WalState::Closed && epoch.holders.iter().any(is_former)
-    }
-
     /// Returns the registered processes of the live voters.
     fn list_next_holders(&self, topology: &Topology) -> Vec<(String, ExecutorId)> {
         let mut holders = Vec::from_iter(self.ledger.read_manifest().header.holders.clone());
@@ -70,7 +61,8 @@ impl Store {
         self.confirm_manifest().await?;
         let epoch = self.get_wal_epoch();
         let has_orphans = self.has_orphans(epoch.id);
-        if !(has_orphans || self.has_former_wal_records() || self.is_leader() && self.is_epoch_outdated(&epoch)) {
+        let delays_readiness = !self.ledger.has_restored_copies() && self.is_wal_degraded(&self.ledger.get_topology());
+        if !(has_orphans || delays_readiness || self.is_leader() && self.is_epoch_outdated(&epoch)) {
             return Ok(());
         }
         let change = |command| self.ledger.change_manifest(ManifestCommand::ChangeWalEpoch(epoch.id, command));

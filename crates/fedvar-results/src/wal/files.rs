@@ -117,7 +117,8 @@ struct OpenFile {
 pub(super) async fn run_writes(store: Arc<Store>) {
     let files = &store.wal.files;
     let (mut receiver, mut writes, mut current) = (files.receiver.lock().await, Vec::<Write>::new(), None::<OpenFile>);
-    let close_file = |file: Option<OpenFile>| file.inspect(|file| files.change_content(file, |written| written.is_open = false));
+    let close_file =
+        |file: Option<OpenFile>| file.inspect(|file| files.change_content(file, |written| written.is_open = false));
     loop {
         let receive = receiver.recv_many(&mut writes, MAX_GROUP_SIZE);
         match &current {
@@ -126,7 +127,8 @@ pub(super) async fn run_writes(store: Arc<Store>) {
         }
         close_file(current.take_if(|file| file.end_time <= Instant::now() || file.length >= MAX_FILE_SIZE));
         while let Some(epoch_id) = writes.first().map(|(batch, _)| batch.epoch_id) {
-            let (batches, replies): (Vec<_>, Vec<_>) = writes.extract_if(.., |(batch, _)| batch.epoch_id == epoch_id).unzip();
+            let (batches, replies): (Vec<_>, Vec<_>) =
+                writes.extract_if(.., |(batch, _)| batch.epoch_id == epoch_id).unzip();
             close_file(current.take_if(|file| file.epoch_id != epoch_id));
             let file = current.get_or_insert_with(|| OpenFile {
                 name: format!("{NAME_PREFIX}{epoch_id:016x}-{:016x}", store.ledger.draw_random_number()),
@@ -146,7 +148,8 @@ impl Store {
     async fn append_to_file(&self, file: &mut OpenFile, batches: &[Arc<Batch>]) -> LedgerResult<()> {
         let (offset, mut frames) = (file.length, Vec::new());
         for batch in batches {
-            file.length += encode_frame(file.epoch_id, file.length, FrameKind::WalBatch, &codec::encode(batch), &mut frames).size;
+            file.length +=
+                encode_frame(file.epoch_id, file.length, FrameKind::WalBatch, &codec::encode(batch), &mut frames).size;
         }
         self.wal.files.change_content(file, |written| {
             written.is_open = true;
@@ -174,7 +177,9 @@ impl Store {
     /// Returns what former processes have left of epoch `epoch_id`. It can lack any batch, because the disk may be old.
     pub(super) async fn read_former_batches(&self, epoch_id: WalEpochId) -> LedgerResult<Batches> {
         let find_former = |(name, (file_epoch_id, content)): (&String, &(WalEpochId, Content))| match content {
-            Content::Former(size, batches) if *file_epoch_id == epoch_id => Some((name.clone(), *size, batches.clone())),
+            Content::Former(size, batches) if *file_epoch_id == epoch_id => {
+                Some((name.clone(), *size, batches.clone()))
+            }
             _ => None,
         };
         let files = Vec::from_iter(self.wal.files.contents.lock().iter().filter_map(find_former));
@@ -210,7 +215,9 @@ impl Store {
         }
         for name in names {
             let job_name = name.clone();
-            self.local.run_write(move |directory| directory.remove_file(&job_name).and_then(|()| directory.sync_names())).await?;
+            self.local
+                .run_write(move |directory| directory.remove_file(&job_name).and_then(|()| directory.sync_names()))
+                .await?;
             self.wal.files.contents.lock().remove(&name);
         }
         Ok(())

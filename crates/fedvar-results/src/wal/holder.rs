@@ -226,7 +226,8 @@ impl HolderMethod for AppendBatch {
 
     async fn handle(self, store: &Store) -> LedgerResult<Vec<QueryId>> {
         store.check_incarnation(self.incarnation)?;
-        let (batch, refused_ids) = if self.is_accepted { (self.batch, Vec::new()) } else { store.accept_batch(&self.batch)? };
+        let (batch, refused_ids) =
+            if self.is_accepted { (self.batch, Vec::new()) } else { store.accept_batch(&self.batch)? };
         store.wal.files.sync_batch(batch).await?;
         Ok(refused_ids)
     }
@@ -277,7 +278,8 @@ impl HolderMethod for ListRecords {
         for (batch, abandoned_ids) in held_batches {
             let is_abandoned = |record: &Record| record.result.is_some() && abandoned_ids.contains(&record.header.id);
             let records = batch.records.iter().filter(|record| !is_abandoned(record));
-            let selected = batch.with_records(records.filter_map(|record| self.selector.select_record(record)).collect());
+            let selected =
+                batch.with_records(records.filter_map(|record| self.selector.select_record(record)).collect());
             size += selected.estimate_size();
             page.batches.extend((!selected.records.is_empty()).then_some(selected));
             if size >= PAGE_SIZE {

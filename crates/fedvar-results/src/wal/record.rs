@@ -88,7 +88,11 @@ impl Selector {
             Self::Keys(keys) => record.get_key_hash().is_some_and(|key_hash| keys.binary_search(&key_hash).is_ok()),
             Self::Closing => true,
             Self::AuditLog => {
-                return Some(Arc::new(Record { header: record.header.clone(), request: record.request.clone(), result: None }));
+                return Some(Arc::new(Record {
+                    header: record.header.clone(),
+                    request: record.request.clone(),
+                    result: None,
+                }));
             }
         };
         is_selected.then(|| record.clone())

@@ -50,11 +50,19 @@ impl Replies {
             for record in records {
                 let id = record.header.id;
                 let Some(key_hash) = record.get_key_hash() else {
-                    self.unkeyed_records.insert((batch_id, id, record.result.is_some(), record.header.sites.clone()), record);
+                    self.unkeyed_records
+                        .insert((batch_id, id, record.result.is_some(), record.header.sites.clone()), record);
                     continue;
                 };
-                let attempt = Attempt { record, holder_indexes: holder_indexes.clone(), listing_indexes: BitSet::default() };
-                self.attempts_by_key.entry(key_hash).or_default().entry((batch_id, id)).or_insert(attempt).listing_indexes.insert(index);
+                let attempt =
+                    Attempt { record, holder_indexes: holder_indexes.clone(), listing_indexes: BitSet::default() };
+                self.attempts_by_key
+                    .entry(key_hash)
+                    .or_default()
+                    .entry((batch_id, id))
+                    .or_insert(attempt)
+                    .listing_indexes
+                    .insert(index);
             }
         }
     }
@@ -74,10 +82,13 @@ impl Replies {
             let mut candidates = BTreeMap::new();
             for ((_, id), attempt) in attempts {
                 let has_rival = |index| {
-                    attempts.iter().any(|((_, other_id), other)| other_id != id && other.listing_indexes.contains(index))
+                    attempts
+                        .iter()
+                        .any(|((_, other_id), other)| other_id != id && other.listing_indexes.contains(index))
                 };
                 let has_refused = |index| {
-                    !attempt.listing_indexes.contains(index) && (self.intact_indexes.contains(index) || uses_rivals && has_rival(index))
+                    !attempt.listing_indexes.contains(index)
+                        && (self.intact_indexes.contains(index) || uses_rivals && has_rival(index))
                 };
                 if !attempt.holder_indexes.iter().any(has_refused) {
                     candidates.insert(*id, attempt.record.clone());
@@ -109,16 +120,23 @@ fn relabel_record(record: &Record, id: QueryId, key_hash: Option<KeyHash>) -> Ar
 }
 
 impl Store {
-    async fn fetch_batches(&self, epoch: &WalEpoch, index: u32, selector: &Selector) -> LedgerResult<(bool, Vec<Batch>)> {
+    async fn fetch_batches(
+        &self,
+        epoch: &WalEpoch,
+        index: u32,
+        selector: &Selector,
+    ) -> LedgerResult<(bool, Vec<Batch>)> {
         let (address, incarnation) = &epoch.holders[index as usize];
         let (lane, timeout) = match selector {
             Selector::Closing => (Lane::Bulk, PAGE_TIMEOUT),
             _ => (Lane::Interactive, CALL_TIMEOUT),
         };
-        let mut request = ListRecords { epoch_id: epoch.id, incarnation: *incarnation, selector: selector.clone(), cursor: None };
+        let mut request =
+            ListRecords { epoch_id: epoch.id, incarnation: *incarnation, selector: selector.clone(), cursor: None };
         let (mut all_batches, mut is_whole_intact) = (Vec::new(), None);
         loop {
-            let RecordPage { is_intact, batches, next_cursor } = self.call_holder(address, lane, timeout, request.clone()).await?;
+            let RecordPage { is_intact, batches, next_cursor } =
+                self.call_holder(address, lane, timeout, request.clone()).await?;
             if *is_whole_intact.get_or_insert(is_intact) != is_intact {
                 return Err(LedgerError::Unavailable(format!("coordinator {address} restarted during a survey")));
             }
@@ -222,7 +240,8 @@ impl Store {
             if !matches!(selector, Selector::Keys(_)) && !findings.candidates.is_empty() {
                 let candidates = std::mem::take(&mut findings.candidates);
                 let key_hashes = BTreeSet::from_iter(candidates.iter().filter_map(|records| records[0].get_key_hash()));
-                let (key_epoch_id, keyed) = self.survey_current_epoch(&Selector::Keys(Vec::from_iter(key_hashes))).await?;
+                let (key_epoch_id, keyed) =
+                    self.survey_current_epoch(&Selector::Keys(Vec::from_iter(key_hashes))).await?;
                 if key_epoch_id == epoch_id {
                     findings.candidates = keyed.candidates;
                 }
@@ -241,7 +260,8 @@ impl Store {
             let (epoch_id, findings) = self.survey_current_epoch(&Selector::AuditLog).await?;
             self.pass_barrier().await?;
             if self.get_wal_epoch().id == epoch_id {
-                let describe = |record: &Arc<Record>| AuditRecord::from_query(record.header.clone(), record.request.clone());
+                let describe =
+                    |record: &Arc<Record>| AuditRecord::from_query(record.header.clone(), record.request.clone());
                 return Ok(findings.unkeyed_records.iter().map(describe).collect());
             }
         }

@@ -41,7 +41,8 @@ async fn log_uncommitted_query(cluster: &Cluster, writer_index: usize, key: Opti
 }
 
 fn list_wal_holders(cluster: &Cluster) -> Vec<usize> {
-    let has_file = |index: &&usize| cluster.segments[index].list_files().unwrap().keys().any(|name| name.starts_with("wal-"));
+    let has_file =
+        |index: &&usize| cluster.segments[index].list_files().unwrap().keys().any(|name| name.starts_with("wal-"));
     cluster.segments.keys().filter(has_file).copied().collect()
 }
 

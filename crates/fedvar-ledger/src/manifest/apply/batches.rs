@@ -140,7 +140,13 @@ impl Manifest {
     }
 
     /// Evaluates [`Precondition::IsNew`].
-    pub fn is_new_query(&self, id: QueryId, key_hash: Option<KeyHash>, checked_batch_count: u64, clock: &Clock) -> bool {
+    pub fn is_new_query(
+        &self,
+        id: QueryId,
+        key_hash: Option<KeyHash>,
+        checked_batch_count: u64,
+        clock: &Clock,
+    ) -> bool {
         checked_batch_count >= self.header.indexed_batch_count
             && !self.running_queries.contains_key(&id)
             && self.find_entry(id).is_none()
