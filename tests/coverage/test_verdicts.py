@@ -8,7 +8,7 @@ from support.browser import search_target
 
 @pytest.mark.parametrize(
     ("variant", "reason", "related"),
-    [("chr17:101:AC:GT", "related_variants", "chr17:102:C:T"), ("chr17:1210:C:<DEL>", "related_variants", "1201")],
+    [("chr17:2001:ACGTA:CCGTC", "related_variants", "chr17:2005:A:C"), ("chr17:1210:C:<DEL>", "related_variants", "1201")],
 )
 def test_every_interface_shows_the_reason_and_the_related_variant(service, client, page, variant, reason, related):
     with pytest.raises(fedvar.UnknownAnswerError, match=f"{reason}.*{related}"):
@@ -26,6 +26,6 @@ def test_every_interface_shows_the_reason_and_the_related_variant(service, clien
 
 
 def test_inconclusive_entry_does_not_fail_a_list(service, tmp_path):
-    (tmp_path / "list.txt").write_text("chr17:101:AC:GT")
+    (tmp_path / "list.txt").write_text("chr17:2001:ACGTA:CCGTC")
     process = service.run_command("exists", "--variants-file", tmp_path / "list.txt")
-    assert process.returncode == 0 and "related: chr17:101:A:G (3 carriers)" in process.stdout
+    assert process.returncode == 0 and "related: chr17:2001:A:C (1 carrier)" in process.stdout

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use fedvar_evaluate::sample_set::SetDecoder;
-use fedvar_evaluate::{Block, CallClass, Detail, Selection, visit_rows};
+use fedvar_evaluate::{Block, CallClass, CallQuality, Callability, Detail, Genotype, Selection, visit_rows};
 use fedvar_formats::bgzf::BgzfWriter;
 use fedvar_formats::summary::{Dosages, Page, PagedContig, PagedSummary, Section, TRAILER_SIZE};
 use fedvar_formats::{IndexFormat, IndexWriter, VirtualRange};
@@ -43,6 +43,16 @@ fn read_object(source: &ComputedSource, path: &str) -> Vec<u8> {
     read_range(&*object, 0..object.get_size())
 }
 
+/// A stratum, a callability, and the genotypes without and with `pass_only`.
+type ReducedClass = (u32, Callability, [Option<Genotype>; 2]);
+
+/// Computed summaries have neither qualities nor phases.
+fn reduce_class(class: CallClass) -> ReducedClass {
+    let reduce_genotype = |genotype| Genotype { quality: CallQuality::Unknown, haplotype_index: None, ..genotype };
+    let genotypes = [false, true].map(|pass_only| class.call.get_genotype(pass_only).map(reduce_genotype));
+    (class.stratum, class.callability, genotypes)
+}
+
 /// The first contig of a summary.
 struct SummaryContig {
     object: Arc<dyn Object>,
@@ -65,14 +75,16 @@ impl SummaryContig {
     }
 
     /// Returns each selected variant with every person's call.
-    fn list_rows(&self, selection: Selection) -> Vec<(Variant, Vec<(u32, CallClass)>)> {
+    fn list_rows(&self, selection: Selection) -> Vec<(Variant, Vec<(u32, ReducedClass)>)> {
         let pages = self.contig.index.list_pages(Section::Calls, selection.interval);
         let blocks: Vec<_> =
             pages.map(|page| Block::new(page.interval, Detail::Calls, self.read_page(&page).into())).collect();
         let (mut rows, mut decoder) = (Vec::new(), SetDecoder::default());
         let outcome = visit_rows(&blocks, selection, |row| {
             let mut calls = Vec::new();
-            row.visit_people(&self.contig.strata, &mut decoder, |person, class| calls.push((person.0, class)))?;
+            row.visit_people(&self.contig.strata, &mut decoder, |person, class| {
+                calls.push((person.0, reduce_class(class)))
+            })?;
             calls.sort_by_key(|&(person, _)| person);
             rows.push((row.key.to_variant(), calls));
             Ok(ControlFlow::Continue(()))
@@ -87,8 +99,9 @@ impl SummaryContig {
         let [mut expected, actual] = [first, last]
             .map(|page| Dosages::decode(&self.read_page(page), self.contig.strata.number_count()).unwrap());
         let rows = self.list_rows(Selection::starting_in(Interval::new(first.interval.start, last.interval.start - 1)));
-        for (person, class) in rows.into_iter().flat_map(|(_, calls)| calls) {
-            expected.sums[person as usize] += u32::from(class.call.get_copy_count(section == Section::PassingDosages));
+        for (person, (_, _, genotypes)) in rows.into_iter().flat_map(|(_, calls)| calls) {
+            let genotype = genotypes[usize::from(section == Section::PassingDosages)];
+            expected.sums[person as usize] += genotype.map_or(0, |genotype| u32::from(genotype.copy_count));
         }
         assert_eq!(actual, expected);
     }

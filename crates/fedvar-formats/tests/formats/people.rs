@@ -314,10 +314,13 @@ impl Dataset {
     }
 }
 
+/// The model has no qualities.
+fn clear_qualities(counts: VariantCounts) -> VariantCounts {
+    VariantCounts { low_quality_carrier_count: 0, unknown_quality_carrier_count: 0, ..counts }
+}
+
 fn clamp_evidence(counts: VariantCounts) -> VariantCounts {
-    // The model has no qualities.
-    let counts = VariantCounts { low_quality_carrier_count: 0, unknown_quality_carrier_count: 0, ..counts };
-    VariantCounts { uncounted_evidence_count: counts.uncounted_evidence_count.min(1), ..counts }
+    VariantCounts { uncounted_evidence_count: counts.uncounted_evidence_count.min(1), ..clear_qualities(counts) }
 }
 
 /// A row without counts starts so early that a worker must be asked for its position separately.
@@ -326,7 +329,8 @@ fn check_rows(actual: Vec<(Variant, Option<VariantCounts>)>, expected: &[(Varian
     for (variant, counts) in actual {
         let expected_counts = expected.next_if(|(_, other)| *other == variant).map(|(counts, _)| *counts);
         if counts.is_some() {
-            assert_eq!(counts.filter(VariantCounts::exists), expected_counts, "{variant:?} of {context}");
+            let counts = counts.filter(VariantCounts::exists).map(clear_qualities);
+            assert_eq!(counts, expected_counts, "{variant:?} of {context}");
         }
     }
     assert_eq!(expected.next(), None, "{context}");
@@ -424,6 +428,7 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
         }
     };
     assert_ne!(measure_baseline(1), 0);
+    // The offset of the correction before the last base is a varint of two bytes for both counts.
     assert_eq!(measure_baseline(8_000), measure_baseline(200));
 }
 

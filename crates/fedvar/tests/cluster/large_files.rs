@@ -230,7 +230,7 @@ async fn scan_requests_no_index_window_before_its_shards() {
     let requested_size = sum_worker_metric(&fixture.cluster, "requested_bytes").await - earlier_size;
     let ratio = requested_size as f64 / text.len() as f64;
     // Each shard needs the calls of the bases after it, so it reads into one more window. An earlier one would add as much.
-    assert!((1.0..1.35).contains(&ratio), "{ratio}");
+    assert!((1.0..1.27).contains(&ratio), "{ratio}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
