@@ -8,7 +8,10 @@ from support.browser import search_target
 
 @pytest.mark.parametrize(
     ("variant", "reason", "related"),
-    [("chr17:2001:ACGTA:CCGTC", "related_variants", "chr17:2005:A:C"), ("chr17:1210:C:<DEL>", "related_variants", "1201")],
+    [
+        ("chr17:2001:ACGTA:CCGTC", "related_variants", "chr17:2005:A:C"),
+        ("chr17:1210:C:<DEL>", "related_variants", "1201"),
+    ],
 )
 def test_every_interface_shows_the_reason_and_the_related_variant(service, client, page, variant, reason, related):
     with pytest.raises(fedvar.UnknownAnswerError, match=f"{reason}.*{related}"):
