@@ -7,11 +7,16 @@ use serde_json::{Value, json};
 #[derive(Clone, Copy, Default)]
 pub struct Evidence {
     pub has_hit: bool,
+    /// A hit with a genotype, and one without.
+    pub has_carrier: bool,
+    pub has_uncounted_evidence: bool,
     pub lacks_genotypes: bool,
     /// A dataset lists a variant of the target that nobody is called for.
     pub is_uncalled: bool,
     pub has_related_variants: bool,
     pub is_filtered: bool,
+    /// Somebody without a status is a carrier.
+    pub has_unknown_values: bool,
     pub has_invalid_entry: bool,
 }
 
@@ -21,7 +26,14 @@ impl Evidence {
     }
 
     pub fn has_possible_hit(&self) -> bool {
-        !self.has_hit && (self.is_uncalled || self.has_related_variants || self.is_filtered)
+        !self.has_hit && (self.is_uncalled || self.has_related_variants || self.is_filtered || self.has_unknown_values)
+    }
+
+    /// Adds what the people without a status show, who may be among the selected ones.
+    pub fn add_undecided(&mut self, undecided: Self) {
+        self.has_unknown_values = undecided.has_carrier;
+        self.has_related_variants |=
+            undecided.has_related_variants || undecided.has_uncounted_evidence && !self.has_hit;
     }
 }
 
@@ -70,6 +82,7 @@ pub fn build_verdict_fields(evidence: Evidence, is_complete: bool) -> Value {
         reasons.extend(((evidence.lacks_genotypes || evidence.is_uncalled) && is_complete).then_some("no_genotypes"));
         reasons.extend(evidence.has_related_variants.then_some("related_variants"));
         reasons.extend(evidence.is_filtered.then_some("filtered"));
+        reasons.extend(evidence.has_unknown_values.then_some("unknown_values"));
         reasons.extend(evidence.has_invalid_entry.then_some("invalid_variants"));
     }
     json!({"exists": reasons.is_empty().then_some(evidence.has_hit), "verdict_reasons": reasons})

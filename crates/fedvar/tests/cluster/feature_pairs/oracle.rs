@@ -25,6 +25,8 @@ pub struct Cohort<'a> {
     people: Vec<u32>,
     /// Those of all groups, if the target is a variant or a list.
     lookup_people: Option<Vec<u32>>,
+    /// Those without a status, if the question selects by it.
+    undecided_people: Vec<u32>,
 }
 
 /// What one cohort shows about one variant.
@@ -141,6 +143,7 @@ impl<'a> Oracle<'a> {
             dataset,
             people: dataset.people.clone(),
             lookup_people: is_lookup.then(|| dataset.people.clone()),
+            undecided_people: Vec::new(),
         }));
         let is_complete = cohorts.len() == consulted_datasets.len();
         let mut oracle = Self { question, cohorts, is_complete, consulted_datasets, common_variants: BTreeSet::new() };
@@ -157,10 +160,11 @@ impl<'a> Oracle<'a> {
         }
         if question.selects_affected {
             oracle = oracle.select_status(Some("affected"));
-            oracle
-                .cohorts
-                .iter_mut()
-                .for_each(|cohort| cohort.lookup_people = is_lookup.then(|| cohort.people.clone()));
+            for cohort in &mut oracle.cohorts {
+                cohort.lookup_people = is_lookup.then(|| cohort.people.clone());
+                cohort.undecided_people = cohort.dataset.people.clone();
+                cohort.undecided_people.retain(|&person| get_status(person).is_none());
+            }
         }
         oracle
     }
@@ -180,6 +184,17 @@ impl<'a> Oracle<'a> {
         let mut oracle = self.clone();
         oracle.cohorts.iter_mut().for_each(|cohort| cohort.people.retain(|&person| get_status(person) == status));
         oracle
+    }
+
+    /// Returns what the people without a status show about `target`, if the question leaves out any for that reason.
+    fn evaluate_undecided(&self, target: &Target) -> Evidence {
+        let mut oracle = self.clone();
+        oracle.cohorts.retain(|cohort| !cohort.undecided_people.is_empty());
+        for cohort in &mut oracle.cohorts {
+            cohort.people = std::mem::take(&mut cohort.undecided_people);
+            cohort.lookup_people.iter_mut().for_each(|people| people.clone_from(&cohort.people));
+        }
+        if oracle.cohorts.is_empty() { Evidence::default() } else { oracle.evaluate_target(target).0 }
     }
 
     /// Returns whether a file of a counted person, or a sites-only file, covers a part of `target`.
@@ -341,16 +356,21 @@ impl<'a> Oracle<'a> {
                 .map_variant(query)
                 .is_some_and(|query| has_variant_composite(&cohort.dataset.model, &cohort.people, &query))
         });
-        let evidence = Evidence {
+        let mut evidence = Evidence {
             has_hit,
+            has_carrier: has_lookup(|lookup| lookup.counts.carrier_count > 0),
+            has_uncounted_evidence: has_lookup(|lookup| lookup.counts.has_uncounted_evidence()),
             is_filtered: is_filtered || !has_hit && has_lookup(|lookup| lookup.has_failing_hit),
             lacks_genotypes: !is_filtered && !has_lookup(Lookup::supports_absence),
             is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
             has_related_variants: has_composite
                 || related_lookups.iter().flatten().any(|lookup| lookup.is_related() || lookup.has_withdrawn_evidence)
                 || unfiltered_lookups.iter().any(|lookup| lookup.has_withdrawn_evidence),
-            has_invalid_entry: false,
+            ..Evidence::default()
         };
+        let undecided = self.evaluate_undecided(&Target::Variant(query.clone()));
+        evidence.add_undecided(undecided);
+        evidence.is_filtered |= !has_hit && undecided.is_filtered;
         let (mut uncounted_ids, mut covered_count) = (Vec::new(), 0);
         for (Cohort { dataset, .. }, lookup) in self.cohorts.iter().zip(&lookups) {
             if lookup.counts.has_uncounted_evidence() || lookup.counts.exists() && dataset.max_detail < kind {
@@ -393,7 +413,9 @@ impl<'a> Oracle<'a> {
             is_uncalled: list_misses().any(|entry| entry.is_uncalled),
             has_related_variants: entries.iter().any(|entry| entry.has_related_variants),
             is_filtered: entries.iter().any(|entry| entry.is_filtered),
+            has_unknown_values: entries.iter().any(|entry| entry.has_unknown_values),
             has_invalid_entry: entries.len() < queries.len(),
+            ..Evidence::default()
         };
         let Some(combine) = combine else { return (evidence, json!({"variants": results})) };
         let required_count = if combine == Combine::All { queries.len() } else { 1 };
@@ -434,8 +456,11 @@ impl<'a> Oracle<'a> {
             has_unknown_carriers |= has_all(|lookup| lookup.counts.exists())
                 && lookups.iter().any(|lookup| lookup.counts.has_uncounted_evidence());
         }
+        evidence.has_carrier = carrier_count > 0;
         if required_count > 1 {
             evidence.has_hit = carrier_count > 0;
+            evidence.has_unknown_values =
+                self.evaluate_undecided(&Target::List(queries.to_vec(), Some(combine))).has_carrier;
             evidence.lacks_genotypes |= has_unknown_carriers;
             match () {
                 _ if evidence.has_hit || evidence.is_filtered => {}
@@ -493,6 +518,11 @@ impl<'a> Oracle<'a> {
         if !has_hit && !evidence.has_related_variants && types.contains(&false) {
             evidence.has_related_variants = self.cohorts.iter().any(has_composite);
         }
+        let list_counts = || kept_lookups.iter().flatten().map(|lookup| lookup.counts);
+        evidence.has_hit = has_hit;
+        evidence.has_carrier = list_counts().any(|counts| counts.carrier_count > 0);
+        evidence.has_uncounted_evidence = list_counts().any(|counts| counts.has_uncounted_evidence());
+        evidence.add_undecided(self.evaluate_undecided(&Target::Regions(regions.to_vec())));
         if evidence.has_related_variants {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
         }
@@ -501,7 +531,6 @@ impl<'a> Oracle<'a> {
             let list_lookups = || kept_lookups.iter().map(|lookups| &lookups[cohort_index]);
             let mut counts = VariantCounts::default();
             list_lookups().for_each(|lookup| counts += lookup.counts);
-            evidence.has_hit |= counts.exists();
             let is_uncounted = counts.has_uncounted_evidence() && (kind != Exists || counts.carrier_count == 0);
             uncounted_ids.extend((is_uncounted || counts.exists() && dataset.max_detail < kind).then_some(&dataset.id));
             let files =
