@@ -20,21 +20,20 @@ const MIN_UPLOAD_PART_SIZE: u64 = 16 << 20;
 const MAX_UPLOAD_PART_COUNT: u64 = 10_000;
 const MAX_PENDING_PART_COUNT: usize = 4;
 
-/// Without one of these, the library would ask the machine's metadata service for credentials that nobody selected.
+/// Each entry names variables that are needed together. Without one entry, the library would ask the machine's metadata service for credentials that nobody selected.
 const AWS_CREDENTIAL_VARIABLES: &[&str] = &[
     "AWS_ACCESS_KEY_ID",
-    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_WEB_IDENTITY_TOKEN_FILE and AWS_ROLE_ARN",
     "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE and AWS_CONTAINER_CREDENTIALS_FULL_URI",
     "AWS_METADATA_ENDPOINT",
-    "AWS_SKIP_SIGNATURE",
 ];
 const AZURE_CREDENTIAL_VARIABLES: &[&str] = &[
     "AZURE_STORAGE_KEY",
     "AZURE_STORAGE_ACCOUNT_KEY",
     "AZURE_STORAGE_SAS_TOKEN",
-    "AZURE_CLIENT_SECRET",
-    "AZURE_FEDERATED_TOKEN_FILE",
+    "AZURE_CLIENT_SECRET and AZURE_CLIENT_ID and AZURE_TENANT_ID",
+    "AZURE_FEDERATED_TOKEN_FILE and AZURE_CLIENT_ID and AZURE_TENANT_ID",
     "AZURE_CREDENTIAL_TYPE",
 ];
 
@@ -54,9 +53,9 @@ fn read_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
-fn require_credentials(scheme: &str, names: &[&str]) -> Result<()> {
-    let has_credentials = names.iter().any(|name| read_variable(name).is_some());
-    ensure!(has_credentials, "{scheme}:// needs credentials; set one of {}", names.join(", "));
+fn require_credentials(scheme: &str, entries: &[&str]) -> Result<()> {
+    let has_credentials = entries.iter().any(|entry| entry.split(" and ").all(|name| read_variable(name).is_some()));
+    ensure!(has_credentials, "{scheme}:// needs credentials; set {}", entries.join(", or "));
     Ok(())
 }
 
@@ -65,7 +64,9 @@ fn is_http_endpoint(names: &[&str]) -> bool {
 }
 
 fn connect_s3(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
-    require_credentials("s3", AWS_CREDENTIAL_VARIABLES)?;
+    if read_variable("AWS_SKIP_SIGNATURE").as_deref() != Some("true") {
+        require_credentials("s3", AWS_CREDENTIAL_VARIABLES)?;
+    }
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
     Ok(Arc::new(builder.with_allow_http(is_http_endpoint(&["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])).build()?))
 }
@@ -216,5 +217,39 @@ impl BucketPath {
             self.start_request(|store, _| async move { store.delete(&object.location).await })
         };
         Vec::from_iter(listing.wait()?.into_iter().map(delete_object)).into_iter().try_for_each(Request::wait)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+    use crate::storage::{Location, ObjectReader};
+
+    #[test]
+    fn credentials_need_all_variables_of_an_entry() {
+        assert!(require_credentials("s3", &["FEDVAR_UNSET", "PATH and FEDVAR_UNSET"]).is_err());
+        assert!(require_credentials("s3", &["FEDVAR_UNSET", "PATH and PATH"]).is_ok());
+    }
+
+    #[test]
+    fn large_object_appears_whole_and_is_read_in_chunks() {
+        let (store, limit) = (Arc::new(object_store::memory::InMemory::new()), RequestLimit::new(1));
+        let path = BucketPath { store, limit, bucket_url: "s3://test".into(), key: "object".into() };
+        let content = Vec::from_iter((0..2 * MIN_UPLOAD_PART_SIZE + 9).map(|index| (index % 251) as u8));
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        file.write_all(&content).unwrap();
+        assert!(path.upload_file(file.path(), || anyhow::bail!("another writer was faster")).is_err());
+        assert_eq!(path.read_content().unwrap(), None);
+        path.upload_file(file.path(), || Ok(())).unwrap();
+
+        let reader = ObjectReader::open(&Location::Bucket(path.clone()), None).unwrap();
+        for start in (0..content.len()).step_by(3_000_001) {
+            let end = content.len().min(start + 3_100_000);
+            assert!(reader.read_sequentially(start as u64..end as u64).unwrap() == content[start..end], "{start}");
+        }
+        path.write_content(content.into()).unwrap();
+        assert!(reader.read_range(0..1).is_err(), "the object has another ETag");
     }
 }

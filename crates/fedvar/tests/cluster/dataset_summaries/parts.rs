@@ -74,7 +74,13 @@ impl Biobank {
             write!(text, "{contig}\t{position}\t.\t{alleles}\t.\t{filter}\t{info}\tGT:DP").unwrap();
             for _ in samples {
                 let genotypes: &[_] = if is_block { &["0/0"] } else { &["0/0", "0/0", "0/0", "0/1", "1/1", "./."] };
-                write!(text, "\t{}:{}", genotypes.choose(random).unwrap(), random.random_range(1..9999)).unwrap();
+                write!(
+                    text,
+                    "\t{}:{}",
+                    genotypes.choose(random).unwrap(),
+                    random.random_range(1..300) * random.random_range(1..9)
+                )
+                .unwrap();
             }
             text.push('\n');
         }
@@ -155,6 +161,7 @@ impl Biobank {
             let variants = self.sequence.chars().zip(1..).step_by(23).map(format_snv).collect_vec();
             queries
                 .extend([json!({"kind": "count", "variants": variants}), json!({"kind": "count", "region": contig})]);
+            queries.push(json!({"kind": "count", "variants": variants, "calls": "high_quality"}));
             let list_rows = |start| json!({"kind": "records", "region": format!("{contig}:{start}-{}", start + 1999)});
             queries.extend((1..BASE_COUNT).step_by(2000).map(list_rows));
         }
