@@ -58,5 +58,5 @@ def test_variant_shows_its_quality_and_the_form_selects_high_quality_calls(feder
         page.get_by_label("High-quality calls").check()
         expect(search_target(page, "chr1:100:A:G")).to_contain_text("2 carriers")
         page.get_by_text("Filters and groups").click()
-        page.get_by_label("Carriers of a gene or region").select_option("2")
+        page.get_by_label("Alleles in a carrier").select_option("2")
         expect(search_target(page, "chr1:1-200")).to_contain_text("1 carrier")

@@ -101,7 +101,7 @@ function FilterFields(props: FieldProps) {
           onChange={(value) => changeFilter({ min_reciprocal_overlap: value ? Number(value) : undefined })}
         />
         <Select
-          label="Carriers of a gene or region"
+          label="Alleles in a carrier"
           value={String(form.min_dosage ?? "")}
           options={DOSAGES}
           onChange={(value) => onChange({ min_dosage: value ? Number(value) : undefined })}
