@@ -86,8 +86,7 @@ def start_cluster(directory, *options):
 
 def kill_node(node):
     os.kill(node["pid"], signal.SIGKILL)
-    # A restarted node stays a zombie until its context ends, but has no executable any more.
-    wait_until(lambda: not Path(f"/proc/{node['pid']}/exe").exists())
+    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
 
 
 @contextmanager

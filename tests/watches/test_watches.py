@@ -212,9 +212,13 @@ def test_kills_of_the_leader_lose_and_repeat_no_event_and_the_webhook_gets_each(
             members.register_carriers(count)
             leader = next(node for node in members.federation.get_status()["coordinators"] if node["is_leader"])
             node = next(node for node in members.service.nodes if node["rpc_address"] == leader["rpc_address"])
-            kill_node(node)
+            if process := node.get("process"):
+                process.kill()
+                process.wait()
+            else:
+                kill_node(node)
             members.wait_for_events(count)
-            node["pid"] = stack.enter_context(restart_node(node)).pid
+            node["process"] = stack.enter_context(restart_node(node))
             wait_until(lambda: all(node["is_ready"] for node in members.federation.get_status()["coordinators"]))
         assert members.wait_for_events(3) == [("a", None, count, count + 1) for count in range(3)]
         pending_ids = {event["id"] for event in members.client.list_watch_events()}
