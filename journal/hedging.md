@@ -96,3 +96,10 @@ interactive median exceeds 1.5 times its lowest recent value plus 25 ms. The fir
 
 Connections are not opened ahead of use. On loopback that saves little; over a wide-area link, the first read after 50 idle seconds pays the
 TCP and TLS handshakes.
+
+## Spare permits (0.4)
+
+A query waits for the slowest of about 44 reads. In a model of that maximum, a first hedge at the 77th percentile and a second after 0.7 times that delay
+give a p99 of about 134 ms, for 1.26 requests a read. The table above shows that an earlier quantile alone loses, because it exhausts the budget. So a
+read that needed no hedge now earns more tokens, but only while the reader has more permits than interactive reads in a second. A site that has become
+slow earns none of those, and keeps its limit of 20% more reads.
