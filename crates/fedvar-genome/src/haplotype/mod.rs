@@ -12,8 +12,6 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
-
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
 pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
@@ -53,19 +51,19 @@ fn include_repeats(interval: Interval, max_length: u64, sequence: &dyn ContigSeq
 fn measure_repeat(max_length: u64, get_base: impl Fn(u64) -> Option<u8>) -> u64 {
     let Some(first_base) = get_base(1).filter(|&base| is_base(base)) else { return 0 };
     // Each period compares the same bases, so each is read once. The index is the distance less 1.
-    let bases = RefCell::new(Vec::with_capacity(2 * MIN_STRUCTURAL_LENGTH as usize));
-    let get_base = |distance: u64| {
-        let mut bases = bases.borrow_mut();
-        let next_distance = bases.len() as u64 + 1;
-        bases.extend((next_distance..=distance).map(&get_base));
+    let mut bases = Vec::with_capacity(2 * MIN_STRUCTURAL_LENGTH as usize);
+    let mut get_base = |distance: u64| {
+        while (bases.len() as u64) < distance {
+            bases.push(get_base(bases.len() as u64 + 1));
+        }
         bases[distance as usize - 1]
     };
     let measure_period = |period: u64| {
+        get_base(1 + period).filter(|&base| base == first_base)?;
         let is_repeated =
             |&distance: &u64| get_base(distance).is_some_and(|base| get_base(distance + period) == Some(base));
         let repeated_count = (1..=max_length).take_while(is_repeated).count() as u64;
         (repeated_count >= MIN_REPEATED_BASE_COUNT).then_some(period + repeated_count)
     };
-    let periods = (1..MIN_STRUCTURAL_LENGTH).filter(|period| get_base(1 + period) == Some(first_base));
-    periods.filter_map(measure_period).max().unwrap_or(0)
+    (1..MIN_STRUCTURAL_LENGTH).filter_map(measure_period).max().unwrap_or(0)
 }
