@@ -261,3 +261,29 @@ def test_page_watches_an_answer_and_marks_its_new_events(members, browser):
         page.get_by_role("button", name="Delete").click()
         expect(page.locator("#events")).to_contain_text("None yet")
         assert members.client.list_watches() == []
+
+
+def register_with_values(members, site, values, carrier_count, **fields):
+    rows = (f"{site}{index} {value}" for index, value in enumerate(values))
+    path = members.federation.write_table(f"sheet{members.file_count}.tsv", "sample clinic", *rows).name
+    members.register_carriers(carrier_count, site=site, samples_path=path, queryable_columns=["clinic"], **fields)
+
+
+def test_watch_of_values_that_a_site_partly_lacks_gives_its_events(members):
+    register_with_values(members, "a", ["north"] * 9, 1)
+    register_with_values(members, "b", ["south"] * 9, 1)
+    watch_id = members.create_watch([FIRST, SECOND], people={"clinic": ["north", "south"]})
+    register_with_values(members, "a", ["north"] * 9, 2)
+    assert members.wait_for_events(1, watch_id) == [("a", FIRST, 1, 2)]
+    members.client.create_watch(FIRST, assembly="GRCh38", people={"clinic": ["north", "suoth"]})
+    wait_until(lambda: any("suoth" in str(watch.get("error")) for watch in members.client.list_watches()))
+
+
+def test_event_from_true_values_needs_the_trusted_group(members):
+    values = ["rare", *["common"] * 8]
+    register_with_values(members, "a", values, 0, trusted_groups=["lab"])
+    trusted_client, other_client = [members.create_client("ann", groups=groups)[0] for groups in (["lab"], [])]
+    members.create_watch(FIRST, trusted_client, people={"clinic": ["rare"]})
+    register_with_values(members, "a", values, 1)
+    assert members.wait_for_events(1, client=trusted_client) == [("a", None, 0, 1)]
+    assert other_client.list_watch_events() == []

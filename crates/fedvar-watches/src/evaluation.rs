@@ -277,7 +277,8 @@ impl Evaluation<'_> {
             // One failure can be that of a file, so the site is asked until it counts as down.
             let is_askable = |id: &Name| !failed_sites.contains(id) || outages.can_ask(id);
             let ids: Vec<_> = batch_sites().map(|site| site.version.key.0.clone()).filter(is_askable).collect();
-            let (mut answers, error) = match counter.count_carriers(&batch.query, &ids).await {
+            let is_first = batch.watch_indexes.iter().all(|&index| !self.watches[index].status.is_active);
+            let (mut answers, error) = match counter.count_carriers(&batch.query, &ids, is_first).await {
                 Ok(answers) => (answers, None),
                 Err(CountError::Failed(failure)) => (BTreeMap::new(), Some(failure)),
                 Err(CountError::Transient) => {
@@ -392,7 +393,7 @@ impl Evaluation<'_> {
             watch_id,
             number,
             site_incarnation: site.key.1,
-            groups: site.select_groups(&self.groups),
+            groups: site.select_groups(&self.groups, query.people.is_some()),
         };
         self.transaction.put_record(Kind::Event.for_owner(owner).with_number(number).build(), &stored);
         self.transaction.put_record(Kind::WatchEvent.for_watch(watch_id).with_number(number).build(), &number);

@@ -29,15 +29,19 @@ pub struct SiteCounter<'a> {
 
 impl SiteCounter<'_> {
     /// Returns the counts of each of `sites` that answered. A site that `query` does not consult has none.
+    ///
+    /// Only an evaluation that `is_first` fails for a misspelled value of `people`. A later one asks few sites, which
+    /// need not have every value.
     pub async fn count_carriers(
         &self,
         query: &QueryRequest,
         sites: &[Name],
+        is_first: bool,
     ) -> Result<BTreeMap<Name, SiteCounts>, CountError> {
         let catalog_version = self.catalog.version;
         let mut answers: BTreeMap<_, _> =
             sites.iter().map(|site| (site.clone(), SiteCounts { catalog_version, ..SiteCounts::default() })).collect();
-        let Some(document) = self.run_query(query, sites).await? else { return Ok(answers) };
+        let Some(document) = self.run_query(query, sites, is_first).await? else { return Ok(answers) };
         let hit_count = document.sites.iter().filter(|site| site.exists == Some(true)).count();
         for site in document.sites.iter().filter(|site| sites.iter().any(|id| id == site.id)) {
             let id = Name::from(&site.id);
@@ -54,7 +58,7 @@ impl SiteCounter<'_> {
                 // The entries of a list have only totals, so each of several sites with a hit is asked by itself.
                 SiteState::Complete if hit_count == 1 => Some(read_entry_counts(&document)),
                 SiteState::Complete => {
-                    let document = self.run_query(query, std::slice::from_ref(&id)).await?;
+                    let document = self.run_query(query, std::slice::from_ref(&id), false).await?;
                     document.filter(|document| document.incomplete_sites.is_empty()).as_ref().map(read_entry_counts)
                 }
                 SiteState::Incomplete | SiteState::Running => None,
@@ -68,9 +72,18 @@ impl SiteCounter<'_> {
     }
 
     /// Returns `None` if `query` selects no dataset at `sites`.
-    async fn run_query(&self, query: &QueryRequest, sites: &[Name]) -> Result<Option<QueryDocument>, CountError> {
+    async fn run_query(
+        &self,
+        query: &QueryRequest,
+        sites: &[Name],
+        checks_people_values: bool,
+    ) -> Result<Option<QueryDocument>, CountError> {
         let Some(request) = restrict_query(query, sites, self.catalog) else { return Ok(None) };
-        let document = match self.engine.run_unstored_query(request, self.principal.clone(), self.catalog).await {
+        let document = match self
+            .engine
+            .run_unstored_query(request, self.principal.clone(), self.catalog, checks_people_values)
+            .await
+        {
             Err(error) if error.is_transient() => return Err(CountError::Transient),
             result => result.map_err(|error| CountError::Failed(error.into()))?,
         };

@@ -24,6 +24,8 @@ pub struct SiteVersion {
     pub is_paused: bool,
     /// Each dataset's version and access groups.
     datasets: Vec<(u64, Vec<Name>)>,
+    /// Those of all datasets.
+    trusted_groups: BTreeSet<Name>,
 }
 
 impl SiteVersion {
@@ -31,10 +33,11 @@ impl SiteVersion {
         !self.datasets.is_empty()
     }
 
-    /// Returns those of `groups` that open a dataset.
-    pub fn select_groups(&self, groups: &[Name]) -> Vec<Name> {
+    /// Returns those of `groups` that open a dataset, or its true values to a query that `selects_people`.
+    pub fn select_groups(&self, groups: &[Name], selects_people: bool) -> Vec<Name> {
         let opens_dataset = |group: &&Name| self.datasets.iter().any(|(_, groups)| groups.contains(group));
-        groups.iter().filter(opens_dataset).cloned().collect()
+        let opens_values = |group: &&Name| selects_people && self.trusted_groups.contains(*group);
+        groups.iter().filter(|group| opens_dataset(group) || opens_values(group)).cloned().collect()
     }
 
     /// Returns a value that changes whenever a count can change for a user in `groups`.
@@ -55,12 +58,16 @@ impl SiteVersions {
     pub fn new(catalog: &Catalog, erased_sites: BTreeSet<SiteKey>) -> Self {
         let mut datasets = BTreeMap::<_, Vec<_>>::new();
         for dataset in catalog.datasets.values() {
-            datasets.entry(&dataset.site).or_default().push((dataset.version, dataset.groups.clone()));
+            datasets.entry(&dataset.site).or_default().push(dataset);
         }
-        let sites = catalog.sites.values().map(|site| SiteVersion {
-            key: (site.id.clone(), site.incarnation),
-            is_paused: site.paused,
-            datasets: datasets.remove(&site.id).unwrap_or_default(),
+        let sites = catalog.sites.values().map(|site| {
+            let datasets = datasets.remove(&site.id).unwrap_or_default();
+            SiteVersion {
+                key: (site.id.clone(), site.incarnation),
+                is_paused: site.paused,
+                datasets: datasets.iter().map(|dataset| (dataset.version, dataset.groups.clone())).collect(),
+                trusted_groups: datasets.iter().flat_map(|dataset| dataset.trusted_groups.clone()).collect(),
+            }
         });
         Self { sites: sites.collect(), erased_sites }
     }

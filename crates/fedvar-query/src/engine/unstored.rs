@@ -42,10 +42,12 @@ impl QueryEngine {
         request: QueryRequest,
         principal: Principal,
         catalog: &Catalog,
+        checks_people_values: bool,
     ) -> Result<QueryDocument, QueryError> {
         let (owner, stored_request) = (principal.user.clone(), StoredRequest { principal, request });
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
-        let plan = self.plan_query(&stored_request, catalog).await?;
+        let mut plan = self.plan_query(&stored_request, catalog).await?;
+        plan.checks_people_values = checks_people_values;
         drop(planning_permit);
         let request = encode_redacted(&stored_request, &plan.target.redacted_entries);
         let (id, submitted_at_unix_ms) = (self.0.ledger.create_query_id(), self.0.ledger.get_unix_time_ms());

@@ -84,6 +84,8 @@ pub(crate) struct Plan {
     pub frequency_plan: Option<Arc<Plan>>,
     /// Runs only if the datasets with tasks lack a value of `people`, and looks for it in all other consulted ones.
     pub value_plan: Option<Arc<Plan>>,
+    /// A value of `people` that no consulted dataset has fails the query.
+    pub checks_people_values: bool,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
     /// See [`fedvar_protocol::task::EvaluationOptions::lists_possible_intervals`].
@@ -171,6 +173,7 @@ impl Planner<'_> {
             row_buffer_size: self.tuning.row_buffer_kib << 10,
             frequency_plan: None,
             value_plan: None,
+            checks_people_values: true,
             max_rare_frequency: None,
             lists_possible_intervals: false,
             common_variants: RwLock::default(),
