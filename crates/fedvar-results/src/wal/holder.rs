@@ -276,8 +276,7 @@ impl HolderMethod for ListRecords {
         };
         let (mut page, mut size) = (RecordPage { is_intact, batches: Vec::new(), next_cursor: None }, 0);
         for (batch, abandoned_ids) in held_batches {
-            let is_abandoned = |record: &Record| record.result.is_some() && abandoned_ids.contains(&record.header.id);
-            let records = batch.records.iter().filter(|record| !is_abandoned(record));
+            let records = batch.records.iter().filter(|record| !record.is_result_of(&abandoned_ids));
             let selected =
                 batch.with_records(records.filter_map(|record| self.selector.select_record(record)).collect());
             size += selected.estimate_size();

@@ -11,6 +11,7 @@ mod holder;
 mod pacing;
 mod quorums;
 mod record;
+mod replies;
 mod survey;
 mod writer;
 

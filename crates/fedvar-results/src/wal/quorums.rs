@@ -41,7 +41,10 @@ impl Store {
             holders.retain(|(_, (address, incarnation))| {
                 topology.writable_members.contains(address) && self.ledger.find_live_executor(*incarnation).is_some()
             });
-            holders.sort_by_cached_key(|(_, (address, _))| self.rank_candidate(address, &topology));
+            // Only a write quorum with its writer takes a record with a key.
+            holders.sort_by_cached_key(|(_, (address, _))| {
+                (address != self.ledger.get_rpc_address(), self.rank_candidate(address, &topology))
+            });
             (epoch.id, Instant::now(), holders.into_iter().map(|(index, _)| index).collect())
         });
         let usable_indexes = indexes.iter().copied().filter(|index| !failed_indexes.contains(*index));

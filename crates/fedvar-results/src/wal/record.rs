@@ -36,6 +36,10 @@ impl Record {
         self.result.as_ref()?.key_hash
     }
 
+    pub fn is_result_of(&self, query_ids: &[QueryId]) -> bool {
+        self.result.is_some() && query_ids.contains(&self.header.id)
+    }
+
     pub fn estimate_size(&self) -> usize {
         let measure_result = |result: &LoggedResult| result.document.len() + result.chunks.measure_inline_chunks();
         FIXED_RECORD_SIZE + self.request.len() + self.result.as_ref().map_or(0, measure_result)

@@ -93,13 +93,20 @@ async fn append_records(store: Arc<Store>, mut appends: Vec<Append>) {
     while let Some(epoch) = store.find_open_epoch()
         && let Some(holder_indexes) = store.choose_write_quorum(&epoch, &failed_indexes)
     {
-        let id = BatchId { writer: store.ledger.get_executor_id(), sequence_number: writer.begin_batch() };
+        let executor = store.ledger.get_executor_id();
+        let own_index = holder_indexes.iter().find(|index| epoch.holders[*index as usize].1 == executor);
+        // After a crash, only its writer's copy shows which of two records with one key can have been acknowledged.
+        appends.retain(|(record, _)| own_index.is_some() || record.get_key_hash().is_none());
+        if appends.is_empty() {
+            return;
+        }
+        let id = BatchId { writer: executor, sequence_number: writer.begin_batch() };
         let records = appends.iter().map(|(record, _)| record.clone()).collect();
         let batch = Arc::new(Batch { epoch_id: epoch.id, id, holder_indexes, records });
-        match store.replicate_batch(&epoch, batch.clone()).await {
+        match store.replicate_batch(&epoch, batch.clone(), own_index).await {
             Ok(refused_ids) => {
                 if !refused_ids.is_empty() {
-                    appends.retain(|(record, _)| record.result.is_none() || !refused_ids.contains(&record.header.id));
+                    appends.retain(|(record, _)| !record.is_result_of(&refused_ids));
                     store.abandon_records(id, refused_ids);
                 }
                 writer.end_batch(&batch, &appends);
@@ -117,31 +124,43 @@ async fn append_records(store: Arc<Store>, mut appends: Vec<Append>) {
 
 impl Store {
     /// Returns the IDs that some holder refused, or else the indexes of the holders that failed.
-    async fn replicate_batch(&self, epoch: &WalEpoch, mut batch: Arc<Batch>) -> Result<Vec<QueryId>, BitSet> {
-        let holders = Vec::from_iter(batch.holder_indexes.iter().map(|index| (index, &epoch.holders[index as usize])));
-        let own_index = holders.iter().find(|(_, holder)| holder.1 == batch.id.writer).map(|(index, _)| *index);
+    ///
+    /// This node, at `own_index`, claims the keys first and syncs last. So it sends one query for each key, and its
+    /// file has only records that the whole quorum has accepted.
+    async fn replicate_batch(
+        &self,
+        epoch: &WalEpoch,
+        mut batch: Arc<Batch>,
+        own_index: Option<u32>,
+    ) -> Result<Vec<QueryId>, BitSet> {
         let mut refused_ids = Vec::new();
-        // No other holder then gets two queries with one key from this writer, which only it could tell apart.
         if let Some(index) = own_index {
             (batch, refused_ids) = self.accept_batch(&batch).map_err(|_| BitSet::from_iter([index]))?;
         }
-        let (size, start_time) = (batch.estimate_size(), Instant::now());
-        let calls = holders.iter().map(|(index, (address, incarnation))| {
-            let is_accepted = own_index == Some(*index);
-            let request = AppendBatch { incarnation: *incarnation, batch: batch.clone(), is_accepted };
-            async move {
-                let result = self.call_quorum_member(address, size, request).await;
-                result.inspect(|_| self.latencies.record_append(address, size, start_time.elapsed()))
-            }
-        });
+        let append = async |index: u32, batch: Arc<Batch>| {
+            let (address, incarnation) = &epoch.holders[index as usize];
+            let (size, start_time) = (batch.estimate_size(), Instant::now());
+            let request = AppendBatch { incarnation: *incarnation, batch, is_accepted: own_index == Some(index) };
+            let result = self.call_quorum_member(address, size, request).await;
+            result.inspect(|_| self.latencies.record_append(address, size, start_time.elapsed())).map_err(|_| index)
+        };
+        let other_indexes = batch.holder_indexes.iter().filter(|index| own_index != Some(*index));
         let mut failed_indexes = BitSet::default();
-        for ((index, _), result) in holders.iter().zip(join_all(calls).await) {
+        for result in join_all(Vec::from_iter(other_indexes.map(|index| append(index, batch.clone())))).await {
             match result {
                 Ok(ids) => refused_ids.extend(ids),
-                Err(_) => failed_indexes.insert(*index),
+                Err(index) => failed_indexes.insert(index),
             }
         }
-        if failed_indexes == BitSet::default() { Ok(refused_ids) } else { Err(failed_indexes) }
+        if failed_indexes != BitSet::default() {
+            return Err(failed_indexes);
+        }
+        if let Some(index) = own_index {
+            let records = batch.records.iter().filter(|record| !record.is_result_of(&refused_ids));
+            let chosen = Arc::new(batch.with_records(records.cloned().collect()));
+            append(index, chosen).await.map_err(|index| BitSet::from_iter([index]))?;
+        }
+        Ok(refused_ids)
     }
 
     /// Returns whether a write quorum has synced `record`. If not, it can still be committed, unless its key is taken.
