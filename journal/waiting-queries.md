@@ -31,6 +31,19 @@ used up, so a site that is only slow completes too.
 
 A takeover of such a query is only a claim. The crash counter of ordinary queries would fail it after ten takeovers; a panic in a round fails it instead.
 
+## Measured
+
+`benchmarks/waiting_queries.py` on the demo (40 sites, 3 coordinators), with one site paused and no other queries. One run each, of a debug build on a busy machine.
+
+| Queries | Added memory of each coordinator | Their CPU while waiting | Last answer after the site's return |
+| --- | --- | --- | --- |
+| 10,000 | 82, 51 and 72 MiB | 0.23 cores | 5 s |
+| 100,000, after that run | 203, 169 and 204 MiB | 0.72 cores | 48 s, for 169 s of CPU |
+
+The time meets its target of 120 s. The memory is about 200 MB on each coordinator, and three times that in all. Its parts were not measured; every voter has each
+running query in its manifest, and the parts pass through the state store's write buffer. The idle CPU is probably the takeover loop and the schedule's
+sync, which both walk all running queries. The other users' p99 was not measured.
+
 ## Not done
 
 The design meant this to replace row leases and the fallback run, by spilling each site's rows. A part is built in memory, so a waiting `records` query is

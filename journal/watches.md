@@ -43,3 +43,8 @@ records the groups that opened its site's datasets. A user who has left a group 
 
 Other listings end with `null`, but a poller needs a cursor after the last event. It is therefore set on every page with events, and `null` on an empty one,
 which ends a paging loop one request later.
+
+## Second reading
+
+A list with `people` failed for good if one site lacked one of its values, because the query for that site alone was refused as a misspelling. An event from true
+values was also readable without the trusted group. Both are fixed. The target of 100,000 watched variants has not been measured.
