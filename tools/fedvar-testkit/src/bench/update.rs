@@ -1,6 +1,7 @@
 //! The weekly routine of the labs of `hospitals`, during a run.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +15,7 @@ use crate::synth::hospitals::{MANIFEST_PATH, SHEET_PATH, SiteSummary};
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 const THREAD_COUNT: usize = 4;
+const GZIP_TIME_OFFSET: u64 = 4;
 
 /// Each lab in turn replaces 1% of its files, leaves out its withdrawn people, and registers the new version. The
 /// expected answers stay the same. Returns the directories of the new versions.
@@ -40,7 +42,10 @@ fn write_next_version(directory: &Path, site: &FederationSite) -> Result<(TempDi
         dataset.summary_path.replace(summary_path.clone()).context("the profile is not `hospitals`")?;
     fs::hard_link(site_directory.join(first_version_path), output_directory.path().join("00000001.fvs"))?;
     for file in dataset.files.iter().step_by(100) {
-        File::open(site_directory.join(&file.path))?.set_modified(SystemTime::now())?;
+        // A new time in the first gzip header changes the content, and no record.
+        let time_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as u32;
+        let file = File::options().write(true).open(site_directory.join(&file.path))?;
+        file.write_all_at(&time_s.to_le_bytes(), GZIP_TIME_OFFSET)?;
     }
     let outcome = SiteSummary::new(directory, site, &summary_path).write_version(
         MANIFEST_PATH,
