@@ -89,3 +89,15 @@ the backlog divided by the rate of completion, and both are known at once. So th
 
 The backlog counts a query until half of its datasets have ended, so that a slow site is no overload. After an idle time the measured rate is 0, and a burst of 500 looks like a surge. The rule therefore applies only once
 the backlog has stood for 0.75 s. That wait bounds what it can do: the queries of those 0.75 s must fit the timeout, which holds up to 13 times the capacity. While CPU is short, the wait is 0.5 s; with 0.25 s, light users were refused before their first query had ended. Paced queries do not count, because they wait for a turn and not for the workers.
+
+`fedvar bench --scenario surge --service-cores 4 --rate 1000` at `0a1ebfa1`, on `full --scale 0.25`, one run each. The rate of 1,000 was a wrong guess of the highest one: a query took 9 ms of CPU, and about 700 a second
+were admitted. So the factors 3 and 10 were really about 4 and 14.
+
+| Surge of 10 s | Admitted | Partial | p99 of admitted cached queries | Last busy response |
+| --- | --- | --- | --- | --- |
+| 3,000/s | 7,035 | 0 | **2,986 ms** | within 1 s of the end |
+| 10,000/s | 10,164 | **576**, all sent in the first 4 s | **over 10 s** | **within 3 s** |
+
+The second run admitted about 4,300 queries in its first second, which is the 0.5 s before the rule applies. A guess at the latency of cached queries: each limit falls from what is running by 5% in 50 ms, so the
+first backlog stays for seconds, and cached queries share its queues. Not tried: to start from the recent completions at once while CPU is short, and to count cached queries too. The flood's run did not end within
+its 120 s, start included, so its target is unmeasured.

@@ -38,6 +38,22 @@ All runs are the tests of `fedvar-storage`, in virtual time.
    "objects without recent data" would serve both, but it needs its own share of the turns. Not built.
 4. **A floor of a quarter under the number of probes.** At a cap of 20, a burst of 502s left one permit to each reader, the schedule assumed two, and nobody probed for 34 s.
 
+5. **No retry of a lost request at three usable permits.** With 502 for 2% of the requests at a cap of 40, 2,136 of 21,000 reads failed, above the tested tenth. One retry, while earlier losses
+   will return their permits first, gives 2,032. Most of the rest is the cap's own limit: 8.6 of 12 permits are withheld on average.
+
+## Result
+
+`fedvar bench --scenario site-unavailable`, `site-slow` and `site-hung` at `0a1ebfa1`: `full --scale 0.25`, 400 queries/s with scans, 32 idle cores, a fault from second 12 to 32, one run each.
+No run had a busy response, a wrong answer or a read above a cap.
+
+| The site | p99 of the answers that lack it, in the first 5 s; then | Partial in the next 15 s, of about 5,250 | Partial in the 5 s after the recovery; later |
+| --- | --- | --- | --- |
+| answers 503 | 3,903 ms; 233 ms | 704 | 1; 0 |
+| hangs | 3,873 ms; 215 ms | 731 | 18; 0 |
+| takes 3 s a read | none; 214 ms | 40. The others that need it wait, with a p99 of 4.5 s. | 0; 0 |
+
+At `0678595`, each uncached query waited 9.8 s for the first, and half were refused for the last. The hung site had at most 164 of its 300 permits in use.
+
 ## What remains
 
 The two cases of outage-20 have no solution that keeps the cap: a reader with one permit cannot try a file without risking it, and a fault that meets every permit in flight takes them all.

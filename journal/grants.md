@@ -131,3 +131,6 @@ Where restarted workers must read, the first restart gets what it got before, be
 with it. A sole worker at a cap of 300 then still has a permit after 12 crashes within one quarantine.
 
 The price: after one crash in a cluster of three, two workers carry the load for 73 s.
+
+`fedvar bench --scenario crash-loop` at `0a1ebfa1`, with 200 sites, 20 queries/s for 100 s and a crash every 6 s, one run each: none of 1,988 answers was partial with caps of 2 and 4, and none of 1,956 with caps of 4.
+The permit simulation passes the new seeds 460,000 to 460,399.
