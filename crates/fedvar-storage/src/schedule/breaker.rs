@@ -256,7 +256,9 @@ impl Breaker {
     /// Returns whether the key is unreachable, times out, or answers 408, 429 or 5xx.
     pub fn is_in_outage(&self, limits: Limits) -> bool {
         let is_rejected = self.failure.as_ref().is_some_and(|failure| failure.is_refusal && failure.status.is_some());
-        !is_rejected && (self.failure_count >= MIN_SUSPECT_COUNT || self.is_suspect(limits))
+        // A larger grant raises the limit, so lost requests alone do not keep a key suspect.
+        let failed_count = self.count_requests_without_data() - self.count_open_requests();
+        !is_rejected && (failed_count >= MIN_SUSPECT_COUNT || self.is_suspect(limits))
     }
 
     pub fn is_open(&self, limits: Limits) -> bool {

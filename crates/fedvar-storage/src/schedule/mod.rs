@@ -154,6 +154,8 @@ pub(crate) struct Schedule {
     request_count: u64,
     breakers: Breakers,
     probe_time: Option<Instant>,
+    /// When a task last found an outage. The status is `stale` from then until the next data.
+    outage_time: Option<Instant>,
     pub idle_connections: IdleConnections,
     pub handshakes: Handshakes,
     pub window: BulkWindow,
@@ -177,6 +179,7 @@ impl Schedule {
             request_count: 0,
             breakers: Breakers::new(),
             probe_time: None,
+            outage_time: None,
             idle_connections: IdleConnections::default(),
             handshakes: Handshakes::default(),
             window: BulkWindow::default(),
@@ -279,14 +282,17 @@ impl Schedule {
             && self.health.get_denial_time().is_none_or(|time| now - time > age)
     }
 
-    pub fn is_in_outage(&self, path: &str, now: Instant) -> bool {
-        self.breakers.is_in_outage(Some(path), self.get_state(now))
+    pub fn is_in_outage(&mut self, path: &str, now: Instant) -> bool {
+        let is_in_outage = self.breakers.is_in_outage(Some(path), self.get_state(now));
+        self.outage_time = self.outage_time.max(is_in_outage.then_some(now));
+        is_in_outage
     }
 
     /// Returns whether the site is down, and its latest data may still answer.
     pub fn is_stale(&self, now: Instant) -> bool {
         self.breakers.get_data_time().is_some_and(|time| self.can_keep_stale_data(now - time, now))
-            && self.breakers.is_in_outage(None, self.get_state(now))
+            && (self.outage_time > self.breakers.get_data_time()
+                || self.breakers.is_in_outage(None, self.get_state(now)))
     }
 
     /// Returns what is wrong with the site, as far as this worker can tell.
