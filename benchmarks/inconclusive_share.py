@@ -4,18 +4,20 @@ import argparse
 import json
 import random
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import urllib3
 
 
-def read_contig(path, contig):
+def read_contig(path: Path, contig: str) -> str:
     entries = (entry.split("\n", 1) for entry in path.read_text().split(">")[1:])
     return next(bases for title, bases in entries if title.split()[0] == contig).replace("\n", "").upper()
 
 
-def draw_variant(generator, sequence, position, is_indel):
+def draw_variant(generator: random.Random, sequence: str, position: int, is_indel: bool) -> tuple[int, str, str]:
     """Returns POS, REF and ALT. An insertion is a tandem copy as often as not."""
     base, length = sequence[position - 1], generator.choice([1, 1, 1, 2, 2, 3, 4, 8])
     following_bases = sequence[position : position + length]
@@ -26,7 +28,7 @@ def draw_variant(generator, sequence, position, is_indel):
     return position, base, base + generator.choice([following_bases, "".join(generator.choices("ACGT", k=length))])
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster_directory", type=Path)
     parser.add_argument("assembly")
@@ -39,7 +41,7 @@ def main():
     contig, interval = arguments.region.split(":")
     sequence, (start, end) = read_contig(arguments.reference, contig), map(int, interval.split("-"))
 
-    def run_query(**fields):
+    def run_query(**fields: Any) -> Any:
         body = {"kind": "count", "assembly": arguments.assembly, "timeout_s": 280} | fields
         headers = {"Authorization": f"Bearer {cluster['admin_token']}"}
         document = urllib3.request("POST", f"{url}/v1/queries?wait=60", json=body, headers=headers, timeout=90).json()
@@ -47,7 +49,7 @@ def main():
             document = urllib3.request("GET", f"{url}/v1/queries/{document['id']}?wait=60", headers=headers).json()
         return document["result"]
 
-    def print_share(name, results):
+    def print_share(name: str, results: Iterable[Any]) -> None:
         misses = [result for result in results if result.get("verdict") in ("absent", "inconclusive")]
         reasons = Counter(" ".join(result["verdict_reasons"]) for result in misses if result["verdict"] != "absent")
         print(f"{name}: {reasons.total()} of {len(misses)} misses are inconclusive {dict(reasons)}")
