@@ -361,8 +361,8 @@ impl<'a> Oracle<'a> {
             has_carrier: has_lookup(|lookup| lookup.counts.carrier_count > 0),
             has_uncounted_evidence: has_lookup(|lookup| lookup.counts.has_uncounted_evidence()),
             is_filtered: is_filtered || !has_hit && has_lookup(|lookup| lookup.has_failing_hit),
-            lacks_genotypes: !is_filtered && !has_lookup(Lookup::supports_absence),
-            is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
+            lacks_genotypes: !has_lookup(Lookup::supports_absence),
+            is_uncalled: is_listed_without_genotypes(&lookups) || is_uncalled_structural,
             has_related_variants: has_composite
                 || related_lookups.iter().flatten().any(|lookup| lookup.is_related() || lookup.has_withdrawn_evidence)
                 || unfiltered_lookups.iter().any(|lookup| lookup.has_withdrawn_evidence),
@@ -371,6 +371,9 @@ impl<'a> Oracle<'a> {
         let undecided = self.evaluate_undecided(&Target::Variant(query.clone()));
         evidence.add_undecided(undecided);
         evidence.is_filtered |= !has_hit && undecided.is_filtered;
+        if evidence.is_filtered {
+            (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
+        }
         let (mut uncounted_ids, mut covered_count) = (Vec::new(), 0);
         for (Cohort { dataset, .. }, lookup) in self.cohorts.iter().zip(&lookups) {
             if lookup.counts.has_uncounted_evidence() || lookup.counts.exists() && dataset.max_detail < kind {
