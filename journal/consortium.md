@@ -53,3 +53,30 @@ Scale 0.25 on a busy machine, with about four cores:
 A quarter of the CPU had been decoding the other datasets' records under the lock. A commit of the catalog takes about 20 ms, and there is one for each
 dataset, so 3,000 take a minute at best until commits are batched. In what remained, the planner of grants was 35% of the leader's control thread,
 half of that a comparison of every pair of pools' URLs. Checkpoints were 15%, and the catalog's view in each heartbeat 12%.
+
+## Full size
+
+One run of `1d0f2145` without LTO on 32 otherwise idle cores: 3 coordinators, 4 workers, 300 sites, 32 GiB of cache, no withdrawals.
+The scenario was `consortium-outages` at 300 queries/s for 25 s without scans, so counts were resident, `cache_ttl_s` was 20, and a dataset was registered every 5 s.
+
+| | |
+| --- | --- |
+| Answers | 2,394 complete, 961 partial, 4,180 busy; none wrong, no lost ID, no read above a cap |
+| CPU time | Workers 406 s, coordinators 198 s, sites 44 s, driver 3 s. Without idle time, 77 ms for each query sent and 173 ms for each answered. |
+| Idle | Workers 0.63 cores, coordinators 0.28 |
+| Reads | 266,000 (5.2 GB), or 79 for each answered query. 1,676 of the 3,355 answered queries needed none. |
+| Absent variants without a read | p50 1.3 s, p99 4.4 s |
+| Memory | A worker 8.6 GiB, a coordinator 2.4 GiB |
+| `cluster up` with default settings and withdrawals | 110 s, with the start of 300 site processes |
+
+Every target of the profile is missed, by far. The service was overloaded before the first outage: 112 of the 300 queries of the second second were busy.
+Overload inflates the CPU time of a query, so 173 ms is not its cost at a rate that the service sustains.
+
+What dominates is not known, beyond the workers' two thirds. The candidates are the evaluation of each of 3,000 datasets by itself (30 ms at
+10 µs each), Calls pages for clustered variants, data that did not fit (a worker's memory had reached its bound), and confirmations every 10 s. The reads matter
+twice, because a query that needs one from a site that is down is partial in spite of `stale_if_error_s`.
+
+Three runs with default settings, at 100, 400 and 1,000 queries/s, gave no figures, and their profiles were empty. Each was ended by a timeout of 60 s. The likely cause is the driver's
+preparation: it creates up to 2,005 tokens with one commit of the catalog each, which took 40 s in a smaller federation. Allow several minutes for each run.
+
+Next: profile the workers at 50 queries/s, and count the reads by section of the summary.

@@ -34,10 +34,11 @@ An idle dataset used to poll. It now wakes twice in its site's TTL to confirm, a
 
 ## Failures
 
-- Larger segments left a small cache empty, because none fitted its partition. `keys_that_do_not_fit_are_read` found that.
+- With larger segments, `keys_that_do_not_fit_are_read` failed: a small cache is filled in whole segments.
 - Three workers were full while the fourth had 13% free, because the largest site had three readers like every other
   ([memory by range](memory-by-range.md)).
 
 ## Open
 
-A lookup in Counts pages does not use the Keys' marks for clusters, so it may read carriers more often than it must. That is not measured.
+A lookup in Counts pages does not use the Keys' marks for clusters, so it may read carriers more often than it must. That is not measured by itself, but at
+[full size](consortium.md#full-size) half of the answered queries needed a read.
