@@ -9,7 +9,7 @@ That costs 4.6 ms of CPU at 400 queries/s and 0.72 ms at 4,000, every voter sync
 
 | Option | Verdict |
 | --- | --- |
-| Larger batches in today's path | A round costs about 4 ms of CPU, so 1 ms a query at 400/s needs a wait of 30 ms. Elections still stop all queries. |
+| Larger batches in today's path | Not built or measured. A round costs about 4 ms of CPU, so by calculation 1 ms a query at 400/s needs a wait of 30 ms. Elections still stop all queries. |
 | Segments that are valid without Raft, with fences and seals | One write, but the length of a segment is then unknown to the ledger. Repair, rewrites, extra copies, the quota, listings and the index all depend on it. |
 | An owner for each idempotency key | Forwards two thirds of the queries, and waits for an election when the owner dies. |
 | A short log before today's path, as the witnesses of CURP | Chosen. A small result is written twice, but segments, indexes, releases, erasures and the formats of 0.3 do not change. |
@@ -29,8 +29,9 @@ survey and a Raft barrier, so that a repeated submission does not run again. Tha
 
 **Append.** A record is a finished query with a small result, or an audit record. A finished query is appended only after its barrier.
 The writer picks W holders, itself first, and sends each the batch with the epoch, the set of those holders and a sequence number.
-A holder refuses the batch if it is not intact, knows of a fence, or has a checkpoint above the sequence number. It refuses a record
-whose key is locked, is in its manifest, or belongs to another of its records. A record is acknowledged once all W have synced it.
+A record with a key needs the writer in that set, so a non-voter commits such queries through Raft. The writer claims the keys first and
+syncs last. A holder refuses the batch if it is not intact or knows of a fence. It refuses a record whose key is locked, is in its
+manifest, or belongs to another of its records. A record is acknowledged once all W have synced it.
 After a failure the writer tries another set. After a refusal the query takes today's path.
 
 **Checkpoint.** Twice a second, a writer commits its acknowledged records through today's path, in which the first ID wins, and then
@@ -44,11 +45,14 @@ A 404, a listing and an audit page follow a survey. So does every Raft commit of
 **Keys.** A survey for a key locks it at each holder that replies, in memory, until the manifest has the key or the epoch ends.
 A record is a *candidate* unless each of its sets has a holder that is intact and lacks it, or has another record with the key.
 A writer that gives up a set removes it from its own copy. With no candidate the surveyor proposes its own query, with one it proposes
-that, and with several it waits for more replies. If all have replied, which needs a lost disk, each keeps its ID and the key gives 410.
+that, and with several it waits for more replies. If all have replied, a candidate in its writer's file wins, because the whole set
+accepted it. Otherwise one whose writer is intact wins, or else the one with the fewest missing copies, and the others keep their IDs without
+the key. With three voters, only one candidate is ever left once the writers' calls have ended. With five, the choice is wrong only if
+the acknowledged record's writer and the holder that both sets share have lost their disks before its checkpoint.
 Such a proposal names the epoch, and Raft rejects it once a later one has been opened.
 
 **Closing.** The leader fences an epoch when a holder has restarted or is no voter, or a live voter is no holder. So does a holder with a
-record that no checkpoint has removed for 5 s. The leader then surveys all records, which makes each holder that replies refuse further
+record that no checkpoint has removed for 10 s, and a restarted node. That node then surveys all records, which makes each holder that replies refuse further
 batches, commits them, closes the epoch and opens the next. A restarted node is not ready, and a member is not removed, until the epoch
 with its former incarnation is closed.
 
@@ -91,3 +95,57 @@ reads its query first, which commits it. The quota lags by one checkpoint, so a 
 while a log file has a record of the site.
 
 Writes continue during an election, but for at most the 3 s after which a node without a leader stops being ready.
+
+## What went wrong
+
+The first version chose holders by latency alone, synced them all at once, and gave a key 410 if two candidates were left. I had
+taken that for a triple fault. The simulation found it twice in its first long run:
+
+| Seed's faults | Result | Cause |
+| --- | --- | --- |
+| One holder restarted while two writers sent it one key | Two IDs for the key | As far as the log shows, neither writer was in its own set, so nothing disproved either record. Both were committed without the key, and each writer found its own ID. |
+| Not traced | 410 for a key | Presumably the same rule, which a power loss of all nodes during two such appends reaches without any lost disk. |
+
+Putting the writer in the set and syncing it last fixed both, at the price of two syncs in sequence.
+
+The cached quota, which keeps a user near it out of the log, was at first taken before a starting node knew the others' settings.
+
+## Tests
+
+The scenario `commits` of the simulation has about 200 queries and 1.3 s of CPU a seed. After that fix, 2640 new seeds passed; the aim was 10,000.
+Before it, 60 seeds each of `queries` and `removals` passed, and each of these removals was run on 60 seeds:
+
+| Removed | Failing seeds |
+| --- | --- |
+| The read quorum of a survey (one reply suffices) | 60 |
+| A holder's check of the key | 60 |
+| The lock of a key | 52 |
+| The sync | 24 |
+| The barrier's comparison of indexes | 17 |
+| The distinction of restarted holders | 9 |
+| The fence | 1 |
+
+A history run of 150 s after the fix, with 6,616 queries, cuts, a hung and a slow disk and a flipped bit, had no violation. It had no emptied
+disk or power loss.
+
+## Measurements
+
+`fedvar bench --scenario hot-variants --duration-s 14 --idle-s 3` on `full` at `--scale 0.02 --people-per-site 2000`, with and without
+`--tuning results.uses_wal=false`. The build had no LTO, and the 32 cores had a load average of 60 to 100. These are single runs, two with
+the log at 400/s. CPU is in ms a query.
+
+| Rate | Log | Coordinators | Workers | Service, steady | Target | p99 ms, steady |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400/s | off | 3.80 | 0.95 | 4.41 | | 59 |
+| 400/s | on | 2.52; 2.55 | 1.06; 1.13 | 2.94; 3.02 | 1.0 | 47; 51 |
+| 4,000/s | off | 1.28 | 0.58 | 1.81 | | 331 |
+| 4,000/s | on | 1.23 | 0.60 | 1.80 | 0.15 | 51 |
+
+**Both targets are missed.** The log saves a third at 400/s, and nothing measurable at 4,000/s, where Raft's rounds were already shared.
+The workers' share suggests that hot blocks did not answer these queries. Then each also wrote an audit record and made calls to workers, which
+would be most of the cost. That was not investigated, and no profile was taken. An earlier commit on a federation of scale 0.05 took 3.5 ms at 400/s.
+
+Not measured: 50,000 queries/s, the p99 after the leader's death, the barrier and the append apart, and other pauses than 10 ms
+between barriers and 6 ms between appends. In simulated time, no query at a follower took 50 ms during an election.
+
+Untried: with three voters, the other holder could check the catalog itself, which would make the barrier and the append one call.
