@@ -32,3 +32,21 @@ each of their files there. Tracks reach past a file's last record, so adjacent s
 The workers' storage client only reads, and needs a site's grants. `object_store` has multipart uploads, retries and both services' credentials. Without
 credentials it asks the instance metadata service, so the command refuses to start unless a variable selects a source. It enables HTTP/2 in `reqwest`, so
 the other clients now select HTTP/1.1.
+
+## Speed
+
+Single runs of release builds on one thread, on a busy machine, with `fedvar synth --profile hospitals --sites 6 --people-scale 0.15`. Rates are million
+records for each CPU second, and sizes are relative to the files. The targets were 2 for VCFs and 3 for gVCFs.
+
+| Files | Rate of 0.3 | Rate of 0.4 | Size in 0.3 | Size in 0.4 |
+| --- | --- | --- | --- | --- |
+| 75 genome gVCFs | 0.77 | 0.44 | 9.1% | 18.2% |
+| 300 genome VCFs | 0.85 | 0.42 | 14.8% | 26.8% |
+| 3,000 exome VCFs | 0.38 | 0.24 | 24.7% | 34.3% |
+
+Nothing was tuned. In a profile without LTO, no function had over 8%. The new work is the quality of each call, call tracks for every file, and a second
+merge and set of pages for high-quality calls. Their shares were not separated. The next steps are a decoder for one sample, and storing the high-quality
+calls as a difference.
+
+For the 300 genome VCFs, 16 parts took 15.6 CPU seconds, the longest 1.17, which is 0.83 of linear. Their merge took 4.3 more, so with many parts its one
+machine limits the job.
