@@ -10,6 +10,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [baseline](baseline.md): The baseline
 - [benchmark-design](benchmark-design.md): The generator, the oracle and the peer
 - [calls-at-a-base](calls-at-a-base.md): Calls at a base, and witnesses
+- [call-quality](call-quality.md): Call quality is judged when a file is decoded
 - [call-sets](call-sets.md): Coverage belongs to a call set
 - [certificates-and-access](certificates-and-access.md): Rotating certificates, and reaching more kinds of storage
 - [circuit-breaker](circuit-breaker.md): One circuit breaker for objects and sites
