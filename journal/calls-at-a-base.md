@@ -24,6 +24,30 @@ Only the chosen options were built and measured.
 
 Each key has a bit for whether tracks are under it, and extra keys mark the remaining bases. Other lookups need no read.
 
+## Cost
+
+These are release builds on a shared machine, for all changes since 0.3 together, with [call quality](call-quality.md). The new build also had a vector search
+for zeros and low qualities in VCF text, which is not merged, so files with many samples and FORMAT fields cost more than shown. Without it and without LTO,
+summarizing `peak` and `wide` took 3.2 and 3.3 times the CPU of 0.3.
+
+| `summarize`, median of 3 runs on one thread | CPU against 0.3 | Size against 0.3 |
+| --- | --- | --- |
+| 1000 Genomes, only GT | 1.17 | 1.01 |
+| A cohort of `hospitals`, only GT | 1.73 | 1.05 |
+| Its gVCFs, VCFs and exomes, with qualities | 1.38 to 1.77 | 1.41 to 1.92 |
+| One joint file of `peak`, with qualities | 1.54 | 1.92 |
+| `wide` | 1.23 | 2.52 |
+
+The targets with qualities were 1.5 and 2.
+
+| `bench --scenario quiet --rate 200 --duration-s 15`, one run from cold caches | Worker CPU ms a query in 0.3 | Now |
+| --- | --- | --- |
+| `hospitals` at scale 0.25, from summaries | 0.70 | 0.92 |
+| `peak` at scale 0.03, from source files | 17.4 | 36.7 |
+
+A profile of the second has no single cause. Inflating takes about 1.25 times as long, classifying genotypes 2.2 times, and the search for calls without reads in BCF
+is its fourth function. The next step is to count the records that a small query decodes around its target.
+
 ## Limits
 
 - Counts use the first 64 affected bases.
