@@ -27,7 +27,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [decode-speed](decode-speed.md): Decoding speed
 - [distance](distance.md): Distance
 - [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
-- [engine-cost](engine-cost.md): A third of the CPU for each query
+- [engine-cost](engine-cost.md): The CPU of a query under the rules of 0.4
 - [evaluator](evaluator.md): One block and one evaluator
 - [evidence-type](evidence-type.md): One evidence type and one verdict function
 - [evidence-version](evidence-version.md): Old versions stop at the boundary

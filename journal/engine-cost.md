@@ -1,4 +1,4 @@
-# A third of the CPU for each query
+# The CPU of a query under the rules of 0.4
 
 ## Problem
 
@@ -35,3 +35,30 @@ In order of the expected gain:
 5. **Hot blocks lose only the part of a changed dataset,** and serve the other datasets while a site is down.
 6. **A document without site detail stores no dataset that it does not show.**
 7. **Spare permits pay for earlier hedges.**
+
+## The result
+
+The goal was a third of 0.3's CPU, and it was missed: 0.4 takes a quarter more ([figures](../docs/performance/capacity.md#04-against-03)). No step was timed alone. The machine was
+overloaded, and call quality landed between the two profiles, whose totals were 6.2 and 6.0 ms. The shares are from those profiles.
+
+| Step | State | Effect |
+| --- | --- | --- |
+| 1 | Built (`BaselineSum`) | From 27% of the coordinator to about 6%. |
+| 2 | Every class is counted from a table, and half calls are packed. A batch is still decoded twice. | None visible: listing rows is still about a quarter of the workers. |
+| 3 | Tasks run in place until they wait. Compiled scopes and calls over arrays of datasets were not built. | Not separated. |
+| 4 | Not built | |
+| 5 | Built. A pause or a deletion still drops whole blocks. | A test shows that a registration loads only its dataset. |
+| 6 | Built | Not measured. |
+| 7 | Built ([hedging](hedging.md#spare-permits-04)) | One run of `peak` had a p99 of 187 ms and 17% of hedges, where the model predicts 134 ms and 26%. |
+| A variant's repeat is measured once for all datasets | Built | A list of 10,000 fell from about 6.7 s to 3.4 s, on a machine whose load varied. |
+
+Classes were not timed against their floors, and the path on unmodified files is unchanged.
+
+## What is next
+
+1. **Find why `exists` is slow.** Its p99 at peak load is 111 ms, and was about 13. Reads for each query rose from 5.1 to 6.2. The likely cause is that the keys decide fewer
+   lookups, since a witness needs tracks and a composite needs carriers. One site in 40 suffices to make a query wait.
+2. **The first seconds** set the worst p99, at over three times that of the steady phase.
+3. **Lists.** With withdrawals, each lookup replays its block's changes of callability from the start (27% of the workers). Searching keys takes 36%.
+4. **Rows.** Listing is flat at the level of instructions, so a large gain needs columnar pages. Validating batches takes 5% of the coordinator.
+5. **Compiled scopes,** and no task for a dataset without a key in the region. `consortium` needs both.
