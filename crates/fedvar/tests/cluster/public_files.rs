@@ -121,13 +121,19 @@ fn list_reasons(
         (ContigKey::new(contig), Variant { end: key.0 + key.1.len() as u64 - 1, ..create_variant(key) });
     let matcher = VariantMatcher::new(&contig_key, &query, None, None);
     let nearby_variants = variants.iter().filter(|(other, _)| other.0 <= query.end + 100 && other.3 + 100 >= key.0);
+    let deletes_query = |(other, _): &(&VariantKey, _)| {
+        other.2.len() == 1 && other.1.starts_with(&other.2) && other.0 < key.0 && query.end <= other.3
+    };
+    let deleting_calls = nearby_variants.clone().filter(deletes_query).flat_map(|(_, variant)| &variant.calls);
+    let deleted_people: BTreeSet<_> = deleting_calls.filter(|(_, call)| call.1).map(|(person, _)| person).collect();
+    let is_deleted_in_everybody = !deleted_people.is_empty() && deleted_people.len() == coverage.sample_count;
     let has_related_variant = { nearby_variants }.any(|(other, variant)| {
         let relation = matcher.relate(&contig_key, &create_variant(other), Default::default());
         relation.is_some() && variant.exists() || relation == Some(Relation::Exchanged) && variant.is_listed
     });
     let has_genotypes = match variants.get(key).filter(|variant| variant.is_listed) {
         Some(variant) => !variant.calls.is_empty(),
-        None => coverage.has_genotypes(contig, (key.0, query.end), is_structural(key)),
+        None => !is_deleted_in_everybody && coverage.has_genotypes(contig, (key.0, query.end), is_structural(key)),
     };
     (!has_genotypes)
         .then_some("no_genotypes")
@@ -136,7 +142,10 @@ fn list_reasons(
         .collect()
 }
 
-fn assert_verdict(result: &Value, has_hit: bool, reasons: Vec<&str>) {
+fn assert_verdict(result: &Value, has_hit: bool, mut reasons: Vec<&str>) {
+    // The scan relates only single variants. `test_true_haplotypes.py` checks composites of several.
+    let lists_composite = result["related_variants"].as_array().is_some_and(|variants| variants.len() > 1);
+    reasons.extend((lists_composite && !reasons.contains(&"related_variants")).then_some("related_variants"));
     let expected = match (has_hit, reasons.is_empty()) {
         (true, _) => json!(["present", null]),
         (false, true) => json!(["absent", null]),
@@ -189,7 +198,9 @@ async fn check_contig(
             expected,
             "{target}"
         );
-        assert_verdict(&result, expected[0] == true, reasons);
+        // The scan does not locate possible intervals, which have their own tests.
+        let is_possible = coverage.has_possible_intervals && result["verdict_reasons"] == json!(["related_variants"]);
+        assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
     };
     let list_region_reasons = |first, last| {
         let is_junction = |(key, variant): (&VariantKey, &ScannedVariant)| {
@@ -206,7 +217,8 @@ async fn check_contig(
         let is_uncalled = |(key, variant): (&VariantKey, &ScannedVariant)| {
             (key.0, key.0) == (first, last) && variant.is_listed && variant.calls.is_empty()
         };
-        let has_genotypes = variants.iter().any(is_called) || coverage.has_genotypes(contig, (first, last), false);
+        let has_genotypes = coverage.covers_small_variants() && variants.iter().any(is_called)
+            || coverage.has_genotypes(contig, (first, last), false);
         Vec::from_iter((!has_genotypes || variants.iter().any(is_uncalled)).then_some("no_genotypes"))
     };
     check_counts("region", contig.into(), &|_| true, list_region_reasons(1, u64::MAX)).await;

@@ -12,6 +12,16 @@ fn is_unspecified(columns: &[&str]) -> bool {
     ["<*>", "<NON_REF>", "<X>"].contains(&columns[4]) && columns.get(8).is_some_and(|keys| keys.starts_with("GT"))
 }
 
+/// Returns whether a line has a breakend, a long spelled insertion, or a call of an unspecified allele.
+fn has_possible_interval(columns: &[&str]) -> bool {
+    (1..).zip(columns[4].split(',')).any(|(allele_index, allele)| {
+        let is_called = |index| parse_genotype(columns, index).contains(&allele_index);
+        allele.contains(['[', ']'])
+            || allele.len() >= columns[3].len() + 50
+            || ["<*>", "<NON_REF>"].contains(&allele) && (0..columns.len().saturating_sub(9)).any(is_called)
+    })
+}
+
 struct Record {
     contig: String,
     start: u64,
@@ -60,6 +70,8 @@ impl Record {
 }
 
 pub struct ScannedCoverage {
+    pub sample_count: usize,
+    pub has_possible_intervals: bool,
     records: Vec<Record>,
     /// For small and for structural variants.
     covers_type: [bool; 2],
@@ -84,8 +96,14 @@ impl ScannedCoverage {
         Self {
             covers_type: [covers_small, !covers_small || records.iter().any(|record| record.shows_structural_caller)],
             requires_call: [false, true].map(|is_structural| has_people && has_blocks(is_structural)),
+            sample_count: lines.first().map_or(0, |columns| columns.len().saturating_sub(9)),
+            has_possible_intervals: lines.iter().any(|columns| has_possible_interval(columns)),
             records,
         }
+    }
+
+    pub fn covers_small_variants(&self) -> bool {
+        self.covers_type[0]
     }
 
     /// Returns whether somebody is called or assumed to be reference in `first..=last`, apart from a variant's own lines.
