@@ -8,22 +8,26 @@ affected bases of its line. Within a column, missing wins; among files, called w
 
 ## Options
 
-The costs below are estimates from the encodings. **None was measured**, and neither were the size and the decoding time of the result.
+Only the chosen options were built and measured.
 
 | Question | Option | Outcome |
 | --- | --- | --- |
-| Which bases decide counts? | All affected ones | Rejected. "Missing at any base" is no function of per-base counts. Rows would need each person's pairs of nearby missing runs, in Counts pages and in every baseline: about 3 times the size for a dense joint file, and over 10 times for 75,000 gVCFs. Carriers always count, so it also raises frequencies in long repeats. |
-| | The anchor, as in 0.3 | Rejected. A deletion does not affect it. |
-| | The first affected base | Chosen. Blocks hold one more base of callability. A variant can thus have called people and no witness. |
+| Which bases decide counts? | The anchor, as in 0.3 | Rejected. A deletion does not affect it. |
+| | The first affected base | Replaced. It counted a person who is missing at a later base as reference. |
+| | The lowest count of any base | Rejected. "Missing at any base" is no function of per-base counts. |
+| | Each person's calls, on demand | Rejected. Rows and hot blocks would need Calls pages or a second pass. |
+| | Per-base counts with corrections | Chosen. A correction applies to the intervals that contain two given bases, so only people whose callability returns within 64 bases cost bytes. Blocks hold 64 bases after their end, so a shard reads into one more index window: 1.26 times the file in `large_files.rs`. |
 | How do missing calls reach the builder? | A span for each person | Rejected. 32 bytes and two sorts for each missing call; a merged file has one for nearly every person on each line. |
 | | Derived from rows when reading | Rejected. A row does not name its files, and the rule needs them. |
 | | A span for each set, and a streaming sweep | Chosen. A Calls page refers to the row's set instead of storing it twice. |
 | How is a witness found? | From bounds on the per-base counts; from each person only if the bounds do not decide | Chosen. It rarely needs a Calls page. |
 
-Keys show where tracks can be: under small variants with people, and under extra keys for the remaining bases. Other lookups need no read.
+Each key has a bit for whether tracks are under it, and extra keys mark the remaining bases. Other lookups need no read.
 
 ## Limits
 
+- Counts use the first 64 affected bases.
+- A protein target is a region, so it is absent, with a partly covered dataset, if the only person is missing at one base of the codon.
 - A missing call on a structural variant's line marks no bases, and a structural witness needs only POS. An exome caller never covers a whole deletion.
 - A dataset is partly covered for missing bases only if it has no hit, because totals answer a hit without its pages.
 - A witness is a person, not one of their files. A silent shard would otherwise override a missing call in another.
@@ -32,7 +36,11 @@ Keys show where tracks can be: under small variants with people, and under extra
 - Only `AC_*` stands for a missing AC. An annotation such as `gnomAD_AC=0` must not hide a variant.
 - INFO/CN=1 on a sole `<CNV>` stays a variant: before VCF 4.4, it is a deletion.
 
-## Wrong guess
+## Wrong guesses
 
 Missing first overrode called across all columns of a file. The model then disagreed with file summaries, which resolve each column by itself,
 for a person with two columns. Such columns now count like files.
+
+The bounds for a witness took equal counts at two bases for the same people. The haplotype oracle found it once each person had their own callability.
+
+The entries of a list shared one result unless a row lay between them, although a line without an ALT changes the counts too.

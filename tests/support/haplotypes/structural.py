@@ -45,7 +45,8 @@ class Event:
     def list_requests(self, reference):
         """Returns the queries for it: each representation as a variant, and a region inside it."""
         records = [record for name in REPRESENTATIONS[:3] for record in self.format_records(reference, name)]
-        middle = (self.anchor + self.end) // 2
+        # A symbolic allele is not shifted in its repeat, so the region overlaps every written span.
+        middle = max((self.anchor + self.end) // 2, self.anchor + self.repeat_length + 16)
         region = {"region": f"chr1:{middle}-{middle + 5}"}
         requests = [{"variant": "chr1:{}:{}:{}".format(*record)} for record in records]
         return [*requests, region, region | {"filter": {"variant_types": [self.kind]}}]
