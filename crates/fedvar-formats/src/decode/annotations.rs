@@ -37,7 +37,12 @@ pub(super) fn annotate_calls<S: SampleFields>(samples: &S, judges_reference_call
     }
     let (carriers, mut annotations) = (genotypes.build_carrier_bitmap(), std::mem::take(&mut genotypes.annotations));
     let is_carrier = |column: u32| carriers[column as usize / 64] >> (column % 64) & 1 == 1;
-    let is_selected = |column| is_carrier(column) || judges_reference_calls && has_quality;
+    let mut selected_columns = carriers.clone();
+    if judges_reference_calls && has_quality {
+        const { assert!(MIN_GENOTYPE_QUALITY <= 20.0 && MIN_DIPLOID_DEPTH <= 20.0) };
+        samples.mark_small_numbers(&mut selected_columns);
+    }
+    let is_selected = |column: u32| selected_columns[column as usize / 64] >> (column % 64) & 1 == 1;
     samples.for_each_sample(&fields, is_selected, |column, values| {
         let annotation = match is_carrier(column) {
             true => annotate_carrier(column, values, trusts_phase),

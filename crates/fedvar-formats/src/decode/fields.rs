@@ -87,6 +87,11 @@ pub(super) trait SampleFields {
 
     fn has_key(&self, key: FieldKey) -> bool;
 
+    /// Sets the bit of each sample with a single number below 20 as a field. It can set others too.
+    fn mark_small_numbers(&self, bitmap: &mut [u64]) {
+        bitmap.fill(u64::MAX);
+    }
+
     /// Scans GT or LGT into `genotypes`, and returns whether the record has `key`.
     fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError>;
 

@@ -6,7 +6,7 @@ use memchr::memchr;
 use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
-use super::columns::ColumnSplitter;
+use super::columns::{ColumnSplitter, for_each_candidate_column};
 use super::fields::{
     ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position,
 };
@@ -185,17 +185,33 @@ impl<'a> SampleFields for VcfSamples<'a> {
         }
     }
 
-    /// Most records get here, so it parses only the samples with a field that starts with 0, other than GT and PL.
+    fn mark_small_numbers(&self, bitmap: &mut [u64]) {
+        let may_be_small = |[first, second, third]: [u8; 3]| {
+            let is_list = is_allele_separator(second) | (second == b',') | second.is_ascii_digit() & (third == b',');
+            let is_large = matches!(first, b'2'..=b'9') | (first == b'1') & third.is_ascii_digit();
+            !(is_list | second.is_ascii_digit() & is_large)
+        };
+        for_each_candidate_column(self.columns, may_be_small, |column, _| {
+            bitmap.get_mut(column / 64).into_iter().for_each(|word| *word |= 1 << (column % 64));
+        });
+    }
+
+    /// Most records get here, so it parses only the samples with a field that can be all zeros, unlike `0/0` or `0,30`.
     fn for_each_sample_without_reads(&self, mut visit: impl FnMut(usize)) {
         let find_key = |name: &[u8]| ReadSupport::KEYS.into_iter().find(|key| key.name().as_bytes() == name);
         let mut keys: SmallVec<[_; 16]> = self.keys.split(|&byte| byte == b':').map(find_key).collect();
         keys.truncate(keys.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
-        let samples = ColumnSplitter::new(self.columns).filter(|_| !keys.is_empty()).into_iter().flatten();
-        for (column, fields) in samples.take(self.sample_count).enumerate() {
+        if keys.is_empty() {
+            return;
+        }
+        let may_be_zero = |[first, second, third]: [u8; 3]| {
+            (first == b'0') & !(is_allele_separator(second) | (second == b',') & matches!(third, b'1'..=b'9'))
+        };
+        for_each_candidate_column(self.columns, may_be_zero, |column, fields| {
             let values = keys.iter().zip(fields.split(|&byte| byte == b':'));
             let values = values.filter_map(|(&key, text)| Some((key?, text)));
-            if !values.clone().any(|(_, text)| text.starts_with(b"0")) {
-                continue;
+            if column >= self.sample_count || !values.clone().any(|(_, text)| text.starts_with(b"0")) {
+                return;
             }
             let mut support = ReadSupport::default();
             for (key, text) in values {
@@ -205,8 +221,13 @@ impl<'a> SampleFields for VcfSamples<'a> {
             if support.lacks_reads() {
                 visit(column);
             }
-        }
+        });
     }
+}
+
+#[inline(always)]
+fn is_allele_separator(byte: u8) -> bool {
+    (byte == b'/') | (byte == b'|')
 }
 
 /// Parses decimal digits, which can follow a plus sign.
