@@ -30,7 +30,6 @@ mod row_table;
 pub mod sample_set;
 mod shortcuts;
 mod strata;
-mod summed_rows;
 mod track;
 mod track_steps;
 
@@ -63,7 +62,6 @@ pub use row_table::{ROW_TABLE_LENGTH, RowTable};
 pub use sample_set::{PersonNumber, SampleSet};
 pub use shortcuts::{TotalsKey, Unsupported};
 pub use strata::{FileProfile, Group, Strata, StrataBuilder, StrataGaps};
-pub use summed_rows::SummedRows;
 pub use track_steps::MAX_COUNTED_BASE_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

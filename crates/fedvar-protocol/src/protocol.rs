@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_evaluate::{RowBatch, SummedRows, TaskAnswer};
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
@@ -37,34 +36,9 @@ pub struct TaskResult {
     pub outcome: Result<TaskOutput, TaskError>,
 }
 
-impl TaskResult {
-    fn get_rows_mut(&mut self) -> Option<&mut RowBatch> {
-        match &mut self.outcome.as_mut().ok()?.answer {
-            TaskAnswer::Region(answer) => Some(&mut answer.rows),
-            TaskAnswer::Lookup(_) => None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TaskReply {
     pub results: Vec<TaskResult>,
-    /// Further results, and the sum of the rows that were taken out of them. They count all together or not at all.
-    pub merged: Option<(Vec<TaskResult>, SummedRows)>,
-}
-
-impl TaskReply {
-    /// Merges the rows of those `results` whose task index is one of [`Task::may_merge`], if there are several.
-    pub fn new(mut results: Vec<TaskResult>, may_merge: impl Fn(u32) -> bool) -> Self {
-        let is_merged = |result: &mut TaskResult| may_merge(result.task_index) && result.get_rows_mut().is_some();
-        let mut merged_results: Vec<_> = results.extract_if(.., is_merged).collect();
-        if merged_results.len() < 2 {
-            results.append(&mut merged_results);
-            return Self { results, merged: None };
-        }
-        let rows = SummedRows::new(merged_results.iter_mut().filter_map(TaskResult::get_rows_mut).map(std::mem::take));
-        Self { results, merged: Some((merged_results, rows)) }
-    }
 }
 
 impl Method for RunTasks {

@@ -72,8 +72,6 @@ pub struct Task {
     pub dataset: DatasetVersion,
     /// Records with a POS up to this many bases past the interval are read.
     pub right_margin: u64,
-    /// It is the first attempt of the only task of its site, and lists the rows of the query's only selection.
-    pub may_merge: bool,
     pub spec: Arc<TaskSpec>,
 }
 

@@ -12,8 +12,8 @@ use crate::task::{Task, TaskSpec};
 #[derive(Default, Serialize, Deserialize)]
 struct TaskList {
     specs: Vec<Arc<TaskSpec>>,
-    /// The dataset, the right margin, `may_merge` and an index into `specs`.
-    tasks: Vec<(DatasetVersion, u64, bool, usize)>,
+    /// The dataset, the right margin and an index into `specs`.
+    tasks: Vec<(DatasetVersion, u64, usize)>,
 }
 
 pub fn serialize<S: Serializer>(tasks: &[Task], serializer: S) -> Result<S::Ok, S::Error> {
@@ -24,15 +24,15 @@ pub fn serialize<S: Serializer>(tasks: &[Task], serializer: S) -> Result<S::Ok, 
             list.specs.push(task.spec.clone());
             list.specs.len() - 1
         });
-        list.tasks.push((task.dataset, task.right_margin, task.may_merge, spec_index));
+        list.tasks.push((task.dataset, task.right_margin, spec_index));
     }
     list.serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Task>, D::Error> {
     let TaskList { specs, tasks } = TaskList::deserialize(deserializer)?;
-    let build_task = |(dataset, right_margin, may_merge, spec_index): (_, _, _, usize)| match specs.get(spec_index) {
-        Some(spec) => Ok(Task { dataset, right_margin, may_merge, spec: spec.clone() }),
+    let build_task = |(dataset, right_margin, spec_index): (_, _, usize)| match specs.get(spec_index) {
+        Some(spec) => Ok(Task { dataset, right_margin, spec: spec.clone() }),
         None => Err(D::Error::custom(format!("spec index is {spec_index}, expected less than {}", specs.len()))),
     };
     tasks.into_iter().map(build_task).collect()

@@ -170,10 +170,6 @@ pub struct QueryTuning {
     /// Gives the last scan tasks of a worker that decodes too slowly to idle readers. Turn it off
     /// only to measure it (journal/scale-out.md).
     pub steal_tasks: bool,
-    /// A worker sums the rows of its sites before it replies, which takes three quarters of the merge off the
-    /// coordinator. It is off because it costs the workers more than that, and shortened no measured wait. Turn it on
-    /// if the coordinators are the limit and each worker has many sites (journal/worker-merge.md).
-    pub sums_rows_at_workers: bool,
 }
 
 /// Which of a site's readers gets a task (journal/placement.md).
@@ -205,7 +201,6 @@ impl Default for QueryTuning {
             balances_readers: true,
             hedge_tasks: true,
             steal_tasks: true,
-            sums_rows_at_workers: false,
         }
     }
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
 use fedvar_results::{ChunkWriter, LeasedRows, RowLease};
 use tokio::time::{Instant, timeout_at};
@@ -346,7 +345,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             plan,
             progress,
             deadline: context.deadline,
-            dispatcher: if round.is_some() { dispatcher } else { dispatcher.with_summed_rows() },
+            dispatcher,
             merger,
             pass,
             output_budget: OutputBudget::new(plan, permit.create_result_memory()),
@@ -455,7 +454,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             } else {
                 self.wait_for_events(&mut events).await;
             }
-            // An output is whole only with its summed rows, which follow it, and the next plan can reuse it.
+            // The next plan can reuse the outputs that arrive together with a retirement.
             events.sort_by_key(|event| matches!(event, Event::DatasetRetired));
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
         }
@@ -529,10 +528,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn handle_event(&mut self, event: Event) -> Result<(), ExecutionError> {
         let (task_index, min_margin, output) = match event {
             Event::Output { task_index, min_margin, output } => (task_index, min_margin, output),
-            Event::SummedRows { task_indexes, rows } => {
-                self.accept_summed_rows(&task_indexes, rows);
-                return Ok(());
-            }
             Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
             Event::TooLarge(failure) => return Err(QueryError::too_large(failure).into()),
             Event::SiteFailed { site_index, reason } => {
@@ -577,26 +572,12 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         Ok(())
     }
 
-    /// If the output of one of the tasks was not accepted, the others lack their rows and run again.
-    fn accept_summed_rows(&mut self, task_indexes: &[usize], rows: SummedRows) {
-        if !self.merger.accept_summed_rows(task_indexes, rows) {
-            for &task_index in task_indexes {
-                self.restart_dataset(self.plan.tasks[task_index].dataset_index as usize);
-                self.progress.update_site(&self.merger, self.plan.get_task_dataset(task_index).site_index);
-            }
-        }
-    }
-
     fn fail_site(&mut self, site_index: usize, reason: String) {
         if self.merger.get_failure(site_index).is_none() {
-            let has_summed_rows = self.merger.has_summed_rows(site_index);
             self.merger.fail_site(site_index, reason);
             self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
-            if has_summed_rows {
-                self.restart_datasets();
-            }
             self.restart_row_merge();
         }
     }

@@ -16,16 +16,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_evaluate::SummedRows;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
 use fedvar_protocol::task::{
-    DataFailure, SiteFailure, SizeFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
+    DataFailure, SiteFailure, SizeFailure, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
 };
 use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
-use itertools::Itertools;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 pub(crate) use self::congestion::CongestedSite;
@@ -54,20 +52,8 @@ const MAX_TASKS_PER_CALL: usize = 1024;
 const MAX_ATTEMPT_COUNT: u8 = 4;
 
 pub(crate) enum Event {
-    Output {
-        task_index: usize,
-        min_margin: u64,
-        output: TaskOutput,
-    },
-    /// The rows of the preceding outputs of these tasks, which have none of their own.
-    SummedRows {
-        task_indexes: Vec<usize>,
-        rows: SummedRows,
-    },
-    SiteFailed {
-        site_index: usize,
-        reason: String,
-    },
+    Output { task_index: usize, min_margin: u64, output: TaskOutput },
+    SiteFailed { site_index: usize, reason: String },
     DatasetRetired,
     TooLarge(SizeFailure),
 }
@@ -82,7 +68,6 @@ struct TaskState {
     attempt_count: u8,
     failure_count: u8,
     site_failure_count: u8,
-    is_sent: bool,
     is_hedged: bool,
     /// The last workers that got the task, the latest first.
     recent_workers: [Option<WorkerId>; 2],
@@ -128,8 +113,6 @@ pub(crate) struct Dispatcher<'a> {
     context: &'a CallContext,
     placer: Placer<'a>,
     task_builder: TaskBuilder,
-    /// Set by a caller that handles [`Event::SummedRows`].
-    accepts_summed_rows: bool,
     start_time: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
@@ -154,7 +137,6 @@ impl<'a> Dispatcher<'a> {
             context,
             placer: Placer::new(plan, directory, context.query_id),
             task_builder: TaskBuilder::default(),
-            accepts_summed_rows: false,
             start_time: Instant::now(),
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
@@ -167,10 +149,6 @@ impl<'a> Dispatcher<'a> {
             next_check: Box::pin(sleep_until(context.deadline.min(Instant::now() + CHECK_INTERVAL))),
             last_errors: BTreeMap::new(),
         }
-    }
-
-    pub fn with_summed_rows(self) -> Self {
-        Self { accepts_summed_rows: self.directory.tuning.sums_rows_at_workers, ..self }
     }
 
     pub fn queue_task(&mut self, task_index: usize, min_margin: u64) {
@@ -195,7 +173,7 @@ impl<'a> Dispatcher<'a> {
         tokio::select! {
             biased;
             Some((call_id, item)) = self.responses.next() => match item {
-                Some(Ok(reply)) => self.receive_reply(call_id, reply, events),
+                Some(Ok(reply)) => self.receive_results(call_id, reply.results, events),
                 Some(Err(error)) => self.end_call(call_id, Some(error), events),
                 None => self.end_call(call_id, None, events),
             },
@@ -260,11 +238,8 @@ impl<'a> Dispatcher<'a> {
             if task.recent_workers[0].is_some() {
                 self.directory.rerouted_tasks.inc();
             }
-            let is_first_attempt = !std::mem::replace(&mut task.is_sent, true) && task.generation == 1;
-            let may_merge =
-                self.accepts_summed_rows && is_first_attempt && self.plan.is_mergeable(attempt.task_index as usize);
             task.recent_workers = [Some(worker.id), task.recent_workers[0]];
-            Task { may_merge, ..self.task_builder.build_task(self.plan, attempt.task_index as usize, task.min_margin) }
+            self.task_builder.build_task(self.plan, attempt.task_index as usize, task.min_margin)
         });
         let start_time = Instant::now();
         let request = RunTasks {
@@ -280,31 +255,6 @@ impl<'a> Dispatcher<'a> {
         let call = Call { worker: worker.clone(), attempts: attempts.map(Some).collect(), start_time, abort_handle };
         self.calls.insert(self.next_call_id, call);
         self.next_call_id += 1;
-    }
-
-    /// Accepts merged results only if all are still needed. Otherwise the needed ones are requested again, unmerged.
-    fn receive_reply(&mut self, call_id: u64, reply: TaskReply, events: &mut Vec<Event>) {
-        self.receive_results(call_id, reply.results, events);
-        let Some(((results, rows), call)) = reply.merged.zip(self.calls.get_mut(&call_id)) else { return };
-        let find_needed_task = |result: &TaskResult| {
-            let attempt = (*call.attempts.get(result.task_index as usize)?)?;
-            (attempt.is_needed(&self.tasks) && result.outcome.is_ok()).then_some(attempt.task_index as usize)
-        };
-        let task_indexes: Option<Vec<_>> = results.iter().map(find_needed_task).collect();
-        let task_indexes = task_indexes.filter(|indexes| indexes.iter().all_unique());
-        let Some(task_indexes) = task_indexes else {
-            let attempts =
-                results.iter().filter_map(|result| call.attempts.get_mut(result.task_index as usize)?.take());
-            for attempt in attempts.filter(|attempt| attempt.is_needed(&self.tasks)).collect_vec() {
-                // Its first reader gets it again, because that one has the data in memory.
-                let task = &mut self.tasks[attempt.task_index as usize];
-                (task.attempt_count, task.recent_workers) = (task.attempt_count - 1, [None; 2]);
-                self.ready_attempts.push(attempt);
-            }
-            return;
-        };
-        self.receive_results(call_id, results, events);
-        events.push(Event::SummedRows { task_indexes, rows });
     }
 
     fn receive_results(&mut self, call_id: u64, results: Vec<TaskResult>, events: &mut Vec<Event>) {

@@ -266,9 +266,6 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
                     has_site_failed[site_index] = true;
                     is_pending[plan.sites[site_index].tasks.clone()].fill(false)
                 }
-                Event::SummedRows { task_indexes, .. } => {
-                    task_indexes.into_iter().for_each(|index| outputs[index] = None)
-                }
                 Event::DatasetRetired | Event::TooLarge(_) => is_pending.fill(false),
             }
         }

@@ -101,7 +101,6 @@ impl Merger<'_> {
                 *types = types.union(key.classify());
             }
         }
-        let mut has_summed_rows = false;
         for (task, selection, batch) in list_first_batches() {
             let bounds = (task.contig_index, selection.min_position)..(task.contig_index, selection.interval.start);
             if types_by_position
@@ -109,7 +108,6 @@ impl Merger<'_> {
                 .any(|(&(_, position), &types)| batch.baseline.lacks_variant(position, types))
             {
                 dataset_indexes.insert(task.dataset_index as usize);
-                has_summed_rows |= batch.summed.is_some();
             }
         }
         // A later site can have a carrier of a variant that one of these datasets lists without one.
@@ -123,12 +121,6 @@ impl Merger<'_> {
                         .map(|start| (task.contig_index, start)),
                 );
             }
-        }
-        // One dataset cannot be taken out of a sum.
-        if has_summed_rows {
-            let tasks = self.plan.tasks.iter().zip(&self.batches);
-            let summed_tasks = tasks.filter(|(_, batch)| batch.as_ref().is_some_and(|batch| batch.summed.is_some()));
-            dataset_indexes.extend(summed_tasks.map(|(task, _)| task.dataset_index as usize));
         }
         (!dataset_indexes.is_empty())
             .then(|| SecondPass { positions: positions.into_iter().collect(), dataset_indexes })

@@ -18,7 +18,7 @@ mod verdicts;
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Baseline, LookupResult, RegionCounts, RowBatch, SummedRows};
+use fedvar_evaluate::{Baseline, LookupResult, RegionCounts, RowBatch};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 use serde::{Deserialize, Serialize};
 
@@ -35,16 +35,6 @@ use crate::plan::{Plan, Work};
 struct TaskRows {
     rows: RowBatch,
     baseline: Baseline,
-    #[serde(skip)]
-    summed: Option<SummedShare>,
-}
-
-/// The part of [`SummedRows`] that one of its tasks holds. The first task has all rows, and the others have none.
-#[derive(Clone)]
-struct SummedShare {
-    variant_count: u64,
-    /// For each row.
-    site_counts: std::vec::IntoIter<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,7 +131,7 @@ impl<'a> Merger<'a> {
             {
                 let (rows, baseline) = (std::mem::take(&mut answer.rows), std::mem::take(&mut answer.baseline));
                 if kind == QueryKind::Records {
-                    self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline, summed: None }));
+                    self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline }));
                 }
                 merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
                 let possible_intervals = std::mem::take(&mut answer.possible_intervals).into_iter();
@@ -174,28 +164,6 @@ impl<'a> Merger<'a> {
             }
         }
         Acceptance::Accepted
-    }
-
-    /// Gives the tasks whose outputs were just offered their rows. Returns false unless all those were accepted.
-    #[must_use]
-    pub fn accept_summed_rows(&mut self, task_indexes: &[usize], mut sum: SummedRows) -> bool {
-        let has_batch = |&index: &usize| self.plan.is_mergeable(index) && self.batches[index].is_some();
-        if task_indexes.len() != sum.variant_counts.len() || !task_indexes.iter().all(has_batch) {
-            return false;
-        }
-        for (&task_index, variant_count) in task_indexes.iter().zip(sum.variant_counts) {
-            let batch = self.batches[task_index].as_mut().expect("each task has a batch");
-            batch.rows = std::mem::take(&mut sum.rows);
-            batch.summed =
-                Some(SummedShare { variant_count, site_counts: std::mem::take(&mut sum.site_counts).into_iter() });
-        }
-        true
-    }
-
-    /// Returns whether the rows of a site are part of a sum that the row merge has not taken.
-    pub fn has_summed_rows(&self, site_index: usize) -> bool {
-        let batches = self.batches.get(self.plan.sites[site_index].tasks.clone()).unwrap_or_default();
-        batches.iter().flatten().any(|batch| batch.summed.is_some())
     }
 
     /// Completes an open dataset, which has had no result, with its result for the query's one variant.

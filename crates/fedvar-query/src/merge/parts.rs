@@ -36,9 +36,9 @@ pub(crate) fn compute_site_fingerprints(plan: &Plan) -> Vec<Digest> {
 }
 
 impl Merger<'_> {
-    /// The site must be complete, so it has no sets of people, and no batch of it can be summed or merged.
+    /// The site must be complete, so it has no sets of people, and no batch of it can be merged.
     pub fn encode_site(&self, site_index: usize) -> Bytes {
-        assert!(self.is_complete(site_index) && !self.has_summed_rows(site_index));
+        assert!(self.is_complete(site_index));
         let encode_dataset = |index: usize| {
             let tasks = self.plan.datasets[index].tasks.clone();
             (tasks.start, (&self.datasets[index], self.batches.get(tasks).unwrap_or_default()))

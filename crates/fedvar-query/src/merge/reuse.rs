@@ -14,10 +14,6 @@ pub(crate) struct CompleteDatasets {
     results: Vec<(usize, DatasetResults)>,
 }
 
-fn has_summed_rows((_, batches): &DatasetResults) -> bool {
-    batches.iter().flatten().any(|batch| batch.summed.is_some())
-}
-
 impl Merger<'_> {
     /// `plan` is this merger's. The row merge must not have begun. Omits the datasets whose rows are in a hot block.
     pub fn take_complete_datasets(mut self, plan: Arc<Plan>) -> CompleteDatasets {
@@ -44,10 +40,9 @@ impl Merger<'_> {
         let mut is_equal_task = |(index, earlier_index): (usize, usize)| {
             let (task, earlier_task) = (&plan.tasks[index], &earlier_plan.tasks[earlier_index]);
             (task.contig_index, &task.work) == (earlier_task.contig_index, &earlier_task.work)
-                && plan.is_mergeable(index) == earlier_plan.is_mergeable(earlier_index)
                 && builder.build_task(plan, index, 0) == earlier_builder.build_task(earlier_plan, earlier_index, 0)
         };
-        let (mut matches, mut lacks_summand) = (Vec::new(), false);
+        let mut matches = Vec::new();
         for (earlier_index, results) in earlier.results {
             let earlier_planned = &earlier_plan.datasets[earlier_index];
             let index = indexes_by_version.get(&earlier_planned.dataset.version).copied().filter(|&index| {
@@ -57,13 +52,8 @@ impl Merger<'_> {
                         == (earlier_planned.adds_counts, earlier_planned.tasks.len())
                     && planned.tasks.clone().zip(earlier_planned.tasks.clone()).all(&mut is_equal_task)
             });
-            match index {
-                Some(index) => matches.push((earlier_index, index, results)),
-                None => lacks_summand |= has_summed_rows(&results),
-            }
+            matches.extend(index.map(|index| (earlier_index, index, results)));
         }
-        // One dataset cannot be taken out of a sum.
-        matches.retain(|(.., results)| !(lacks_summand && has_summed_rows(results)));
         let restore_match = |(earlier_index, index, mut results): (usize, usize, DatasetResults)| {
             let earlier_start = earlier_plan.datasets[earlier_index].tasks.start;
             results.0.totals.move_task_indexes(earlier_start, plan.datasets[index].tasks.start);

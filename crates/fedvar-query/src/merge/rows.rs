@@ -25,8 +25,6 @@ struct Cursor {
     /// The tasks on the current contig and later ones whose batches are not loaded.
     tasks: Range<usize>,
     rows: RowCursor,
-    /// For each remaining row, if they are those of several sites.
-    site_counts: std::vec::IntoIter<u32>,
     /// A lower bound for the position of the next row. `None` at the contig's end.
     next_position: Option<u64>,
     /// The last position and the baseline of each loaded task that the merge has not passed.
@@ -84,7 +82,6 @@ impl<'a> RowMerger<'a> {
                     site_index: planned.site_index as u32,
                     tasks: planned.tasks.clone(),
                     rows: RowCursor::default(),
-                    site_counts: Default::default(),
                     next_position: None,
                     baselines: VecDeque::new(),
                     variant_count: 0,
@@ -265,9 +262,6 @@ impl Cursor {
             let next_position = self.rows.visit_rows_before(end, |key, counts| {
                 row_count += 1;
                 let totals = table.find_totals(key);
-                if let Some(site_count) = self.site_counts.next() {
-                    return totals.add_whole_sites(counts, site_count);
-                }
                 if self.variant_count < dataset_limit && *dataset_row_budget > 0 && counts.exists() {
                     let baseline = self.baselines.back().map(|(_, baseline)| baseline);
                     self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (key, counts), baseline));
@@ -281,12 +275,9 @@ impl Cursor {
             match next_task.and_then(|task| task.work.get_selection()).filter(|_| next_position.is_none()) {
                 None => self.next_position = next_position,
                 Some(selection) => {
-                    let TaskRows { rows, baseline, summed } =
+                    let TaskRows { rows, baseline } =
                         *merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?;
                     self.rows = RowCursor::new(rows);
-                    if let Some(summed) = summed {
-                        (self.variant_count, self.site_counts) = (summed.variant_count, summed.site_counts);
-                    }
                     self.baselines.push_back((selection.interval.end, BaselineCursor::new(baseline)));
                     self.tasks.start += 1;
                 }

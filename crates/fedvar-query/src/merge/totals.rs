@@ -93,13 +93,6 @@ impl TotalsBuilder {
         }
     }
 
-    /// Adds the sum over some sites that add nothing else. The variant exists at `site_count` of them.
-    #[inline]
-    pub fn add_whole_sites(&mut self, counts: VariantCounts, site_count: u32) {
-        self.counts += counts;
-        self.site_count += site_count;
-    }
-
     pub fn exists(&self) -> bool {
         self.site_count > 0
     }

@@ -76,7 +76,7 @@ impl TaskBuilder {
             Arc::new(spec)
         });
         let right_margin = task.right_margin.max(min_margin);
-        Task { dataset: planned.dataset.version, right_margin, may_merge: false, spec: spec.clone() }
+        Task { dataset: planned.dataset.version, right_margin, spec: spec.clone() }
     }
 }
 
@@ -115,17 +115,6 @@ impl Plan {
             operation,
             set_operation: self.get_set_operation(),
         }
-    }
-
-    /// Returns whether a task lists all rows of its site, and the answer needs only their sum with those of others.
-    pub fn is_mergeable(&self, task_index: usize) -> bool {
-        let planned = self.get_task_dataset(task_index);
-        self.has_row_tasks()
-            && self.target.loci.len() == 1
-            && self.echo.dataset_limit.is_none()
-            && planned.adds_counts
-            && planned.lift_index.is_none()
-            && self.sites[planned.site_index].tasks.len() == 1
     }
 
     /// Returns the kind of answer that a dataset gives.

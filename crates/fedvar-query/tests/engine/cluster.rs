@@ -66,7 +66,6 @@ pub struct Workers {
     /// Every task that a worker has received, with the worker's ID.
     pub received_tasks: Vec<(u64, Task)>,
     pub is_recording: bool,
-    pub merged_reply_count: usize,
 }
 
 impl Workers {
@@ -151,9 +150,7 @@ async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTask
             tokio::time::sleep_until(start_time + results[0].0).await;
         }
         let results = results.iter().map(|result| result.1.clone()).collect();
-        let reply = TaskReply::new(results, |task_index| request.tasks[task_index as usize].may_merge);
-        workers.lock().merged_reply_count += usize::from(reply.merged.is_some());
-        let _ = sender.send(&reply).await;
+        let _ = sender.send(&TaskReply { results }).await;
     }
 }
 
@@ -198,7 +195,6 @@ impl Cluster {
             task_end_times: BTreeMap::new(),
             received_tasks: Vec::new(),
             is_recording: true,
-            merged_reply_count: 0,
         }));
         let served_workers = workers.clone();
         let transport = Transport::with_connector(move |address| {

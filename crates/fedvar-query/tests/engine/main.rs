@@ -14,5 +14,5 @@ mod model;
 mod properties;
 mod refusals;
 mod restrictions;
+mod row_results;
 mod site_health;
-mod worker_merge;

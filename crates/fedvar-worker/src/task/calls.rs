@@ -89,14 +89,13 @@ impl CallScheduler {
             let error = TaskError::WorkerUnavailable(WorkerFailure::Overloaded);
             let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
             let results = (0..tasks.len() as u32).map(refuse_task).collect();
-            return drop(sender.send(&TaskReply { results, merged: None }).await);
+            return drop(sender.send(&TaskReply { results }).await);
         };
         // A coordinator sends further tasks, or cancels some, as the results of an existence test or a large plan arrive.
         let is_awaited_whole =
             class != WorkClass::Scan && !tasks.iter().any(|task| matches!(task.operation, Operation::Exists(_)));
         let result_delay = if is_awaited_whole { RESULT_DELAY } else { Duration::ZERO };
         let flush_time = Instant::now() + result_delay;
-        let may_merge: Vec<_> = tasks.iter().map(|task| task.may_merge).collect();
         // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.
         let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
         let execute_tasks = async move {
@@ -134,7 +133,7 @@ impl CallScheduler {
                     has_failure |= more_results.iter().any(|result| result.outcome.is_err());
                     results.extend(more_results);
                 }
-                if send_reply(&sender, results, &may_merge).await.is_err() {
+                if send_reply(&sender, results).await.is_err() {
                     break;
                 }
             }
@@ -196,18 +195,13 @@ async fn run_tasks<F: Future<Output = Result<TaskOutput, TaskError>>>(
 }
 
 /// If `results` do not fit into a message, the largest fails for good, and the coordinator repeats the others.
-async fn send_reply(
-    sender: &ResponseSender<RunTasks>,
-    results: Vec<TaskResult>,
-    may_merge: &[bool],
-) -> Result<(), RpcError> {
+async fn send_reply(sender: &ResponseSender<RunTasks>, results: Vec<TaskResult>) -> Result<(), RpcError> {
     let largest_index = results.iter().max_by_key(|result| estimate_size(result)).map(|result| result.task_index);
-    let mut reply = TaskReply::new(results, |task_index| may_merge[task_index as usize]);
+    let mut reply = TaskReply { results };
     let error = match sender.send(&reply).await {
         Err(error @ RpcError::TooLarge(_)) => error,
         result => return result,
     };
-    reply.results.extend(reply.merged.take().into_iter().flat_map(|(results, _)| results));
     for result in &mut reply.results {
         result.outcome = Err(if Some(result.task_index) == largest_index {
             let cause = format!("cannot send the result of a task: {error}; query fewer variants or a smaller region");

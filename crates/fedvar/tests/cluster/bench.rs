@@ -105,6 +105,6 @@ fn groups_and_burdens_on_patient_files_are_exact() {
 }
 
 #[test]
-fn rows_of_patient_files_that_workers_have_summed_are_exact() {
-    check_hospitals_scenario("peak --tuning query.sums_rows_at_workers=true");
+fn rows_of_patient_files_are_exact() {
+    check_hospitals_scenario("peak");
 }

@@ -24,7 +24,7 @@ async fn run_task(test: &TestCluster, dataset: u64, spec: TaskSpec) -> Result<Ta
         class,
         user,
         timeout_ms: 120_000,
-        tasks: vec![Task { dataset, right_margin: 0, may_merge: false, spec: spec.into() }],
+        tasks: vec![Task { dataset, right_margin: 0, spec: spec.into() }],
     };
     channel.call(&request).await.unwrap().results.remove(0).outcome
 }

@@ -1,4 +1,4 @@
-//! Rows that a worker has summed over its sites count exactly once.
+//! The rows of each dataset count exactly once.
 
 use std::time::Duration;
 
@@ -8,13 +8,13 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
-use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction};
+use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction};
 use crate::model::{ModelDataset, Record};
 
 const SITE_COUNT: usize = 12;
 
 /// A record of site s3 lies `left_shift` bases after its variant.
-async fn start_cluster(sums_rows_at_workers: bool, left_shift: u64) -> Cluster {
+async fn start_cluster(left_shift: u64) -> Cluster {
     let create_dataset = |index: usize| {
         let records = vec![
             Record::parse("chr1:100:A:G", ["120", "000", "-"][index % 3]),
@@ -23,7 +23,7 @@ async fn start_cluster(sums_rows_at_workers: bool, left_shift: u64) -> Cluster {
         ];
         ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records)
     };
-    let tuning = QueryTuning { sums_rows_at_workers, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
+    let tuning = QueryTuning { hot_block_query_count: u32::MAX, ..QueryTuning::default() };
     Cluster::start_with_tuning((0..SITE_COUNT).map(create_dataset).collect(), tuning).await
 }
 
@@ -33,62 +33,44 @@ async fn fetch_answer(cluster: &Cluster) -> [Value; 2] {
     [document["result"].take(), document["sites"].take()]
 }
 
-async fn assert_answer_equals_unmerged_one(cluster: &Cluster) {
-    let unmerged_cluster = start_cluster(false, 0).await;
-    let expected = fetch_answer(&unmerged_cluster).await;
+async fn assert_answer_equals_undisturbed_one(cluster: &Cluster) {
+    let undisturbed_cluster = start_cluster(0).await;
+    let expected = fetch_answer(&undisturbed_cluster).await;
     assert_eq!((&expected[0]["records"][0]["site_count"], &expected[0]["variant_count"]), (&json!(8), &json!(4)));
-    assert_eq!(unmerged_cluster.workers.lock().merged_reply_count, 0);
     for _ in 0..10 {
         assert_eq!(fetch_answer(cluster).await, expected);
     }
-    assert!(cluster.workers.lock().merged_reply_count > 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn merged_rows_need_no_further_task() {
-    let cluster = start_cluster(true, 0).await;
-    assert_answer_equals_unmerged_one(&cluster).await;
+async fn rows_need_no_further_task() {
+    let cluster = start_cluster(0).await;
+    assert_answer_equals_undisturbed_one(&cluster).await;
     assert_eq!(cluster.workers.lock().received_tasks.len(), 10 * SITE_COUNT);
 }
 
 #[tokio::test(start_paused = true)]
-async fn merged_reply_with_a_site_that_a_hedge_has_answered_is_discarded() {
-    let cluster = start_cluster(true, 0).await;
-    let mut late_time = tokio::time::Instant::now();
-    cluster.set_reaction(move |_, site, task| {
-        let (now, delay) = (tokio::time::Instant::now(), Duration::from_secs(2));
-        if task.may_merge {
-            late_time = now + delay;
-            return Reaction::AnswerAfter(delay);
-        }
-        // Only some hedges win before the merged replies arrive.
-        if ["s1", "s2", "s7"].contains(&site) || now >= late_time { ANSWER } else { HANG }
-    });
-    assert_answer_equals_unmerged_one(&cluster).await;
-    assert!(cluster.workers.lock().received_tasks.len() > 11 * SITE_COUNT);
-}
-
-#[tokio::test(start_paused = true)]
-async fn merged_reply_with_an_exceeded_margin_is_discarded() {
-    let cluster = start_cluster(true, 1050).await;
-    assert_answer_equals_unmerged_one(&cluster).await;
-    assert!(cluster.workers.lock().received_tasks.len() > 10 * (SITE_COUNT + 1));
+async fn rows_with_an_exceeded_margin_are_discarded() {
+    let cluster = start_cluster(1050).await;
+    assert_answer_equals_undisturbed_one(&cluster).await;
+    assert!(cluster.workers.lock().received_tasks.len() >= 10 * (SITE_COUNT + 1));
 }
 
 #[tokio::test(start_paused = true)]
 async fn retried_repeated_and_lost_results_count_once() {
-    let cluster = start_cluster(true, 0).await;
+    let cluster = start_cluster(0).await;
     cluster.workers.lock().disorder = Some(StdRng::seed_from_u64(1));
-    cluster.set_reaction(|_, site, task| match site == "s5" && task.may_merge {
+    let mut attempt_numbers = 0..;
+    cluster.set_reaction(move |_, site, _| match site == "s5" && attempt_numbers.next().unwrap() % 2 == 0 {
         true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
         false => ANSWER,
     });
-    assert_answer_equals_unmerged_one(&cluster).await;
+    assert_answer_equals_undisturbed_one(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn summed_rows_in_the_reply_with_a_retired_dataset_are_kept() {
-    let cluster = start_cluster(true, 0).await;
+async fn rows_in_the_reply_with_a_retired_dataset_are_kept() {
+    let cluster = start_cluster(0).await;
     cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
     let request = json!({"kind": "records", "region": "chr1:1-9000"});
     for index in 0..10 {
@@ -101,8 +83,8 @@ async fn summed_rows_in_the_reply_with_a_retired_dataset_are_kept() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn summed_rows_with_a_replaced_dataset_are_read_again() {
-    let cluster = start_cluster(true, 0).await;
+async fn rows_with_a_replaced_dataset_are_read_again() {
+    let cluster = start_cluster(0).await;
     let start_time = tokio::time::Instant::now();
     cluster.set_reaction(move |_, site, _| match site == "s0" && start_time.elapsed() < Duration::from_secs(2) {
         true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
@@ -111,7 +93,6 @@ async fn summed_rows_with_a_replaced_dataset_are_read_again() {
     let request = json!({"kind": "records", "region": "chr1:1-9000"});
     let id = cluster.start_query(request.clone()).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
-    assert!(cluster.workers.lock().merged_reply_count > 0);
     for (id, site) in [("d7", "s7"), ("d0", "s0")] {
         cluster.register_dataset(ModelDataset::new(id, site, vec![Record::parse("1:100:A:G", "1111111")])).await;
     }
