@@ -7,7 +7,7 @@ use fedvar_syntax::row_error::RowError;
 use itertools::Itertools;
 
 use crate::layout::{Column, Layout};
-use crate::notation::{Notation, NotationKind};
+use crate::notation::{Notation, NotationKind, is_variant_like};
 use crate::pattern::declare_patterns;
 use crate::role::Role;
 use crate::row::{Row, is_missing};
@@ -19,6 +19,7 @@ const MAX_ALLELE_COUNT: usize = 10_000;
 
 declare_patterns! {
     pub(crate) CONTIG = "^(?:(?:[a-z][a-z_.*:|+-]*)?[0-9][a-z0-9_.*:|+-]*|{contig})$";
+    RANGE_START = "^({number}) ?[-_] ?{number}$";
     MITOCHONDRIAL_CONTIG = "^(?:chr)?mt?$";
     pub(crate) REFERENCE = "^[acgtnryswkmbdhv]+$";
     ALTERNATE = "^{alternate}$";
@@ -113,6 +114,20 @@ pub(crate) fn build_notations(
         alleles.into_iter().zip(ends).filter(|(allele, _)| !has_variant || !PLACEHOLDER_ALLELE.is_match(allele));
     let texts = alleles.map(|(allele, end)| format_with_end(format!("{prefix}{allele}"), end));
     Ok(texts.map(|text| Notation { contig: contig.into(), ..Notation::new(NotationKind::Fields, text) }).collect())
+}
+
+/// Returns `CONTIG:POSITION` for a row whose location has no alleles. A range stands for its start.
+pub(crate) fn build_location(layout: &Layout, row: &Row) -> Result<Option<Notation>, RowError> {
+    let Fields { contig, position, .. } = Fields::read(layout, row);
+    if !layout.has_compared_location() || is_missing(position) && !is_variant_like(contig) {
+        return Ok(None);
+    }
+    if !CONTIG.is_match(contig) {
+        return Err(RowError::InvalidContig);
+    }
+    let start = RANGE_START.capture_group(position).unwrap_or(position);
+    let start = parse_formatted_number(start).ok_or(RowError::InvalidPosition)?;
+    Ok(Some(Notation { contig: contig.into(), ..Notation::new(NotationKind::Partial, format!("{contig}:{start}")) }))
 }
 
 /// Appends the row's end to `text`, if that is a symbolic allele without one.

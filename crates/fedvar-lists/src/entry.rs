@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::alleles::StatedAlleles;
 use crate::assembly::AssemblySet;
-use crate::coordinates::{add_end, build_notations};
+use crate::coordinates::{add_end, build_location, build_notations};
 use crate::layout::{Column, Layout};
 use crate::names::NameLookup;
 use crate::notation::{MENTION, Notation, NotationKind};
@@ -69,6 +69,8 @@ impl EntryBuilder<'_> {
                 others.extend(self.format_compared(row, column, notation, first));
             }
         }
+        let location = build_location(layout, row)?;
+        others.extend(location.filter(|location| self.can_resolve(location, first)).map(|location| location.text));
         let others = others.into_iter().filter(|text| *text != first.text).unique().collect_vec();
         if others.len() > MAX_OTHER_SPELLING_COUNT {
             return Err(RowError::SeveralVariants);
@@ -123,15 +125,17 @@ impl EntryBuilder<'_> {
             let text = self.format_compared_change(row, column, &notation.text);
             return vec![append_protein_change(text, notation.attachment)];
         }
-        if !notation.contig.is_empty() {
-            let find_assemblies =
-                |notation: &Notation| notation.assemblies | AssemblySet::from_accession(&notation.contig);
-            let (stated, own) = (find_assemblies(&notation), find_assemblies(queried).or(self.expected));
-            if !stated.is_empty() && stated != own || !self.names.has_contig(&notation.contig) {
-                return Vec::new();
-            }
+        if !notation.contig.is_empty() && !self.can_resolve(&notation, queried) {
+            return Vec::new();
         }
         [notation.text].into_iter().chain(notation.attachment).collect()
+    }
+
+    /// Returns whether the contig of `notation` is one of the assembly of `queried`.
+    fn can_resolve(&self, notation: &Notation, queried: &Notation) -> bool {
+        let find_assemblies = |notation: &Notation| notation.assemblies | AssemblySet::from_accession(&notation.contig);
+        let (stated, own) = (find_assemblies(notation), find_assemblies(queried).or(self.expected));
+        (stated.is_empty() || stated == own) && self.names.has_contig(&notation.contig)
     }
 }
 

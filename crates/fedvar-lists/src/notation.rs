@@ -45,7 +45,7 @@ declare_patterns! {
 /// In the order in which they state a variant more directly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum NotationKind {
-    /// A protein change, or `g.` without a contig. It can be compared with a variant, but not queried.
+    /// A protein change, a location, or `g.` without a contig. It can be compared with a variant, but not queried.
     Partial,
     Identifier,
     /// `c.` or `n.`, alone or after a gene.

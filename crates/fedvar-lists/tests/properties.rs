@@ -39,6 +39,8 @@ const ALTERNATE: Column = (&["Alt"], "G", &["T", "G,T", "GT", "rs12"]);
 const GROUPS: &[&[Column]] = &[
     &[(&["Chr", "#CHROM"], "17", &["13"]), (&["Pos", "Position (hg38)", "BP"], "101", &["102"]), REFERENCE, ALTERNATE],
     &[REFERENCE, ALTERNATE],
+    &[(&["Chr"], "17", &["13", "rs12"]), (&["Pos", "BP"], "101", &["102", "rs12"])],
+    &[(&["Chr:Pos"], "chr17:101", &["chr17:102", "13:101", "rs12"])],
     &[(&["Chr:Pos"], "chr17:101", &["chr17:102"]), (&["Ref/Alt"], "A/G", &["A/T", "C/G"])],
     &[(&["locus"], "17:101", &["13:101"]), (&["alleles"], "[\"A\",\"G\"]", &["[\"A\",\"T\"]"])],
     &[(ALLELE_TITLES, "G", &["C", "T", "GT", "rs12", "c.8C>T"])],

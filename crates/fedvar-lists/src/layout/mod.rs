@@ -108,6 +108,13 @@ impl Layout {
         }
     }
 
+    /// Returns whether columns give a contig and a position, beside a column of variants that is queried.
+    pub fn has_compared_location(&self) -> bool {
+        let has_role = |role| self.columns.iter().any(|column| column.role == Some(role));
+        let has_location = has_role(Role::Locus) || has_role(Role::Contig) && has_role(Role::Position);
+        has_location && !self.has_fields && has_role(Role::Variant)
+    }
+
     pub fn join_queried_cells(&self, row: &Row) -> String {
         (0..self.columns.len()).filter(|&index| self.is_queried(index)).map(|index| row.get_cell(index)).join(" ")
     }
@@ -182,7 +189,7 @@ impl Layout {
         {
             return Err(ListError::AmbiguousPosition(self.name_column(index)));
         }
-        if self.columns.iter().any(Column::has_location) {
+        if self.columns.iter().any(Column::has_location) && !self.has_compared_location() {
             return Err(ListError::IncompleteFields);
         }
         if !self.variant_indexes.is_empty() {

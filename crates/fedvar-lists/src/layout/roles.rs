@@ -69,6 +69,7 @@ impl Layout {
         layout.assign_assembly_roles(AssemblySet::from_text(parser.assembly.as_deref().unwrap_or_default()));
         if !layout.has_fields {
             layout.assign_variant_role();
+            layout.remove_partial_location();
         }
         let variant_indexes = layout.columns.iter().positions(|column| column.role == Some(Variant));
         layout.variant_indexes =
@@ -133,8 +134,8 @@ impl Layout {
 
     /// Without a titled column of variants, the only column that holds any is the variant.
     fn assign_variant_role(&mut self) {
-        for column in self.columns.iter_mut().filter(|column| column.has_location() && !column.is_explicit) {
-            // A location without alleles is neither queried nor compared.
+        let has_whole_variants = |column: &&mut Column| column.has_location() && column.variant_score > 0;
+        for column in self.columns.iter_mut().filter(has_whole_variants).filter(|column| !column.is_explicit) {
             column.role = None;
         }
         let is_variant =
@@ -151,6 +152,16 @@ impl Layout {
             || candidates.len() == 1 && self.titles.cells.len() == 1;
         for column in &mut candidates {
             column.role = is_certain.then_some(Variant);
+        }
+    }
+
+    /// Titles give a location without alleles its roles only if it can be compared with a column of variants.
+    fn remove_partial_location(&mut self) {
+        if self.has_compared_location() {
+            return;
+        }
+        for column in self.columns.iter_mut().filter(|column| column.has_location() && !column.is_explicit) {
+            column.role = None;
         }
     }
 

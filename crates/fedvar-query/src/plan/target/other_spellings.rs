@@ -63,6 +63,12 @@ pub(super) fn is_transcript_change(text: &str) -> bool {
     matches!(text.as_bytes(), [b'c' | b'C' | b'n' | b'N', b'.', ..])
 }
 
+/// Returns the parts of `CONTIG:POSITION`, which states no allele.
+fn split_location(text: &str) -> Option<(&str, u64)> {
+    let (contig, position) = text.split_once(':')?;
+    Some((contig, position.parse().ok()?))
+}
+
 fn compute_length_change(variant: &Variant) -> isize {
     variant.alternate.len() as isize - variant.reference.len() as isize
 }
@@ -173,6 +179,10 @@ impl TargetResolver<'_> {
             findings.protein_changes.push(change.to_owned());
             return Ok(());
         }
+        if let Some((contig, position)) = split_location(text) {
+            findings.is_confirmed |= self.check_location(variant, contig, position)?;
+            return Ok(());
+        }
         // A table can have the contig or the gene of a change in another column.
         let lacks_name = text.starts_with("g.") || is_transcript_change(text);
         let located_text = lacks_name.then(|| format!("{}:{text}", variant.contig.name));
@@ -213,6 +223,33 @@ impl TargetResolver<'_> {
         }
         findings.is_confirmed = true;
         Ok(())
+    }
+
+    /// Returns whether `variant` is at `position`, and an error if the assembly shows that it is not.
+    fn check_location(&self, variant: &ResolvedVariant, contig: &str, position: u64) -> Result<bool, QueryError> {
+        let Some(key) = self.resolve_key(contig).ok().filter(|key| is_primary_contig(key) && self.is_contig(contig))
+        else {
+            return Ok(false);
+        };
+        let (key, moved_position) =
+            self.move_to_x(&key, position).map_or((key, position), |position| (ContigKey::new("X"), position));
+        let is_indel = variant.locus.variant.as_ref().is_some_and(|alleles| compute_length_change(alleles) != 0);
+        if key == variant.contig.key {
+            let site = compute_site(&variant.locus);
+            if (site.start..=site.end).contains(&moved_position) {
+                return Ok(true);
+            }
+            // Without a sequence, the notations of one indel keep their different positions.
+            if is_indel && self.get_sequence(&key).is_none() {
+                return Ok(false);
+            }
+        }
+        let message = format!(
+            "{} is not at {}:{position}; check the assembly and the transcript, or give the position's column the role ignore",
+            describe_variant(variant),
+            abbreviate_text(contig)
+        );
+        Err(QueryError::unanswerable("ambiguous_variant", message))
     }
 
     /// Returns `None` if the assembly cannot resolve `other`, and an error if its contig or its REF already contradicts
