@@ -38,7 +38,7 @@ In order of the expected gain:
 
 ## The result
 
-The goal was a third of 0.3's CPU, and it was missed: 0.4 takes a quarter more ([figures](../docs/performance/capacity.md#04-against-03)). No step was timed alone. The machine was
+The goal was a third of 0.3's CPU, and it was missed: 0.4 takes a quarter more ([figures](measurements/capacity.md#04-against-03)). No step was timed alone. The machine was
 overloaded, and call quality landed between the two profiles, whose totals were 6.2 and 6.0 ms. The shares are from those profiles.
 
 | Step | State | Effect |

@@ -193,6 +193,6 @@ had 9,351 answers, all complete and right, through 5 worker kills and 20 registr
 **The three cases above are closed**: they are partial on fba633e, and right with `full_scan`. In 30 variations (TBI, CSI, BCF, other edges and spellings of END),
 1,312 answers were compared with a build from before 08f59fa: 508 were right, 772 partial and 32 wrong, against 1,262, 41 and 9.
 
-All 32 are the [documented limit](../docs/formats.md#what-an-index-can-hide): a region that starts at W + 1, in the hidden part of a span of a sampled file. The earlier
+All 32 are the [documented limit](../docs/reference/files.md#what-an-index-can-hide): a region that starts at W + 1, in the hidden part of a span of a sampled file. The earlier
 build also answered each such query wrongly at first, but its repeats were mostly right or partial, because it read the window at W from W - 1. **On fba633e the repeats stay
 `complete` and wrong.** An example is `ACGG>ATTT` at W - 2 with `END` at W - 1, followed by `ACGTT>A` at W - 2. All are right with `full_scan`.

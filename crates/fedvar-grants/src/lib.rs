@@ -1,4 +1,4 @@
-//! Division of each site's read cap among workers. `docs/cap.md` has the mechanism and its assumptions.
+//! Division of each site's read cap among workers. `docs/internals/cap.md` has the mechanism and its assumptions.
 //!
 //! Workers send heartbeats ([`fedvar_lease::LeaseKeeper`]). The leader ([`GrantService`]) plans the next
 //! [`fedvar_protocol::grants::GrantTable`] from them, and commits it by compare-and-set.

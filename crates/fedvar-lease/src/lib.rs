@@ -1,4 +1,4 @@
-//! A worker's lease on its permits, and the heartbeats that renew it. `docs/cap.md` has the mechanism.
+//! A worker's lease on its permits, and the heartbeats that renew it. `docs/internals/cap.md` has the mechanism.
 
 #![forbid(unsafe_code)]
 

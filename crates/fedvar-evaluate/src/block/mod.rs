@@ -1,6 +1,6 @@
 //! The block: all that one dataset holds about one interval, in the form that is cached, stored and evaluated.
 //!
-//! `docs/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
+//! `docs/internals/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
 
 mod callability;
 mod refinement;

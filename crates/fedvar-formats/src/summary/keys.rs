@@ -1,7 +1,7 @@
 //! Pages of keys: the variants that overlap an interval, each with a few bits in place of its counts.
 //!
 //! Workers keep these pages in memory as they are stored, so a key has 11 to 20 bits. A page is a table of chunks,
-//! and a lookup decodes one chunk. `docs/summary-format.md` describes the encoding.
+//! and a lookup decodes one chunk. `docs/internals/summary-format.md` describes the encoding.
 
 use bytes::Bytes;
 use fedvar_evaluate::key::{pack_bases, unpack_bases};

@@ -1,6 +1,6 @@
 //! Summaries: the blocks of a dataset or of one file, stored at its site and read by range.
 //!
-//! `docs/summary-format.md` describes the layout.
+//! `docs/internals/summary-format.md` describes the layout.
 
 mod answer;
 mod bits;

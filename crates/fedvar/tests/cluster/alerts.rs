@@ -115,7 +115,7 @@ async fn each_alert_fires_for_its_fault() {
     let rules = read_shipped_file("alerts.yml");
     let mut untested_alerts: BTreeSet<_> =
         rules.lines().filter_map(|line| Some(line.split_once("alert: Fedvar")?.1)).collect();
-    let runbook = fs::read_to_string(get_repository_path("docs/runbook.md")).unwrap();
+    let runbook = fs::read_to_string(get_repository_path("docs/reference/runbook.md")).unwrap();
     let mut expect_alert = async |name: &str| {
         assert!(untested_alerts.remove(name) && runbook.contains(&format!("`Fedvar{name}`")), "{name}");
         wait_until(&format!("{name} fires"), async || {

@@ -1,4 +1,4 @@
-//! Certificates are replaced and revoked while the cluster serves queries, by the steps of `docs/certificates.md`.
+//! Certificates are replaced and revoked while the cluster serves queries, by the steps of `docs/reference/certificates.md`.
 
 use std::fs;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! What the files of a person state about one base, and who is a witness, by docs/counts.md and docs/verdicts.md.
+//! What the files of a person state about one base, and who is a witness, by docs/reference/counts.md and docs/reference/verdicts.md.
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;

@@ -1,4 +1,4 @@
-//! Random datasets, and the rules of docs/counts.md about their people, person by person.
+//! Random datasets, and the rules of docs/reference/counts.md about their people, person by person.
 
 mod bases;
 mod files;

@@ -1,4 +1,4 @@
-//! The related composites of some people of a dataset, by docs/verdicts.md.
+//! The related composites of some people of a dataset, by docs/reference/verdicts.md.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;

@@ -1,4 +1,4 @@
-//! The filters of docs/questions.md, other than the one on the frequency.
+//! The filters of docs/reference/filters.md, other than the one on the frequency.
 
 use fedvar_genome::variant::Variant;
 use serde_json::{Value, json};

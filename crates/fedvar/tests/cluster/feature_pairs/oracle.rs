@@ -1,4 +1,4 @@
-//! The expected result of a question by docs/counts.md, docs/verdicts.md and docs/questions.md, person by person.
+//! The expected result of a question by docs/reference/counts.md, docs/reference/verdicts.md and docs/reference/filters.md, person by person.
 
 use std::collections::{BTreeMap, BTreeSet};
 

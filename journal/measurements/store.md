@@ -1,7 +1,7 @@
 # Stored results
 
 Single runs of commit `c1fc42e` on 8-core AMD EPYC virtual machines, whose disks sync 600 bytes in 0.25 ms and write 170 MB/s. The
-batch interval was 4 ms; the default is now up to 20 ms. Misses are bold. [The journal](../../journal/result-segments.md) has each part's gain.
+batch interval was 4 ms; the default is now up to 20 ms. Misses are bold. [The journal](../result-segments.md) has each part's gain.
 
 ## The store alone
 

@@ -1,10 +1,10 @@
 # A file for each patient
 
-Commit `7f03db0` on one AMD EPYC virtual machine with 32 cores. Misses are bold. [The journal](../../journal/dataset-summaries.md) has the causes.
+Commit `7f03db0` on one AMD EPYC virtual machine with 32 cores. Misses are bold. [The journal](../dataset-summaries.md) has the causes.
 
 The `hospitals` federation has 84,000 people in 50,280 files (3.7 GB) on a genome of 20 Mb. 20 labs hold a VCF or a gVCF for each of
 200 to 20,000 patients, 10 sites hold batches of exomes with four capture kits, and 10 hold cohorts. Every dataset has a
-[summary](../summaries.md), and one in four has withdrawn people whom it still holds. The lab with 500 genome gVCFs stalls 2% of its
+[summary](../../docs/reference/summaries.md), and one in four has withdrawn people whom it still holds. The lab with 500 genome gVCFs stalls 2% of its
 reads. The caches hold 15% of the summaries' bytes.
 
 ## Peak load
@@ -40,7 +40,7 @@ each second, 40 variant counts and 10 burdens of a gene's variants below 1%, all
 ## Summarizing
 
 Single runs of `python3 benchmarks/hospitals.py hospitals`, with up to four of its measurements at a time, which lowers the figures
-for 16 threads. Rates are million records for each CPU second. Version 0.4 needs [1.6 to 2 times the CPU time](../../journal/summary-parts.md#speed) of 0.3.
+for 16 threads. Rates are million records for each CPU second. Version 0.4 needs [1.6 to 2 times the CPU time](../summary-parts.md#speed) of 0.3.
 
 | Files | Rate on one thread | Target | Share of linear on 16 threads (target 0.8) | Size against the files | Target |
 | --- | --- | --- | --- | --- | --- |

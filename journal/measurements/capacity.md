@@ -9,7 +9,7 @@ fedvar synth --profile full --directory full    # 3.8 GB on disk
 fedvar bench --federation full --scenario interactive --rate 6000 --start-delay-s 8
 ```
 
-The delay lets the workers load the 10 GB of [keys](../workers.md#resident-data). All other caches start empty.
+The delay lets the workers load the 10 GB of [keys](../../docs/internals/workers.md#resident-data). All other caches start empty.
 
 ## 0.4 against 0.3
 
@@ -123,7 +123,7 @@ machines lost up to a third of their time to other tenants. The runs of a row fo
 | --- | --- | --- |
 | `peak` for 120 s on `--sites 200`; 3 coordinators, 12 workers and 6 site hosts of 8 cores; three seeds | p99 400 ms; scans 5 s | **1,716**; **1,050**; **706** ms; scans 3.8; 2.1; 2.2 s |
 | The same at `be22933`, on other machines, with 24 workers of 4 cores | | **688**; **419**; 380 ms; scans 1.1; 1.2; 1.6 s |
-| The first layout twice, with a new cluster for each [run of 58 s](../../journal/read-cost.md#200-sites); `a78ae17` | | **2,396**; **5,076** ms |
+| The first layout twice, with a new cluster for each [run of 58 s](../read-cost.md#200-sites); `a78ae17` | | **2,396**; **5,076** ms |
 | The same machines and seeds at the later `3af777a`, with `query.sums_rows_at_workers`, as in the first row | | **1,988**; **1,824** ms |
 | The same without it, which is the default | | **1,549** ms; **partial answers** while a site host lost up to 43% of its CPU time |
 | `hot` on `--scale 0.25`; 3 coordinators of 4 cores, 6 workers of 8 | p99 500 ms | 6,000 queries/s: **1.0%** and **9.6% busy** in two runs. 8,000: **8.8% busy** |

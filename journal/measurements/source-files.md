@@ -1,8 +1,8 @@
 # Source files: other scenarios, the peer and decoding
 
 These figures are of version 0.1, at commit `c62d12f` unless they name another, and have not been measured on version 0.2. They use
-[the method of `peak`](../performance.md#method). Rows marked † shared the machine with builds at a lower priority.
-[The journal](../../journal/ablation.md) has the gain of each `--tuning` switch, which `benchmarks/ablation.py` measures.
+[the method of `peak`](../../docs/performance.md#method). Rows marked † shared the machine with builds at a lower priority.
+[The journal](../ablation.md) has the gain of each `--tuning` switch, which `benchmarks/ablation.py` measures.
 
 TLS to clients and sites (`4dca22c`) costs 3 ms of p99, and 67 CPU seconds a run at the sites (57%) and 58 at the workers (5%). Checking the token,
 groups and budgets takes 26 µs a query; an OIDC token was not timed.
@@ -36,7 +36,7 @@ fedvar bench --federation peak --scenario contig -- python benchmarks/peer/serve
 fedvar bench --federation peak --scenario interactive --rate 400,1000,1500,2000,2500 --duration-s 20
 ```
 
-![The p99 against load, for fedvar and the reader pool](../latency.png)
+![The p99 against load, for fedvar and the reader pool](latency.png)
 
 | | Reader pool | fedvar | Ratio (target) |
 | --- | --- | --- | --- |
