@@ -26,6 +26,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
 - [decode-speed](decode-speed.md): Decoding speed
 - [distance](distance.md): Distance
+- [earlier-measurements](earlier-measurements.md): Measurements of earlier versions
 - [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
 - [engine-cost](engine-cost.md): The CPU of a query under the rules of 0.4
 - [evaluator](evaluator.md): One block and one evaluator
@@ -51,6 +52,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
 - [load-driver](load-driver.md): A load driver for 50,000 queries/s
+- [manual-layout](manual-layout.md): The layout of the manual
 - [memory-by-range](memory-by-range.md): Memory by genome range
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal

@@ -37,7 +37,7 @@ The faults were applied to the machines.
   approximate: in runs of 20 s, 3,000 queries/s had 2% busy responses in the first 6 s and then a p99 of 290 to 550 ms in each second, and 4,000 had over 1.6 s.
 - **Floods.** In most seconds, the others' p99 was 200 to 330 ms. The flood's first second had 0.7 to 3.4 s, and the driver, which sends both loads, fell 0.3 to 0.9 s
   behind its schedule. Two runs with one user also had 5 s in succession at 0.8 to 2 s. Neither cause is isolated. In the first two runs, the flood got 550 to 620 answers a second.
-- **A heavy user on an idle service** is [paced](../../docs/internals/overload.md#shares) once a light user is present. On a shared machine, a script with 64 connections to one coordinator got
+- **A heavy user on an idle service** is [paced](../../crates/fedvar-query/README.md#shares) once a light user is present. On a shared machine, a script with 64 connections to one coordinator got
   2,800 cached answers a second alone. Beside a light user, it got 242 in its first second and about 2,000 from the ninth, with no busy response (`bf80dc8`).
 - **Regions** were 30, 55 and 80 ms apart, with the driver in the central one and the sites at 40 to 150 ms. Over all interactive queries, the first second had a p99 of 1.2 s, and
   each from the fifth 490 to 750 ms. The network's packets hold 60,000 bytes, so a TCP window opens in fewer round trips than with 1,500.

@@ -1,4 +1,4 @@
-"""The commands of the tutorial and of the README, with the output that those show."""
+"""The links of the manual, and the commands of the tutorial and of the README with the output that those show."""
 
 import os
 import re
@@ -43,3 +43,29 @@ def test_readme_classifies_a_variant_of_the_demo(tmp_path):
         eval "$(grep export demo.log)"
     """
     check_commands(section, tmp_path, preamble)
+
+
+def read_prose(path):
+    return re.sub(r"```.*?```", "", path.read_text(), flags=re.S)
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", read_prose(path), re.M)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_links_of_the_manual_have_targets():
+    patterns = ["*.md", "docs/**/*.md", "crates/*/README.md", "tools/*/README.md", "tests/**/README.md", "web/*.md"]
+    links = [
+        (page, *link.partition("#")[::2])
+        for pattern in patterns
+        for page in REPOSITORY.glob(pattern)
+        for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(page))
+    ]
+    assert len(links) > 100
+    broken_links = []
+    for page, path, anchor in links:
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in list_anchors(target)):
+            broken_links.append(f"{page.relative_to(REPOSITORY)}: {path}#{anchor}")
+    assert broken_links == []

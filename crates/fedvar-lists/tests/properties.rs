@@ -34,12 +34,13 @@ const UNKNOWN_TITLES: &[&str] =
 const ALLELE_TITLES: &[&str] = &["Effect allele", "Allele"];
 const REFERENCE: Column = (&["Ref", "Reference allele"], "A", &["C", "AT", "rs12"]);
 const ALTERNATE: Column = (&["Alt"], "G", &["T", "G,T", "GT", "rs12"]);
+const SEPARATE_LOCATION: &[Column] = &[(&["Chr"], "17", &["13", "rs12"]), (&["Pos", "BP"], "101", &["102", "rs12"])];
 
 /// A table has all columns of a group or none. All cells state 17-101-A-G, or are free text.
 const GROUPS: &[&[Column]] = &[
     &[(&["Chr", "#CHROM"], "17", &["13"]), (&["Pos", "Position (hg38)", "BP"], "101", &["102"]), REFERENCE, ALTERNATE],
     &[REFERENCE, ALTERNATE],
-    &[(&["Chr"], "17", &["13", "rs12"]), (&["Pos", "BP"], "101", &["102", "rs12"])],
+    SEPARATE_LOCATION,
     &[(&["Chr:Pos"], "chr17:101", &["chr17:102", "13:101", "rs12"])],
     &[(&["Chr:Pos"], "chr17:101", &["chr17:102"]), (&["Ref/Alt"], "A/G", &["A/T", "C/G"])],
     &[(&["locus"], "17:101", &["13:101"]), (&["alleles"], "[\"A\",\"G\"]", &["[\"A\",\"T\"]"])],
@@ -95,6 +96,10 @@ fn changed_cell_changes_the_entry_or_refuses_the_list() {
             // Beside a queried change on a transcript, one base can be that of the other strand.
             let is_change = entries[0].split(" ALSO=").next().unwrap().contains("c.7");
             if is_change && column.0 == ALLELE_TITLES && cell.len() == 1 {
+                continue;
+            }
+            // Without a title, a number is no contig or position.
+            if rows.len() == row_count && SEPARATE_LOCATION.contains(column) && cell.parse::<u64>().is_ok() {
                 continue;
             }
             let is_unchanged = parse_table(&changed_rows).as_ref() == Some(&entries);

@@ -1,0 +1,12 @@
+# Measurements of earlier versions
+
+The manual has only figures of today's code. These pages were its performance section up to 0.3, and each names its commit.
+
+| Page | Measures |
+| --- | --- |
+| [A file for each patient](measurements/hospitals.md) | Peak load on dataset summaries; `fedvar summarize` |
+| [Capacity](measurements/capacity.md) | 1.6 PB, thousands of queries a second, and 200 sites; the first, slower build of 0.4 |
+| [Faults](measurements/faults.md) | Cut links, lost machines, floods, overload and distance |
+| [Stored results](measurements/store.md) | Commits, disk, age and repair |
+| [Interfaces](measurements/interfaces.md) | HTTP, Beacon, Python, the command line and the page |
+| [Source files](measurements/source-files.md) | A pool of htslib readers and decoding, on version 0.1 |
