@@ -31,6 +31,20 @@ paths. It refused 4 of 48 ordinary releases, and missed a person with a new path
   lose its sample column and return. Such a path now needs a `person` if a withdrawn person is in no file any more.
 
 **Cost.** A release with a new withdrawal commits the dataset twice. Removing a row or the sheet no longer reinstates anybody, on which
-about 20 tests relied. A restored dataset of files needs one accepted registration before a withdrawal can precede a refusal.
+about 20 tests relied.
 
-**Tests.** `tests/withdrawals`, with seeded weeks in `test_random_weeks.py`.
+## After a restore
+
+A backup has no hash of a name, so a restored dataset of files could withdraw nobody while its new data was refused. The first step now reads one header
+for each distinct sample list of the active files, at their registered versions (`registration/identification.rs`). The request's own manifest supplies
+`person` and `sample_prefix`, which the catalog never stores. The same step finds the owners of the files without genotypes that 0.3 registered.
+
+| Option | Fault |
+| --- | --- |
+| Mask everybody until a registration is accepted | The step cannot tell an old withdrawal from a new one, so every ordinary registration after a restore would empty the dataset while it runs. |
+| Reuse the inspection of files | It reads an outdated file whole, and one invalid file fails it. |
+| Store the recovered names | A wrong label in a refused manifest would become a known person. Only the withdrawals are stored. |
+
+A name stays unknown if its file has changed, or if it came from a manifest that is unreadable now. The refusal then says that a withdrawal may not be in force.
+
+**Tests.** `tests/operations/test_backups.py`; `tests/withdrawals`, with seeded weeks in `test_random_weeks.py`.

@@ -24,3 +24,16 @@ A version 3 summary has none, and still needs the shared person.
 **Options.** Without any condition on people, two small panel files with one name, size and index would be refused.
 
 **Test.** `other_person_name_lets_no_summarized_file_into_a_second_dataset`.
+
+## A summary of version 3 still let them in
+
+**Cause.** It has only hashes of paths, relative to its `--root`. Files that were registered under a longer path, or with `person`, matched nothing.
+
+**Fix.** If either dataset has such a summary, a registration is refused if it adds a person of the other, or a path of which a suffix is one of the other's.
+Nothing can tell that from a shared file, and the remedy is the rebuild that the upgrade needs anyway.
+
+**Options.** Comparing all paths and people would block the rebuilt summaries of two such datasets, each by the other's old version. So only additions count.
+
+**Limit.** The same file passes if it has both another `person` and a path that is no suffix or extension of the summary's.
+
+**Test.** `test_files_of_a_summary_of_version_3_enter_no_second_dataset`.

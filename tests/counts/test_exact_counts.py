@@ -189,6 +189,25 @@ def test_rows_of_a_summary_of_version_3_merge_with_those_of_files(federation):
         assert federation.get_result(variant=variant)["carrier_count"] == 2, variant
 
 
+@pytest.mark.parametrize("is_version_3_first", [True, False])
+def test_files_of_a_summary_of_version_3_enter_no_second_dataset(federation, is_version_3_first):
+    """The summary has `P1.vcf.gz`, relative to `lab`. Each of `copies` has that file."""
+    shutil.copytree(FIXTURE_DIRECTORY / "breakend-summary-0.2", federation.directory / "lab/summary")
+    path = write_structural_calls(federation, "lab/P1", "P1", "1", "G")
+    federation.write_table("files.tsv", path)
+    federation.write_table("labeled.tsv", "path person", f"{path} patient")
+    federation.write_table("relative.tsv", "path person", "P1.vcf.gz patient")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "whole")
+    federation.run_command("summarize", "--manifest", "relative.tsv", "--root", "lab", "--output", "relative")
+    copies = [[path], ["--manifest", "labeled.tsv"], ["--summary", "whole"], ["--summary", "relative"]]
+    for copy in copies:
+        first, second = (["--summary", "lab/summary"], copy)[:: 1 if is_version_3_first else -1]
+        federation.add_dataset(*first)
+        assert "already in dataset" in federation.add_dataset(*second, dataset_id="copy", check=False).stderr, copy
+        assert federation.get_result(variant="chr1:30100:G:<DUP>")["carrier_count"] == 1
+        federation.run_command("dataset", "remove", "lab")
+
+
 def test_trusted_index_counts_only_the_carriers_of_a_variant(federation):
     sequence = "".join(random.Random(1).choices("ACGT", k=100_000))
     reference_url = write_reference(federation.directory / "reference.fa", "chr1", sequence)

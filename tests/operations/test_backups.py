@@ -67,17 +67,55 @@ def test_restored_cluster_keeps_withdrawals_and_refuses_shared_files(source, is_
 
 
 @pytest.mark.parametrize("is_summary", [False, True])
-def test_refusal_after_a_restore_says_whether_its_withdrawals_are_in_force(source, is_summary):
+def test_refused_registration_after_a_restore_withdraws(source, is_summary):
     paths = [source.write_vcf(f"P{index}", f"P{index}", [format_snv(100)]) for index in range(3)]
     release = summarize_files(source, "summary", *paths) if is_summary else paths
     source.add_dataset(*release)
     source.write_table("sheet.tsv", "sample withdrawn", "P1 yes", "former erased")
+    source.write_table("later.tsv", "sample withdrawn", "P0 no")
     with restore_backup(source) as restored:
         message = restored.add_dataset(*release, "--samples", "sheet.tsv", "--targets", "no.bed", check=False).stderr
-        assert ("are in force" in message, "No new withdrawal" in message) == (is_summary, not is_summary)
-        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == (2 if is_summary else 3)
-        restored.add_dataset(*release, "--samples", "sheet.tsv")
+        assert "are in force" in message
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+        restored.add_dataset(*release, "--samples", "later.tsv")
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+
+
+def test_restored_files_withdraw_each_kind_of_person_while_new_data_is_refused(source):
+    """Only the person with index `index` in `names` carries the variant at position `index + 1`."""
+    names = ["J1", "J2", "lab-J1", "patient", "owner", "dropped", "kept"]
+    source.write_vcf("joint", "J1 J2", [format_snv(1, "0/1 0/0"), format_snv(2, "0/0 0/1")])
+    source.write_vcf("prefixed", "J1", [format_snv(3)])
+    source.write_vcf("labeled", "TUMOR", [format_snv(4)])
+    source.write_vcf("sites", "", ["chr1 5 . A G . PASS AC=1;AN=2"])
+    source.write_vcf("dropped", "dropped", [format_snv(6)])
+    source.write_vcf("kept", "kept", [format_snv(7)])
+    rows = ["path person sample_prefix", "joint.vcf.gz  ", "prefixed.vcf.gz  lab-", "labeled.vcf.gz patient "]
+    rows += ["sites.vcf.gz owner ", "kept.vcf.gz  "]
+    source.write_table("files.tsv", *rows, "dropped.vcf.gz  ")
+    source.write_table("refused.tsv", *rows, "missing.vcf.gz  ")
+    source.add_dataset("--manifest", "files.tsv")
+
+    def list_present_people(federation):
+        entries = federation.get_result(variants=[f"chr1:{index + 1}:A:G" for index in range(len(names))])["variants"]
+        return [name for name, entry in zip(names, entries, strict=True) if entry["verdict"] == "present"]
+
+    with restore_backup(source) as restored:
+
+        def withdraw_person(name, manifest):
+            source.write_table("sheet.tsv", "sample withdrawn", f"{name} yes")
+            return restored.add_dataset("--manifest", manifest, "--samples", "sheet.tsv", check=False).stderr
+
+        # Without a manifest, the names that it gives are unknown, and a name of two people is not guessed.
+        for name in ("patient", "J1"):
+            assert "may not be in force" in withdraw_person(name, "missing.tsv")
+            assert list_present_people(restored) == names
+        for index, name in enumerate(names[:-1]):
+            assert "are in force" in withdraw_person(name, "refused.tsv"), name
+            assert list_present_people(restored) == names[index + 1 :]
+        source.write_table("sheet.tsv", "sample withdrawn", "J2 no")
+        restored.add_dataset("--manifest", "files.tsv", "--samples", "sheet.tsv")
+        assert list_present_people(restored) == ["J2", "kept"]
 
 
 def test_restored_datasets_with_equal_file_identities_are_registered_again(source):

@@ -237,6 +237,21 @@ impl Method for ReadObject {
     type Response = Result<Bytes, TaskError>;
 }
 
+/// Returns the person of each column of a registered file, from its header. It fails if the file has changed. Unary.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadPeople {
+    pub site: Name,
+    pub object: PinnedObject,
+    /// [`FileMeasurements::header_size`], if it is known.
+    pub header_size: Option<u64>,
+    pub definition: FileDefinition,
+}
+
+impl Method for ReadPeople {
+    const NAME: &'static str = "read_people";
+    type Response = Result<Vec<NameHash>, TaskError>;
+}
+
 /// Lists the paths at an S3 site that start with `prefix`, and fails above `max_count`. Unary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListObjects {

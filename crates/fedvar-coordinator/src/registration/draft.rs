@@ -174,6 +174,7 @@ impl DatasetDraft {
             );
             return Err(ApiError::conflict("too_many_removals", message));
         }
+        let mut continued_record = None;
         if let Some(((dataset, files), record)) = previous.zip(self.previous_record.as_ref()) {
             if limits_removals && record.lacks_people(dataset) && changes.removed_file_count > dataset.file_count / 10 {
                 let message = format!(
@@ -183,12 +184,13 @@ impl DatasetDraft {
                 );
                 return Err(ApiError::conflict("too_many_removals", message));
             }
-            self.sources.adds_no_file = (&dataset.site, &dataset.assembly)
-                == (&self.dataset.site, &self.dataset.assembly)
-                && changes.added_file_count == 0
-                && self.continues_previous_summary(files, record)
-                && self.sources.has_only_identities_of(record, files);
+            let is_same_cohort = (&dataset.site, &dataset.assembly) == (&self.dataset.site, &self.dataset.assembly)
+                && self.continues_previous_summary(files, record);
+            continued_record = is_same_cohort.then_some(record);
+            self.sources.adds_no_file =
+                is_same_cohort && changes.added_file_count == 0 && self.sources.has_only_identities_of(record, files);
         }
+        self.sources.set_additions(&self.files, continued_record);
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
         self.check_coverage_fault()?;
         self.record.header_hashes =

@@ -35,11 +35,26 @@ pub struct SourceHashes {
     pub header_hashes: Vec<NameHash>,
     /// The replaced dataset had every file, so each was compared with the other datasets before.
     pub adds_no_file: bool,
+    /// Those of `people` whom the replaced dataset lacks.
+    added_people: Vec<NameHash>,
+    /// Those of `paths` that the replaced dataset lacks, and their suffixes if the dataset has no summary.
+    added_paths: Vec<NameHash>,
 }
 
 impl SourceHashes {
     pub fn set_files(&mut self, files: &DatasetFiles) {
         (self.paths, self.identities) = (hash_files(files, false).collect(), Some(hash_files(files, true).collect()));
+    }
+
+    /// `previous` is the record of the replaced dataset, if that had the same cohort at the same site.
+    pub fn set_additions(&mut self, files: &DatasetFiles, previous: Option<&RegistrationRecord>) {
+        let known: HashSet<_> = previous.iter().flat_map(|record| record.paths.iter().chain(&record.people)).collect();
+        let is_added = |hash: &NameHash| previous.is_none_or(|record| !known.contains(&record.create_pseudonym(hash)));
+        self.added_people = self.people.iter().copied().filter(is_added).collect();
+        self.added_paths = match files.summary {
+            Some(_) => self.paths.iter().copied().filter(is_added).collect(),
+            None => iter_paths(files).filter(|path| is_added(&hash_path(path))).flat_map(hash_suffixes).collect(),
+        };
     }
 
     /// Returns false if an identity is not among those of the dataset with `record` and `files`, where both are known.
@@ -59,6 +74,15 @@ fn hash_files(files: &DatasetFiles, uses_identities: bool) -> impl Iterator<Item
         true => identify_file(&file.data.path, file.data.version.size, &file.index_digest),
         false => vec![hash_path(&file.data.path)],
     })
+}
+
+fn iter_paths(files: &DatasetFiles) -> impl Iterator<Item = &str> {
+    files.files.iter().filter(|file| !file.contigs.is_empty()).map(|file| file.data.path.as_str())
+}
+
+/// Returns the [`hash_path`] that a summary has for the file at `path`, for each directory that can be its root.
+fn hash_suffixes(path: &str) -> impl Iterator<Item = NameHash> {
+    std::iter::successors(Some(path), |path| Some(path.split_once('/')?.1)).map(hash_path)
 }
 
 fn contains_any(record: &RegistrationRecord, pseudonyms: &[Pseudonym], hashes: &[NameHash]) -> bool {
@@ -187,11 +211,44 @@ impl<'a> Comparison<'a> {
         hashes.iter().any(|hash| pseudonyms.contains(&record.create_pseudonym(hash)))
     }
 
-    fn check_dataset(&self, other: &Dataset) -> ApiResult<()> {
-        let Some(files) = self.catalog.dataset_files.get(&other.id).filter(|files| self.shares_file(other, files))
-        else {
-            return Ok(());
+    /// A summary of version 3 has no size, index or header of a file. If either dataset has one, an added path or
+    /// person that `other` has can therefore not be told from a shared file.
+    fn may_add_shared_file(&self, other: &Dataset, files: &DatasetFiles) -> bool {
+        let other_files = files.summary.as_ref().and_then(|_| self.comparer.get_file_pseudonyms(other, files));
+        let has_identities = self.identities.is_some() && other_files.is_none_or(|files| files.identities.is_some());
+        if has_identities || self.sources.adds_no_file {
+            return false;
+        }
+        let Some(record) = RegistrationRecord::decode(&files.registration_record) else { return false };
+        let SourceHashes { added_paths, added_people, .. } = self.sources;
+        let shares_path = match files.summary {
+            Some(_) => contains_any(&record, &record.paths, added_paths),
+            None => {
+                let added_paths: HashSet<_> = added_paths.iter().collect();
+                iter_paths(files).flat_map(hash_suffixes).any(|hash| added_paths.contains(&hash))
+            }
         };
+        shares_path || contains_any(&record, &record.people, added_people)
+    }
+
+    fn check_dataset(&self, other: &Dataset) -> ApiResult<()> {
+        let Some(files) = self.catalog.dataset_files.get(&other.id) else { return Ok(()) };
+        if self.shares_file(other, files) {
+            self.check_people(other, files)?;
+        }
+        if self.may_add_shared_file(other, files) {
+            return Err(reject_dataset(format!(
+                "an added file name or person is already in dataset {:?}, and a summary of fedvar 0.2 does not show \
+                 whether the files differ\n{DOUBLE_COUNT_REMEDY}. If they differ, first run `fedvar summarize` again for \
+                 that summary, and register its new version",
+                other.id
+            )));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the people show that `other`, which seems to share a file, is another cohort.
+    fn check_people(&self, other: &Dataset, files: &DatasetFiles) -> ApiResult<()> {
         let (record, sources) = (RegistrationRecord::decode(&files.registration_record), self.sources);
         let lacks_people = record.as_ref().is_some_and(|record| record.lacks_people(other));
         let is_duplicate = record.is_none_or(|record| {

@@ -16,6 +16,7 @@ mod dry_run;
 mod exclusivity;
 mod file_contigs;
 mod files;
+mod identification;
 mod inspection;
 mod outdated;
 mod readers;
@@ -191,7 +192,7 @@ async fn validate_dataset(
             "the coordinator cannot read the ontology of one of queryable_columns; tell the operator".to_owned()
         });
         let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, &definition.dataset, types).await?));
-        (catalog, withdrawals) = commit_withdrawals(&state, catalog, id, sheet).await?;
+        (catalog, withdrawals) = commit_withdrawals(&state, catalog, id, sheet, &definition.source).await?;
     }
     if let Some(version) = withdrawals.version {
         tracing::info!(dataset = %id, version, "committed withdrawals");

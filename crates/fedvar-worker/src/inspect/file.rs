@@ -1,11 +1,13 @@
 //! Pins one file with its index, and checks that the file is whole and that the index is its own.
 
+use std::sync::Arc;
+
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
 use fedvar_formats::{Header, Index, VirtualOffset};
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::{FileEntry, PinnedObject};
 use fedvar_protocol::inspection::{
-    FileDefinition, FileMeasurements, FileRequest, InspectedFile, InspectionOptions, SampleList,
+    FileDefinition, FileMeasurements, FileRequest, InspectedFile, InspectionOptions, NameHash, ReadPeople, SampleList,
 };
 use fedvar_protocol::task::TaskError;
 use fedvar_storage::ReadError;
@@ -17,6 +19,7 @@ use crate::error::{FileError, retry_corruption};
 use crate::schedule::memory_budget::MemoryPermit;
 use crate::source::indexes::read_index;
 use crate::source::site_access::SiteAccess;
+use crate::worker::Worker;
 
 /// Holds the header of 75,000 samples. Each further read is four times as large.
 const FIRST_HEADER_READ_SIZE: u64 = 256 << 10;
@@ -175,8 +178,9 @@ async fn open_file(access: &SiteAccess, paths: &FileDefinition) -> Result<OpenFi
     let (first_record, last_end) =
         (indexed_ranges.clone().map(|range| range.start).min(), indexed_ranges.map(|range| range.end).max());
     // The header's error comes first, because a plain gzip file has no index to find.
+    let header_size = first_record.map(|offset| offset.block_offset() + MAX_BLOCK_SIZE as u64);
     let (header, is_first_record_indexed) =
-        retry_corruption(|| read_header(access, &data, first_record)).await.map_err(describe_error)?;
+        retry_corruption(|| read_header(access, &data, header_size, first_record)).await.map_err(describe_error)?;
     let (index_object, index, index_digest) = index?;
     let describe_end_error = |error| match error {
         FileError::Format(_) => describe_error(describe_mismatch("no valid block is at its last offset")),
@@ -234,16 +238,25 @@ async fn pin_index(access: &SiteAccess, paths: &FileDefinition) -> Result<Pinned
     Err(FileError::Invalid(reason).into_task_error(path))
 }
 
+pub(crate) async fn read_people(worker: Arc<Worker>, request: ReadPeople) -> Result<Vec<NameHash>, TaskError> {
+    let ReadPeople { site, object, header_size, definition } = request;
+    let access = SiteAccess::for_registration(worker, &site)?;
+    let memory_size = header_size.unwrap_or(FIRST_HEADER_READ_SIZE).saturating_mul(EXPANSION_FACTOR);
+    let _permit = access.worker.inspection_memory.reserve_memory(&site, access.context.user, memory_size).await;
+    let header = retry_corruption(|| read_header(&access, &object, header_size, None)).await;
+    let (header, _) = header.map_err(|error| error.into_task_error(&object.path))?;
+    Ok(header.sample_names.iter().map(|name| definition.identify_person(name)).collect())
+}
+
 /// Returns the header, and whether no record lies between it and `first_record`.
 async fn read_header(
     access: &SiteAccess,
     object: &PinnedObject,
+    expected_size: Option<u64>,
     first_record: Option<VirtualOffset>,
 ) -> Result<(Header, bool), FileError> {
     let size = object.version.size;
-    let indexed_header_size = first_record.map(|offset| offset.block_offset() + MAX_BLOCK_SIZE as u64);
-    let mut read_size =
-        indexed_header_size.filter(|&size| size <= MAX_HEADER_READ_SIZE).unwrap_or(FIRST_HEADER_READ_SIZE);
+    let mut read_size = expected_size.filter(|&size| size <= MAX_HEADER_READ_SIZE).unwrap_or(FIRST_HEADER_READ_SIZE);
     loop {
         let prefix = access.read_range(object, 0..read_size.min(size)).await?;
         let parse_header = move || {

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::dataset_summary::inspect_summary;
 use self::file::inspect_file;
+pub(crate) use self::file::read_people;
 use crate::source::site_access::SiteAccess;
 use crate::worker::Worker;
 

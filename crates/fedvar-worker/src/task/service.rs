@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 
 use fedvar_protocol::Name;
-use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject};
+use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject, ReadPeople};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
 use fedvar_protocol::resident::{FetchSegments, ResidentReport, ResidentSection};
@@ -16,14 +16,14 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object};
+use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object, read_people};
 use crate::resident::send_segments;
 use crate::task::execute::execute_task;
 use crate::worker::Worker;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
-    let [pinged_worker, summary_worker] = [(); 2].map(|()| worker.clone());
+    let [pinged_worker, summary_worker, header_worker] = [(); 3].map(|()| worker.clone());
     let [reporting_worker, copied_worker] = [(); 2].map(|()| worker.clone());
     let create_report = move || {
         let (worker, is_draining) = (reporting_worker.clone(), shutdown.is_cancelled());
@@ -43,6 +43,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
         .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))
         .add_unary(move |request: FetchSegments| ready(send_segments(&copied_worker, &request)))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
+        .add_unary(move |request: ReadPeople| read_people(header_worker.clone(), request))
         .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
         .add_unary(move |_: FetchMetrics| ready(encode_metrics(&worker, &registry)))
 }
