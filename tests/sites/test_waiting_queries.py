@@ -1,5 +1,6 @@
 """A query with `wait_for_sites` joins the answers of sites that are never up together."""
 
+import time
 from contextlib import ExitStack
 
 import fedvar
@@ -106,6 +107,17 @@ def test_paused_site_is_awaited_and_keeps_its_part(network):
     assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
 
 
+def test_old_part_of_a_healthy_site_is_not_stale(network):
+    network.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 1, "stale_if_error_s": 3600})
+    network.keep_up("a")
+    query_id = network.submit_query()
+    network.wait_for_part(query_id, "a")
+    time.sleep(2)
+    network.keep_up("a", "b")
+    document = network.wait_for_end(query_id)
+    assert (document["sites"][0]["data_age_s"] >= 2, document["stale_sites"]) == (True, [])
+
+
 @pytest.mark.parametrize("change", ["withdrawal", "removal", "dataset groups", "user groups"])
 def test_part_is_discarded(network, change):
     rows = ["a1 case no", "a2 control no", "a3 case no"]
@@ -125,6 +137,23 @@ def test_part_is_discarded(network, change):
     assert network.get_document(query_id)["interim"]["carrier_count"] < 2
     network.keep_up("a", "b")
     assert network.wait_for_end(query_id)["result"]["carrier_count"] == (2 if change == "withdrawal" else 1)
+
+
+@pytest.mark.parametrize("has_other_token", [True, False])
+def test_expired_token_gives_no_access(network, has_other_token):
+    network.register_dataset("a", "a1 case no", "a2 control no", "a3 case no", groups=["g"])
+    if has_other_token:
+        network.service.administer("POST", "/v1/tokens", {"user": "member"})
+    network.keep_up("a")
+    token = network.service.administer("POST", "/v1/tokens", {"user": "member", "groups": ["g"], "expires_in_s": 10})
+    query_id = network.submit_query(token["token"])
+    wait_until(lambda: network.service.send_request("GET", "/v1/queries", None, token["token"]).status == 401)
+    network.keep_up("a", "b")
+    document = network.wait_for_end(query_id)
+    if has_other_token:
+        assert document["result"]["carrier_count"] == 1
+    else:
+        assert document["error"]["code"] == "access_ended"
 
 
 def test_timeout_gives_a_partial_answer_of_the_stored_parts(network):

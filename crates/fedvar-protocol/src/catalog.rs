@@ -281,6 +281,12 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Returns the holder of each stored token that can submit a query at `now_unix_s`.
+    pub fn iter_querying_principals(&self, now_unix_s: u64) -> impl Iterator<Item = &Principal> {
+        let tokens = self.tokens.values().filter(move |token| now_unix_s < token.expires_at_unix_s);
+        tokens.map(|token| &token.principal).filter(|principal| principal.role != Role::Monitor)
+    }
+
     /// Returns whether the catalog holds only a part of a backup.
     pub fn is_partially_restored(&self) -> bool {
         match self.restore {

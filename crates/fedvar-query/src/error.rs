@@ -19,6 +19,7 @@ pub enum ErrorKind {
     TooLarge,
     /// The caller was removed after its authentication.
     Unauthenticated,
+    Forbidden,
     NotFound,
     /// The query's state does not allow the request.
     Conflict,
@@ -77,6 +78,7 @@ impl QueryError {
         match self.kind {
             ErrorKind::Malformed => 400,
             ErrorKind::Unauthenticated => 401,
+            ErrorKind::Forbidden => 403,
             ErrorKind::NotFound => 404,
             ErrorKind::Conflict => 409,
             ErrorKind::Expired => 410,

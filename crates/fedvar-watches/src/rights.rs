@@ -62,8 +62,7 @@ pub struct CurrentRights {
 impl CurrentRights {
     pub fn new(catalog: &Catalog, now_s: u64) -> Self {
         let mut stored_groups = BTreeMap::<_, BTreeSet<_>>::new();
-        let tokens = catalog.tokens.values().filter(|token| now_s < token.expires_at_unix_s);
-        for principal in tokens.map(|token| &token.principal).filter(|principal| principal.role != Role::Monitor) {
+        for principal in catalog.iter_querying_principals(now_s) {
             stored_groups.entry(principal.user.clone()).or_default().extend(principal.groups.iter().cloned());
         }
         Self { stored_groups, now_s }

@@ -260,7 +260,7 @@ impl Answer {
                 dataset.coverage = merger.get_coverage(dataset_index);
                 dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
                 site.is_stale |= planned.site.stale_if_error_ms > 0 && totals.data_age_ms > planned.site.cache_ttl_ms;
-                site.data_age_s = site.data_age_s.max(totals.data_age_ms / 1000);
+                site.data_age_s = site.data_age_s.max((totals.data_age_ms + totals.stored_age_ms) / 1000);
             }
         }
         let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());

@@ -217,8 +217,9 @@ impl QueryEngine {
         principal: &Principal,
         wait: Duration,
     ) -> Result<QueryDocument, QueryError> {
-        let document = self.wait_for_document(self.read_record(id, principal).await?, wait).await?;
-        Ok(redact_reasons(document, &principal.role))
+        let record = self.read_record(id, principal).await?;
+        self.check_provider_groups(principal, &record)?;
+        Ok(redact_reasons(self.wait_for_document(record, wait).await?, &principal.role))
     }
 
     pub async fn get_records(
@@ -233,6 +234,7 @@ impl QueryEngine {
             return Err(QueryError::malformed("limit 0 is invalid for a page"));
         }
         let record = self.read_record(id, principal).await?;
+        self.check_provider_groups(principal, &record)?;
         let QueryState::Finished(outcome) = &record.state else {
             return Err(QueryError::new(ErrorKind::Conflict, "running", "the query has no rows until it has ended"));
         };
@@ -246,6 +248,7 @@ impl QueryEngine {
             let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
             record = self.fail_query(&record, error).await?;
         }
+        self.check_provider_groups(principal, &record)?;
         Ok(redact_reasons(self.render_record(&record).await?, &principal.role))
     }
 

@@ -132,6 +132,7 @@ impl QueryEngine {
             }
             if let Some(record) = lookup? {
                 check_repeated_request(&record.request, &request)?;
+                self.check_provider_groups(&principal, &record)?;
                 return self.wait_for_document(record, wait).await;
             }
         }

@@ -52,6 +52,9 @@ pub(crate) struct DatasetTotals {
     region: Option<Box<RegionAnswer>>,
     /// The age of the oldest confirmation by the site on which a result rests.
     pub data_age_ms: u64,
+    /// The time since a waiting query stored these results. It adds to their age, and does not make them stale.
+    #[serde(skip)]
+    pub stored_age_ms: u64,
     /// For `dataset_limit`.
     pub first_rows: Vec<DatasetRow>,
     /// The index and the results of each task.

@@ -52,7 +52,7 @@ impl Merger<'_> {
         for (index, (earlier_start, mut results)) in self.plan.sites[site_index].datasets.clone().zip(datasets) {
             if self.is_open(index) {
                 results.0.totals.move_task_indexes(earlier_start, self.plan.datasets[index].tasks.start);
-                results.0.totals.data_age_ms += age_ms;
+                results.0.totals.stored_age_ms = age_ms;
                 self.restore_results(index, results);
             }
         }

@@ -11,7 +11,7 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde_json::{Value, json};
 
 use crate::harness::wait_until;
-use crate::http_fixture::{NO_BODY, start_with_two_sites};
+use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
 
 struct SigningKey {
     id: &'static str,
@@ -111,4 +111,28 @@ async fn jwt_is_accepted_only_with_a_published_key_and_valid_claims() {
     let session = create_session(&next_key, json!({}));
     wait_until("the next key is loaded", async || session.send_request("GET /v1/sites", NO_BODY).await.0 == 200).await;
     researcher.assert_refusal("GET /v1/sites", NO_BODY, 401, "key is unknown").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_query_is_refused_to_an_owner_who_has_lost_its_group() {
+    let key = SigningKey::generate("first");
+    let issuer = start_provider(Arc::new(Mutex::new(key.build_key_set()))).await;
+    let coordinator_arguments = vec![format!("--oidc-issuer={issuer}"), "--oidc-audience=fedvar".into()];
+    let options = ClusterOptions { coordinators: Some(1), coordinator_arguments, ..ClusterOptions::default() };
+    let (test, _sites) = start_with_two_sites(options).await;
+    let (admin, mut body) = (test.get_admin_session(0), build_dataset_body("s1", &["one.vcf.gz"]));
+    body["groups"] = json!(["cardiology"]);
+    admin.fetch_document("PUT /v1/datasets/d1?wait=60", body).await;
+    let create_session = |groups: &[&str]| {
+        let claims = json!({"iss": issuer, "aud": "fedvar", "sub": "a", "exp": get_current_timestamp() + 3600, "groups": groups});
+        admin.with_token(Some(&key.sign_claims(Algorithm::ES384, &claims)))
+    };
+
+    let body = json!({"kind": "records", "assembly": "test", "region": "chr1", "wait_for_sites": true});
+    let document = create_session(&["cardiology", "choir"]).fetch_document("POST /v1/queries?wait=60", body).await;
+    let path = format!("/v1/queries/{}", document["id"].as_str().unwrap());
+    for route in [format!("GET {path}"), format!("GET {path}/records"), format!("DELETE {path}")] {
+        create_session(&["choir"]).assert_refusal(&route, NO_BODY, 403, "cardiology").await;
+        create_session(&["cardiology"]).fetch_document(&route, NO_BODY).await;
+    }
 }

@@ -4,6 +4,7 @@
 //! catalog, restores the sites that have a valid part, asks the others, and either ends the query or stores the new
 //! parts. Between rounds it holds only an entry of its executor's schedule. Any coordinator renders it from its parts.
 
+mod access;
 mod schedule;
 mod storage;
 
@@ -23,13 +24,13 @@ use tokio::time::Instant;
 pub(super) use self::schedule::Schedule;
 use super::QueryEngine;
 use super::takeover::compute_age;
+use crate::QueryError;
 use crate::answer::render_running_document;
 use crate::merge::Merger;
 use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, SMALL_PLAN_TIMEOUT};
 use crate::progress::Progress;
 use crate::request::{StoredRequest, decode_request, decode_versioned};
 use crate::round::{AWAITED_SITES_CODE, Round, RoundState};
-use crate::{ErrorKind, QueryError};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_USER_QUERY_COUNT: usize = 1000;
@@ -53,25 +54,6 @@ fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
         "with wait_for_sites, the rows of all sites can take {} bytes, and these take about {size}; query smaller regions",
         plan.row_buffer_size
     )))
-}
-
-/// Removes the groups that the owner has lost since the submission.
-fn narrow_access(stored_request: &mut StoredRequest, catalog: &Catalog) -> Result<(), QueryError> {
-    let principal = &mut stored_request.principal;
-    if principal.has_external_token() {
-        return Ok(());
-    }
-    let tokens = catalog.tokens.values().map(|token| &token.principal).filter(|holder| holder.user == principal.user);
-    let holders: Vec<_> = tokens.collect();
-    principal.groups.retain(|group| holders.iter().any(|holder| holder.groups.contains(group)));
-    match holders.is_empty() {
-        true => Err(QueryError::new(
-            ErrorKind::Unauthenticated,
-            "access_ended",
-            "every token of the query's owner was revoked",
-        )),
-        false => Ok(()),
-    }
 }
 
 /// How a round left a query that has not ended.
@@ -119,8 +101,8 @@ impl QueryEngine {
         record: &QueryRecord,
         catalog: &Catalog,
     ) -> Result<(StoredRequest, Plan), QueryError> {
-        let mut stored_request = decode_versioned(&record.request)?;
-        narrow_access(&mut stored_request, catalog)?;
+        let mut stored_request: StoredRequest = decode_versioned(&record.request)?;
+        self.narrow_access(&mut stored_request.principal, record.id, catalog)?;
         let plan = self.plan_query(&stored_request, catalog).await?;
         check_row_size(&plan)?;
         Ok((stored_request, plan))
