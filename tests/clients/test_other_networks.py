@@ -16,6 +16,7 @@ def federation(tmp_path_factory):
         records = [
             format_snv(100, "1/1 0/1 0/1 ./."),
             format_snv(200, "./. ./. ./. ./."),
+            format_snv(400, "./1 1|. 0/1 1/1"),
             format_snv(100, "1 0/1 0 0/0", "chrX"),
         ]
         blocks = ["chr1 1 . A <NON_REF> . . END=150 GT:DP 0/0:30", format_snv(3_000_000, "0/1", "chrX")]
@@ -34,7 +35,13 @@ def match_variant(federation, contig, position, **changes):
 
 @pytest.mark.parametrize(
     ("contig", "position", "expected"),
-    [("1", 100, [1, 3, 0, 0]), ("chrX", 4_000_000, [0, 1, 1, 0]), ("1", 101, [0, 0, 0, 0]), ("2", 300, [0, 0, 0, 1])],
+    [
+        ("1", 100, [1, 3, 0, 0]),
+        ("chrX", 4_000_000, [0, 1, 1, 0]),
+        ("1", 101, [0, 0, 0, 0]),
+        ("2", 300, [0, 0, 0, 1]),
+        ("1", 400, [1, 1, 0, 2]),
+    ],
 )
 def test_match_counts_people_by_zygosity(federation, contig, position, expected):
     document = match_variant(federation, contig, position).json()
@@ -107,3 +114,11 @@ def test_record_without_a_frequency_has_no_entry(federation, contig, position, d
     """One has no genotypes, and the other has unlisted people of an unknown ploidy."""
     for target in ({"end": position}, {"referenceBases": "A", "alternateBases": "G"}):
         assert list_frequencies(federation, referenceName=contig, start=position - 1, **target) == {dataset: [None]}
+
+
+@pytest.mark.parametrize("target", [{"end": 400}, {"referenceBases": "A", "alternateBases": "G"}])
+def test_frequency_beside_a_half_call_has_no_counts_by_zygosity(federation, target):
+    (((entry,),),) = list_frequencies(federation, referenceName="1", start=399, **target).values()
+    assert entry["frequencies"] == [
+        {"population": "Total", "alleleFrequency": 5 / 6, "alleleCount": 5, "alleleNumber": 6}
+    ]

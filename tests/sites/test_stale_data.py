@@ -4,6 +4,7 @@ import time
 
 import pytest
 import urllib3
+from support.beacon import query_variants
 from support.federation import format_snv, start_federation
 from support.polling import wait_until
 
@@ -138,3 +139,16 @@ def test_withdrawal_ends_the_stale_data(federation):
     wait_until(lambda: service.administer("GET", "/v1/datasets", None)["datasets"][0].get("withdrawn_count") == 1)
     document = run_query(federation)
     assert document["state"] == "partial" or document["result"]["carrier_count"] == 1, document
+
+
+def test_beacon_and_matching_name_the_stale_sites(federation):
+    start_outage(federation)
+    parameters = "assemblyId=GRCh38&referenceName=1&referenceBases=A&alternateBases=G"
+    match = federation.service.send_request("GET", f"/vlm/match?{parameters}&start=100").json()
+    hit, miss = (
+        query_variants(federation.service, referenceName="1", start=99, referenceBases="A", alternateBases=alternate)
+        for alternate in "GT"
+    )
+    for document, exists in [(match, True), (hit, True), (miss, False)]:
+        assert document["responseSummary"]["exists"] == exists
+        assert [(site["id"], site["dataAgeS"] >= TTL_S) for site in document["info"]["staleSites"]] == [("a", True)]

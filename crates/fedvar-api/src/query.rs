@@ -327,6 +327,9 @@ pub struct QueryResult {
     /// Carriers with a haploid call.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hemizygous_count: Option<u64>,
+    /// Carriers whose other allele is missing, as in `./1`. Only if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unknown_zygosity_carrier_count: Option<u64>,
     /// Carriers in records that fail FILTER.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filtered_carrier_count: Option<u64>,
@@ -580,16 +583,15 @@ pub struct DatasetRow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DatasetFrequency {
     pub alleles: AlleleFraction,
-    /// `null` if off-target carriers, who are not in `alleles`, would be among them.
+    /// `null` if off-target carriers, who are not in `alleles`, would be among them, or if a carrier's zygosity is unknown.
     pub zygosity: Option<ZygosityCounts>,
 }
 
-/// The carriers of a variant.
+/// The carriers of a variant whose zygosity is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ZygosityCounts {
     pub homozygous_count: u64,
     pub hemizygous_count: u64,
-    /// All other carriers, also those with a partial call such as `./1`.
     pub heterozygous_count: u64,
 }
 

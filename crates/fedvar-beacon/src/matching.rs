@@ -42,16 +42,17 @@ impl Beacon {
     pub fn build_match_response(&self, document: &QueryDocument, origin: &str) -> Result<Value, BeaconError> {
         let ConclusiveAnswer { result, info, .. } = ConclusiveAnswer::new(document, None)?;
         let (exists, carrier_count) = (result.exists == Some(true), result.carrier_count.flatten().unwrap_or(0));
-        let [homozygous_count, hemizygous_count] =
-            [result.homozygous_count, result.hemizygous_count].map(Option::unwrap_or_default);
-        let zygosity = ZygosityCounts::new(carrier_count, homozygous_count, hemizygous_count);
+        let [homozygous_count, hemizygous_count, half_call_count] =
+            [result.homozygous_count, result.hemizygous_count, result.unknown_zygosity_carrier_count]
+                .map(Option::unwrap_or_default);
+        let zygosity = ZygosityCounts::new(carrier_count - half_call_count, homozygous_count, hemizygous_count);
         // seqr shows only the counts, so a hit that cannot be counted must not look like a miss. It has at least one carrier.
-        let unknown_count = u64::from(exists && carrier_count == 0);
+        let uncounted_hit_count = u64::from(exists && carrier_count == 0);
         let counts = [
             ("Homozygous", zygosity.homozygous_count),
             ("Heterozygous", zygosity.heterozygous_count),
             ("Hemizygous", zygosity.hemizygous_count),
-            ("Unknown", unknown_count),
+            ("Unknown", half_call_count + uncounted_hit_count),
         ];
         let result_sets = counts.map(|(name, count)| {
             let id = format!("{} {name}", self.beacon_id);
@@ -72,7 +73,7 @@ impl Beacon {
                 "beaconId": self.beacon_id,
                 "returnedSchemas": [{"entityType": GENOMIC_VARIANT.id, "schema": GENOMIC_VARIANT.schema_id}],
             },
-            "responseSummary": {"exists": exists, "total": carrier_count + unknown_count},
+            "responseSummary": {"exists": exists, "total": carrier_count + uncounted_hit_count},
             "response": {"resultSets": result_sets},
             "info": info,
         }))

@@ -113,7 +113,7 @@ impl Beacon {
 pub(crate) struct ConclusiveAnswer<'a> {
     pub result: &'a QueryResult,
     pub is_complete: bool,
-    /// What the answer covers, and which sites it lacks.
+    /// What the answer covers, which sites it lacks, and which have answered from stale data.
     pub info: Value,
 }
 
@@ -149,6 +149,7 @@ impl<'a> ConclusiveAnswer<'a> {
                 "target": main.query.get_target_name(),
                 "scope": BTreeMap::from_iter(main.query.list_scope()),
                 "incompleteSites": incomplete_sites.keys().collect::<Vec<_>>(),
+                "staleSites": describe_stale_sites(documents()),
                 "matching": main.matching,
                 "sampleCount": result.sample_count,
                 "uncoveredDatasets": result.uncovered_datasets,
@@ -160,6 +161,16 @@ impl<'a> ConclusiveAnswer<'a> {
             }),
         })
     }
+}
+
+/// Lists each stale site of `documents` once, with its highest age.
+fn describe_stale_sites<'a>(documents: impl Iterator<Item = &'a QueryDocument>) -> Value {
+    let mut ages_s = BTreeMap::new();
+    for site in documents.flat_map(|document| &document.stale_sites) {
+        let age_s = ages_s.entry(&site.id).or_default();
+        *age_s = site.data_age_s.max(*age_s);
+    }
+    ages_s.into_iter().map(|(id, age_s)| json!({"id": id, "dataAgeS": age_s})).collect()
 }
 
 fn describe_inconclusive_result(result: &QueryResult) -> String {
@@ -175,6 +186,7 @@ fn add_counts(info: &mut Value, result: &QueryResult) {
         ("alleleCount", result.allele_count.map(Value::from)),
         ("homozygousCount", result.homozygous_count.map(Value::from)),
         ("hemizygousCount", result.hemizygous_count.map(Value::from)),
+        ("unknownZygosityCarrierCount", result.unknown_zygosity_carrier_count.map(Value::from)),
         ("offTargetCarrierCount", result.off_target_carrier_count.map(Value::from)),
         ("unknownValueCarrierCount", result.unknown_value_carrier_count.map(Value::from)),
         ("calledSampleCount", result.called_sample_count.map(Value::from)),

@@ -42,6 +42,12 @@ impl Genotype {
         }
     }
 
+    /// Returns whether the person is a carrier whose other allele is missing, as in `./1`.
+    #[inline(always)]
+    pub fn has_unknown_zygosity(self) -> bool {
+        self.copy_count > 0 && self.copy_count >= self.called_count && !self.is_exclusive
+    }
+
     /// Returns the call of a person with `ploidy`. Callers write `1/1` for one copy, and `0/0` for none. A carrier
     /// stays one whatever their ploidy.
     #[inline(always)]

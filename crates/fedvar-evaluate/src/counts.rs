@@ -68,6 +68,8 @@ declare_counts! {
     /// The unlisted people whose sex gives them one copy of the contig, and those whom it gives two.
     unlisted_haploid_count,
     unlisted_diploid_count,
+    /// Carriers with [`Genotype::has_unknown_zygosity`](crate::Genotype::has_unknown_zygosity).
+    unknown_zygosity_carrier_count,
 }
 
 impl VariantCounts {
@@ -121,6 +123,8 @@ impl VariantCounts {
         add(&mut self.allele_count, genotype.copy_count);
         add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
         add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
+        let has_unknown_zygosity = listed_genotype.is_some_and(|genotype| genotype.has_unknown_zygosity());
+        add(&mut self.unknown_zygosity_carrier_count, has_unknown_zygosity.into());
         // A reference call of the base is never off target.
         let is_on_target =
             call.get_called_profiles(pass_only) & coverage.on_target_profiles != 0 || reference_ploidy > 0;

@@ -85,6 +85,7 @@ impl NaiveVariant {
             allele_count: sum(|call| call.dosage.0),
             homozygous_count: sum(|call| (call.dosage.0 > 1 && call.dosage.1).into()),
             hemizygous_count: sum(|call| (call.dosage == (1, true)).into()),
+            unknown_zygosity_carrier_count: sum(|call| (call.dosage == (1, false) && call.called_count == 1).into()),
             filtered_carrier_count: sum(|call| call.is_filtered.into()),
             called_sample_count: sum(|call| (call.called_count > 0).into()),
             allele_number: sum(|call| call.called_count),

@@ -223,10 +223,18 @@ impl TestDataset {
             own_calls.add_base_calls(&self.expected.find_base_calls(contig, variant, sequence)).compute_counts();
         if matches().count() > 1 {
             // Dosages then add up within a record, which `people.rs` checks.
-            let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;
+            let VariantCounts {
+                allele_count, homozygous_count, hemizygous_count, unknown_zygosity_carrier_count, ..
+            } = actual.counts;
             let max_allele_count = matches().map(|(_, value)| value.compute_counts().allele_count).sum();
             assert!((expected.allele_count..=max_allele_count).contains(&allele_count), "{variant:?}");
-            expected = VariantCounts { allele_count, homozygous_count, hemizygous_count, ..expected };
+            expected = VariantCounts {
+                allele_count,
+                homozygous_count,
+                hemizygous_count,
+                unknown_zygosity_carrier_count,
+                ..expected
+            };
         }
         assert_eq!(select_line_counts(actual.counts), expected, "{variant:?}");
         let rows = matches().filter(|_| !is_spelled).map(|(key, value)| (key.clone(), value.compute_counts()));

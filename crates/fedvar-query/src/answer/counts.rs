@@ -70,7 +70,7 @@ impl VariantTotals {
         let zygosity = ZygosityCounts::new(self.carrier_count, self.homozygous_count, self.hemizygous_count);
         Some(DatasetFrequency {
             alleles: self.count_on_target_alleles(),
-            zygosity: (self.off_target_carrier_count == 0).then_some(zygosity),
+            zygosity: (self.off_target_carrier_count + self.unknown_zygosity_carrier_count == 0).then_some(zygosity),
         })
     }
 
@@ -131,6 +131,7 @@ pub(super) fn add_variant_counts(
     result.allele_count = Some(is_known.then_some(totals.allele_count));
     result.homozygous_count = Some(totals.homozygous_count);
     result.hemizygous_count = Some(totals.hemizygous_count);
+    result.unknown_zygosity_carrier_count = Some(totals.unknown_zygosity_carrier_count).filter(|&count| count > 0);
     result.filtered_carrier_count = Some(totals.filtered_carrier_count);
     result.called_sample_count = Some(totals.called_sample_count);
     result.allele_number = Some(totals.allele_number);

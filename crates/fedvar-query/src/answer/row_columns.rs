@@ -47,20 +47,20 @@ fn decode_difference(encoded: u64, predicted: u64) -> u64 {
     predicted.wrapping_add_signed(decode_zigzag(encoded))
 }
 
-/// Writes a byte that marks the values that are not 0, and those values. Returns whether there are any.
+/// Writes a varint that marks the values that are not 0, and those values. Returns whether there are any.
 #[inline]
 fn write_sparse<const N: usize>(values: [u64; N], output: &mut Vec<u8>) -> bool {
     // Comparing the arrays would call `memcmp`.
     if values.iter().fold(0, |bits, value| bits | value) == 0 {
         return false;
     }
-    output.push((0..N).fold(0, |mask, index| mask | u8::from(values[index] != 0) << index));
+    write_varint((0..N).fold(0, |mask, index| mask | u64::from(values[index] != 0) << index), output);
     values.into_iter().filter(|&value| value != 0).for_each(|value| write_varint(value, output));
     true
 }
 
 fn read_sparse<const N: usize>(input: &mut &[u8]) -> Option<[u64; N]> {
-    let (mask, mut values) = (*input.split_off_first()?, [0; N]);
+    let (mask, mut values) = (read_varint(input)?, [0; N]);
     for index in (0..N).filter(|index| mask & (1 << index) != 0) {
         values[index] = read_varint(input)?;
     }
@@ -138,6 +138,7 @@ impl ColumnEncoder {
             totals.off_target_allele_count,
             totals.off_target_allele_number,
             totals.unlisted_haploid_count,
+            totals.unknown_zygosity_carrier_count,
         ];
         flags |= HAS_RESIDUALS * u8::from(write_sparse(residuals, &mut columns[OTHER]));
         columns[FLAGS].push(flags);
@@ -235,7 +236,7 @@ impl<'a> ColumnDecoder<'a> {
         let missing_count =
             u64::from(*columns[MISSING_LOW].split_off_first()?) | read_varint(&mut columns[MISSING_HIGH])? << 8;
         let called_sample_count = sample_count.checked_sub(missing_count + unlisted_sample_count)?;
-        let residuals: [u64; 8] = if flags & HAS_RESIDUALS != 0 { read_sparse(&mut columns[OTHER])? } else { [0; 8] };
+        let residuals: [u64; 9] = if flags & HAS_RESIDUALS != 0 { read_sparse(&mut columns[OTHER])? } else { [0; 9] };
         let totals = VariantTotals {
             carrier_count,
             homozygous_count,
@@ -252,6 +253,7 @@ impl<'a> ColumnDecoder<'a> {
             off_target_allele_count: residuals[5],
             off_target_allele_number: residuals[6],
             unlisted_haploid_count: residuals[7],
+            unknown_zygosity_carrier_count: residuals[8],
         };
         Some(DecodedRow { contig_index: contig_index as u32, span: (self.position, end), alleles, totals })
     }
@@ -287,6 +289,7 @@ mod tests {
                 off_target_allele_count: draw_count(),
                 off_target_allele_number: draw_count(),
                 unlisted_haploid_count: draw_count(),
+                unknown_zygosity_carrier_count: draw_count(),
                 has_unknown_ploidy: draw_count() == 1,
             };
             let variant =

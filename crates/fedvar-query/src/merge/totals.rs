@@ -27,6 +27,7 @@ pub(crate) struct VariantTotals {
     pub off_target_allele_number: u64,
     /// The unlisted people whose sex gives them one allele.
     pub unlisted_haploid_count: u64,
+    pub unknown_zygosity_carrier_count: u64,
     /// The variant is outside the autosomes and the pseudoautosomal regions, and an unlisted person has no known sex.
     pub has_unknown_ploidy: bool,
 }
@@ -50,6 +51,7 @@ impl VariantTotals {
             off_target_allele_count: convert(counts.off_target_allele_count),
             off_target_allele_number: convert(counts.off_target_allele_number),
             unlisted_haploid_count: convert(counts.unlisted_haploid_count),
+            unknown_zygosity_carrier_count: convert(counts.unknown_zygosity_carrier_count),
             has_unknown_ploidy: has_unknown_ploidy
                 && counts.unlisted_haploid_count.wrapping_add(counts.unlisted_diploid_count)
                     != counts.unlisted_sample_count,

@@ -201,6 +201,7 @@ impl Model {
             unlisted_sample_count: (is_uncalled && !is_missing).into(),
             homozygous_count: (allele_count > 1 && is_exclusive).into(),
             hemizygous_count: (allele_count == 1 && is_exclusive).into(),
+            unknown_zygosity_carrier_count: (allele_count == 1 && allele_number == 1 && !is_exclusive).into(),
             filtered_carrier_count: is_filtered.into(),
             allele_number,
             allele_count,

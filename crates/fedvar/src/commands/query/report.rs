@@ -155,6 +155,7 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
         ("Filtering frequency", result.faf95.flatten().map(|frequency| format_frequency(Some(frequency)))),
         ("Homozygous", format_known(result.homozygous_count)),
         ("Hemizygous", format_nonzero(result.hemizygous_count)),
+        ("Unknown zygosity", format_nonzero(result.unknown_zygosity_carrier_count)),
         ("Filtered carriers", format_nonzero(result.filtered_carrier_count)),
         ("Low-quality carriers", format_nonzero(result.low_quality_carrier_count)),
         ("Unknown quality", format_nonzero(result.unknown_quality_carrier_count)),
