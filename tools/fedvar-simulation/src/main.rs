@@ -29,6 +29,8 @@ enum Scenario {
     Removals,
     /// The result store alone under the same faults, with many short queries and concurrent uses of one idempotency key.
     Commits,
+    /// The same, but a minority loses its disks right after one of several uses of a key is acknowledged.
+    Keys,
     /// The cap through crashes, pauses, partitions, restarts and changes of the site.
     Permits,
 }
@@ -79,7 +81,7 @@ fn run_seed(arguments: &Arguments) -> Result<Report> {
         .with_writer(std::io::stderr)
         .init();
     match arguments.scenario {
-        scenario @ (Scenario::Queries | Scenario::Removals | Scenario::Commits) => {
+        scenario @ (Scenario::Queries | Scenario::Removals | Scenario::Commits | Scenario::Keys) => {
             queries::run_scenario(arguments.seed, arguments.defect, scenario)
         }
         Scenario::Permits => permits::run_scenario(arguments.seed, arguments.defect),

@@ -42,6 +42,11 @@ fn commits_keep_their_ids_and_keys() {
 }
 
 #[test]
+fn keys_survive_the_lost_disks_of_a_minority() {
+    assert!(assert_passes("keys --seed-count 8").contains("lost minorities"));
+}
+
+#[test]
 fn seed_replays_exactly() {
     assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));
 }

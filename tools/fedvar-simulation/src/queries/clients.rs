@@ -30,6 +30,8 @@ pub struct Clients {
     pub worker_addresses: Vec<String>,
     pub retention: Duration,
     pub has_removals: bool,
+    /// Each key goes to several coordinators at once. The membership stays, so that any minority can lose its disks.
+    pub contests_keys: bool,
     pub history: SharedHistory,
 }
 
@@ -59,7 +61,7 @@ impl Clients {
     }
 
     /// Returns `None` if the call can be repeated. An unknown ID is an error.
-    async fn attempt_call<T: DeserializeOwned>(&self, address: Option<&String>, call: &Call) -> Result<Option<T>> {
+    pub(super) async fn attempt_call<T: DeserializeOwned>(&self, address: Option<&String>, call: &Call) -> Result<Option<T>> {
         let address =
             address.or_else(|| self.coordinator_addresses.choose(&mut rand::rng())).context("no coordinator")?;
         let is_membership = matches!(call, Call::SetMember { .. });
@@ -141,7 +143,7 @@ impl Clients {
 
     /// In some runs, removes or demotes one coordinator at a time, and makes it a voter again.
     pub(super) async fn run_operator(&self) -> Result<()> {
-        let is_active = random_bool(0.4);
+        let is_active = !self.contests_keys && random_bool(0.4);
         while is_active && !self.is_healed() {
             sleep_up_to(8_000).await;
             let address = self.coordinator_addresses.choose(&mut rand::rng()).context("no coordinator")?.clone();

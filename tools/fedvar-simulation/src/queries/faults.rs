@@ -8,7 +8,7 @@ use fedvar_ledger::disk::Table;
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use turmoil::Sim;
 
 use crate::Defect;
@@ -33,8 +33,8 @@ pub struct Faults {
     repairs: Vec<(Duration, Repair)>,
     /// Earlier copies of each coordinator's disk.
     disk_copies: Vec<Vec<Arc<HostDisk>>>,
-    /// The promises allow one lost disk at a time.
-    recovering_index: Option<usize>,
+    /// The coordinators that have lost their disks and are not ready yet. The promises allow a minority.
+    recovering_indexes: Vec<usize>,
     /// A coordinator, and the name and content of its file that is not repaired yet. It counts as a lost disk.
     damaged_file: Option<(usize, String, Vec<u8>)>,
 }
@@ -56,7 +56,7 @@ impl Faults {
             first_disks,
             repairs: Vec::new(),
             disk_copies,
-            recovering_index: None,
+            recovering_indexes: Vec::new(),
             damaged_file: None,
         }
     }
@@ -72,7 +72,7 @@ impl Faults {
             match repair {
                 Repair::CyclePower(index) => {
                     self.cut_power(simulation, index);
-                    self.recovering_index = Some(index);
+                    self.recovering_indexes.push(index);
                     simulation.bounce(&*self.coordinators[index].name);
                 }
                 Repair::Restart(host) if simulation.is_host_running(&*host) => {}
@@ -88,9 +88,14 @@ impl Faults {
         }
     }
 
-    fn are_disks_intact(&self) -> bool {
+    fn are_disks_intact(&mut self) -> bool {
+        self.recovering_indexes.retain(|index| !self.coordinators[*index].is_ready());
+        self.damaged_file.take_if(|(index, name, content)| {
+            let file = self.coordinators[*index].get_disk().segments.open_file(name);
+            !file.and_then(|file| file.read_range(0, content.len())).is_ok_and(|current| current == *content)
+        });
         let has_damaged_log = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
-        self.recovering_index.is_none() && self.damaged_file.is_none() && !has_damaged_log
+        self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_log
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -101,6 +106,42 @@ impl Faults {
         };
         host.crash(simulation, disk);
         Repair::Restart(host.name.clone())
+    }
+
+    /// Stops coordinator `index`, replaces its disk by an older or an empty one, and returns the name of that fault.
+    fn lose_disk(&mut self, simulation: &mut Sim, index: usize) -> &'static str {
+        let older_disk = self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
+        let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
+        self.coordinators[index].crash(simulation, Arc::new(next_disk));
+        self.recovering_indexes.push(index);
+        if older_disk.is_some() { "older disks" } else { "emptied disks" }
+    }
+
+    /// Loses the disks of the largest minority, with coordinator `first_index`, and cuts the power of most others.
+    ///
+    /// Returns the indexes of that minority, or `None` while an earlier loss is not repaired.
+    pub fn lose_minority(&mut self, simulation: &mut Sim, first_index: usize) -> Option<Vec<usize>> {
+        let count = self.coordinators.len();
+        if !self.are_disks_intact() {
+            return None;
+        }
+        let mut indexes = Vec::from_iter(0..count);
+        indexes.shuffle(&mut self.random);
+        indexes.sort_by_key(|index| *index != first_index);
+        let (lost_indexes, other_indexes) = indexes.split_at((count - 1) / 2);
+        let mut repairs = Vec::new();
+        for &index in lost_indexes {
+            self.lose_disk(simulation, index);
+            repairs.push(Repair::Restart(self.coordinators[index].name.clone()));
+        }
+        for &index in other_indexes {
+            if self.random.random_bool(0.7) {
+                repairs.push(self.cut_power(simulation, index));
+            }
+        }
+        let end_time = simulation.elapsed() + Duration::from_millis(self.random.random_range(0..300));
+        self.repairs.extend(repairs.into_iter().map(|repair| (end_time, repair)));
+        Some(lost_indexes.to_vec())
     }
 
     /// Flips a bit in one result segment of a coordinator, which may be running.
@@ -135,12 +176,7 @@ impl Faults {
 
     /// Returns the name of the fault and its host.
     pub fn inject_fault(&mut self, simulation: &mut Sim) -> (&'static str, String) {
-        let count = self.coordinators.len();
-        self.recovering_index.take_if(|index| self.coordinators[*index].is_ready());
-        self.damaged_file.take_if(|(index, name, content)| {
-            let file = self.coordinators[*index].get_disk().segments.open_file(name);
-            !file.and_then(|file| file.read_range(0, content.len())).is_ok_and(|current| current == *content)
-        });
+        let (count, are_disks_intact) = (self.coordinators.len(), self.are_disks_intact());
         let copied_index = self.random.random_range(0..count);
         self.disk_copies[copied_index].push(self.coordinators[copied_index].copy_disk(&mut self.random));
 
@@ -167,7 +203,7 @@ impl Faults {
                 disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
                 ("damaged states", Vec::new())
             }
-            27 | 29 | 30 if self.are_disks_intact() => {
+            27 | 29 | 30 if are_disks_intact => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
                 ("damaged logs", vec![Repair::CyclePower(index)])
             }
@@ -177,16 +213,8 @@ impl Faults {
                 self.coordinators[0].day.store(self.random.random_range(0..2 * TRUE_DAY), Ordering::Relaxed);
                 ("clock steps", Vec::new())
             }
-            0..5 if self.are_disks_intact() => {
-                let older_disk =
-                    self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
-                let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
-                self.coordinators[index].crash(simulation, Arc::new(next_disk));
-                self.recovering_index = Some(index);
-                (
-                    if older_disk.is_some() { "older disks" } else { "emptied disks" },
-                    vec![Repair::Restart(host.clone())],
-                )
+            0..5 if are_disks_intact => {
+                (self.lose_disk(simulation, index), vec![Repair::Restart(host.clone())])
             }
             0..8 => ("power losses", vec![self.cut_power(simulation, index)]),
             8 => (
@@ -207,7 +235,7 @@ impl Faults {
                 disk.set_latency(Duration::from_millis(self.random.random_range(20..1_500)));
                 ("slow disks", vec![Repair::ResetDisk(disk)])
             }
-            20..23 if self.are_disks_intact() => {
+            20..23 if are_disks_intact => {
                 self.damage_segment(index);
                 ("damaged segments", Vec::new())
             }

@@ -33,6 +33,7 @@ const STORE_FAULT_DURATION: Duration = Duration::from_secs(12);
 /// A run that has not verified every query by this time has lost one or is stuck.
 const MAX_DURATION: Duration = Duration::from_secs(150);
 const STEP: Duration = Duration::from_millis(10);
+const KEY_FAULT_PROBABILITY: f64 = 0.3;
 const READ_FAULT_PROBABILITY: f64 = 0.002;
 
 #[derive(Default)]
@@ -42,6 +43,8 @@ struct History {
     generations: [u32; model::SITE_COUNT],
     /// The last acknowledged one, in [`Scenario::Commits`].
     catalog_version: u64,
+    /// The index of the coordinator that has just acknowledged one of several uses of a key.
+    key_winner_index: Option<usize>,
     is_set_up: bool,
     is_healed: bool,
 }
@@ -53,14 +56,15 @@ async fn sleep_up_to(max_ms: u64) {
 }
 
 pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Result<Report> {
-    let (has_removals, runs_engine) = (scenario == Scenario::Removals, scenario != Scenario::Commits);
+    let (has_removals, runs_engine) = (scenario == Scenario::Removals, matches!(scenario, Scenario::Queries | Scenario::Removals));
+    let contests_keys = scenario == Scenario::Keys;
     let (mut simulation, mut random) = (create_simulation(seed, MAX_DURATION), StdRng::seed_from_u64(!seed));
     let history = SharedHistory::default();
     // A short log makes lagging coordinators need snapshots.
     let config = LedgerConfig { retained_log_kib: if random.random() { 2 } else { 1 << 20 }, ..Default::default() };
     let config = LedgerConfig { retention_s: if seed % 4 == 3 { 15 } else { config.retention_s }, ..config };
     let retention = Duration::from_secs(config.retention_s);
-    let coordinator_count = if random.random_bool(0.7) { 3 } else { 5 };
+    let coordinator_count = if random.random_bool(if contests_keys { 0.3 } else { 0.7 }) { 3 } else { 5 };
     let start_service = move |results, transport| service::start_service(results, transport, runs_engine);
     let coordinators = add_coordinators(&mut simulation, coordinator_count, config, start_service);
     let coordinator_addresses: Vec<_> = coordinators.iter().map(|host| get_rpc_address(&host.name)).collect();
@@ -78,6 +82,7 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Re
         worker_addresses,
         retention,
         has_removals,
+        contests_keys,
         history: history.clone(),
     };
     simulation.client("clients", async move {
@@ -94,7 +99,13 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Re
         run_for(&mut simulation, STEP)?;
         let time = simulation.elapsed();
         faults.repair_faults(&mut simulation, time);
-        if random.random_bool(fault_probability) {
+        let key_winner_index = history.lock().key_winner_index.take();
+        if let Some(index) = key_winner_index.filter(|_| contests_keys && random.random_bool(KEY_FAULT_PROBABILITY))
+            && let Some(indexes) = faults.lose_minority(&mut simulation, index)
+        {
+            history.lock().report.record_event("lost minorities", (indexes, time));
+        }
+        if random.random_bool(if contests_keys { fault_probability / 10.0 } else { fault_probability }) {
             let (name, host) = faults.inject_fault(&mut simulation);
             history.lock().report.record_event(name, (host, time));
         }

@@ -76,14 +76,23 @@ impl Clients {
     async fn submit_store_query(&self, owner: &str) -> Result<AcknowledgedAnswer> {
         let (start_time, min_version) = (Instant::now(), self.history.lock().catalog_version);
         let idempotency_key = random_bool(0.8).then(|| rand::random::<u64>().to_string());
-        let copy_count = if idempotency_key.is_some() { [1, 1, 2, 3][random_range(0..4)] } else { 1 };
+        let copy_counts = if self.contests_keys { [2, 2, 3, 4] } else { [1, 1, 2, 3] };
+        let copy_count = if idempotency_key.is_some() { copy_counts[random_range(0..4)] } else { 1 };
         let create_call = || {
             let (owner, idempotency_key) = (owner.into(), idempotency_key.clone());
             Call::Store(StoreCall::Submit { owner, idempotency_key, is_running: random_bool(0.1) })
         };
         let submit_copy = async |index: u64| {
-            sleep_up_to(1 + 20 * index).await;
-            self.repeat_call::<StoredAnswer>(None, &create_call()).await
+            sleep_up_to(1 + if self.contests_keys { 4 } else { 20 } * index).await;
+            let call = create_call();
+            loop {
+                let coordinator_index = random_range(0..self.coordinator_addresses.len());
+                let address = &self.coordinator_addresses[coordinator_index];
+                if let Some(answer) = self.attempt_call::<StoredAnswer>(Some(address), &call).await? {
+                    self.history.lock().key_winner_index = (copy_count > 1).then_some(coordinator_index);
+                    return Ok::<_, anyhow::Error>(answer);
+                }
+            }
         };
         let answers = try_join_all((0..copy_count).map(submit_copy)).await?;
         let answer = answers[0].clone();
