@@ -138,12 +138,12 @@ impl Recorder {
     /// Calls [`Self::change_dataset`] while an earlier registration of `dataset` validates at a temporary site.
     ///
     /// The site's first read proves the order of the two requests. Its reads fail until the later change is acknowledged,
-    /// so the earlier registration must never become active.
+    /// so the earlier registration must never become active. Also returns whether it was refused as superseded.
     async fn supersede_registration(
         &self,
         dataset: &DatasetPlan,
         placement: Option<(usize, usize)>,
-    ) -> Result<ChangeResult> {
+    ) -> Result<(ChangeResult, bool)> {
         let start_us = self.history.get_time_us();
         let site_id = format!("{}-{start_us}", dataset.id);
         let site = RecordedSite::start(AMPLE_SITE_INDEXES[0], &self.federation_directory, None).await?;
@@ -177,7 +177,7 @@ impl Recorder {
         if self.delete_site(&site_id).await == ChangeResult::Refused {
             self.undeleted_sites.lock().push(site);
         }
-        Ok(result)
+        Ok((result, matches!(response, Err(ClientError::Api { status: 409, .. }))))
     }
 
     async fn delete_site(&self, id: &str) -> ChangeResult {
@@ -226,17 +226,21 @@ impl Recorder {
             self.options.has_scenario(Scenario::OverlappingRegistrations) && !dataset.has_weekly_updates();
         // With erasures, the first step and every third one are deletions, so that a short run has some.
         let mut forced_deletions = [has_erasures, false, false].into_iter().cycle();
-        let mut is_registered = true;
-        while self.wait_for_next_step(&mut random, 2.0).await {
+        // A fault can give every overlap of a short run 503, so the steps go on until one has an outcome.
+        let (mut is_registered, mut needs_overlap) = (true, has_overlaps);
+        while self.wait_for_next_step(&mut random, 2.0).await || needs_overlap && !self.recovery_end.is_cancelled() {
             let placement = dataset.placements.choose(&mut random).copied().filter(|_| random.random_bool(0.7));
             let placement = if forced_deletions.next() == Some(true) { None } else { placement };
             // The deletion of a missing dataset gets 404, and supersedes nothing.
             let result = match has_overlaps && (is_registered || placement.is_some()) {
                 true => self.supersede_registration(dataset, placement).await,
-                false => Ok(self.change_dataset(dataset, placement).await),
+                false => Ok((self.change_dataset(dataset, placement).await, false)),
             };
             let result = match result {
-                Ok(result) => result,
+                Ok((result, is_superseded)) => {
+                    needs_overlap &= !is_superseded;
+                    result
+                }
                 Err(error) => {
                     let event = Event::RecoveryFailure { message: format!("{error:#}") };
                     return self.history.append_event(self.history.get_time_us(), event);
