@@ -260,8 +260,12 @@ async fn majority_beyond_repair_gives_503_and_names_the_remedy() {
     (0..3).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
     for node_index in 0..3 {
         let client = fixture.test.client.with_coordinator(node_index).with_retry_timeout(Duration::ZERO);
+        let mut last_message = String::new();
         wait_until("the error names the remedy", async || {
             let error = client.get_query(&fixture.answers[0].0.id, Duration::ZERO).await.unwrap_err();
+            if std::mem::replace(&mut last_message, error.to_string()) != last_message {
+                println!("coordinator {node_index}: {error}");
+            }
             assert!(error.get_status().is_none_or(|status| status == 503), "{error}");
             error.to_string().contains("--force-new-cluster")
         })
