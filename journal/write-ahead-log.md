@@ -17,7 +17,7 @@ That costs 4.6 ms of CPU at 400 queries/s and 0.72 ms at 4,000, every voter sync
 ## Protocol
 
 **Epoch.** The manifest has at most one epoch: a random ID, its *holders* (the live voters, each with its process incarnation), and
-the write quorum size W, a majority of all voters. A read quorum is `holders - W + 1`. Raft commands open, fence and close it.
+the write quorum size W: a majority of all voters, or all holders but one if that is more (2 of 3, 4 of 5). A read quorum is `holders - W + 1`. Raft commands open, fence and close it.
 A holder is *intact* while the listed incarnation runs. Only an intact holder accepts records, and it keeps them in memory and in a
 file, so its "I lack this record" is true whatever its disk does. Without an open epoch, every query takes today's path.
 
@@ -30,7 +30,7 @@ survey and a Raft barrier, so that a repeated submission does not run again. Tha
 **Append.** A record is a finished query with a small result, or an audit record. A finished query is appended only after its barrier.
 The writer picks W holders, itself first, and sends each the batch with the epoch, the set of those holders and a sequence number.
 A record with a key needs the writer in that set, so a non-voter commits such queries through Raft. The writer claims the keys first and
-syncs last. A holder refuses the batch if it is not intact or knows of a fence. It refuses a record whose key is locked, is in its
+accepts last: until the others have synced the batch, no survey finds its copy. A holder refuses the batch if it is not intact or knows of a fence. It refuses a record whose key is locked, is in its
 manifest, or belongs to another of its records. A record is acknowledged once all W have synced it.
 After a failure the writer tries another set. After a refusal the query takes today's path.
 
@@ -43,15 +43,12 @@ commits what it finds, and passes a Raft barrier. If another epoch has been open
 A 404, a listing and an audit page follow a survey. So does every Raft commit of a new query with a key.
 
 **Keys.** A survey for a key locks it at each holder that replies, in memory, until the manifest has the key or the epoch ends.
-A record is a *candidate* unless each of its sets has a holder that is intact and lacks it, or has another record with the key.
-A writer that gives up a set removes it from its own copy. With no candidate the surveyor proposes its own query, with one it proposes
-that, and with several it waits for more replies. If all have replied, a candidate in its writer's file wins, because the whole set
-accepted it. Otherwise one whose writer is intact wins, or else the one with the fewest missing copies, and the others keep their IDs without
-the key. With three voters, only one candidate is ever left once the writers' calls have ended. With five, the choice is wrong only if
-the acknowledged record's writer and the holder that both sets share have lost their disks before its checkpoint.
+A record is a *candidate* unless each of its sets has a holder that is intact and lacks it. With no candidate the surveyor proposes its own
+query, with one it proposes that, and with several it waits for more replies. If all have replied, it passes a barrier, drops what is
+checkpointed, and proposes any candidate (invariant 8).
 Such a proposal names the epoch, and Raft rejects it once a later one has been opened.
 
-**Closing.** The leader fences an epoch when a holder has restarted or is no voter, or a live voter is no holder. So does a holder with a
+**Closing.** The leader fences an epoch when a holder has restarted or is no voter, a live voter is no holder, or fewer than W are live. So does a holder with a
 record that no checkpoint has removed for 10 s, and a restarted node. That node then surveys all records, which makes each holder that replies refuse further
 batches, commits them, closes the epoch and opens the next. A restarted node is not ready, and a member is not removed, until the epoch
 with its former incarnation is closed.
@@ -70,6 +67,9 @@ with its former incarnation is closed.
 6. The barrier sees each acknowledged change. The first such entry that this node has not applied was committed under this node's
    membership or the next one, whose quorums intersect, and the restart rule has restored it to a voter that lost it.
 7. A holder whose replica was reloaded from an older state accepts nothing until it has applied as much as before.
+8. If a query is acknowledged, no holder lists a rival for its key above the checkpoints. At most one holder is outside its quorum.
+   Each holder inside refuses the rival, and does not send it either, because a writer claims first. So the rival's writer is the one
+   outside, and it lists nothing that the others refused. The proof uses no disk, so any minority can be lost.
 
 No step compares clocks. Timeouts only select holders, start a closing or fall back to Raft.
 
@@ -107,6 +107,29 @@ taken that for a triple fault. The simulation found it twice in its first long r
 | Not traced | 410 for a key | Presumably the same rule, which a power loss of all nodes during two such appends reaches without any lost disk. |
 
 Putting the writer in the set and syncing it last fixed both, at the price of two syncs in sequence.
+
+A third reading found two more flaws in the rule that followed, which ranked rivals by their writers' copies.
+
+| Voters | Case | Result |
+| --- | --- | --- |
+| 5 | The acknowledged record's writer and the only holder that both quorums of 3 share lose their disks. | Either query got the key. This was known, and was an exception to promise 4. |
+| 3 | B is acknowledged by b and c. Writer a sends its rival A to b, which loses its disk before it replies. | While a's call hung, its copy of A outranked c's copy of B, whose writer had no evidence. One lost disk sufficed. Found by reading; no seed showed it. |
+
+| Option | Verdict |
+| --- | --- |
+| Keys take Raft's path above three voters | Every client sends keys by default, so five voters would have no log. It leaves the second flaw. |
+| A second round that marks the chosen record on a majority | Doubles the calls and syncs. |
+| Quorums that share more holders than can be lost, as in Fast Paxos | Whole, but the rule must still compare rivals. |
+| All holders but one, and the writer lists last | Chosen. Rivals of an acknowledged query no longer exist, which deleted the ranking, the abandoned records and the commit without a key. |
+
+Five voters now sync a batch on four disks instead of three, and change the epoch when two are down.
+
+**The untraced 410** was no loss. Before 5911ae16, a survey that left two candidates committed a placeholder under the key and released
+it, on purpose, so that the key gave 410; both queries kept their IDs. That was the only code of the log that released anything, and it is
+gone. A key can now give 410 only after a release, an erasure, or the loss of every copy of a segment or an index. The seed itself was not replayed.
+
+The scenario `keys` takes the disks of a minority, and the power of most others, within 10 ms of the first answer to a contested key.
+The former rule passed its first 37 seeds with 411 such faults. By our estimate only one in a thousand of them met the known flaw.
 
 The cached quota, which keeps a user near it out of the log, was at first taken before a starting node knew the others' settings.
 

@@ -28,13 +28,20 @@ pub struct WalEpoch {
     pub state: WalState,
     /// The address of each holder, and the only process there that accepts records.
     pub holders: Vec<(String, ExecutorId)>,
-    /// A majority of all voters at the opening.
+    /// From [`Self::compute_write_quorum_size`] at the opening.
     pub write_quorum_size: usize,
     /// By writer, the sequence number below which each batch is committed or was never acknowledged.
     pub checkpoints: BTreeMap<ExecutorId, u64>,
 }
 
 impl WalEpoch {
+    /// Returns a majority of the voters, or all holders but one if that is more.
+    ///
+    /// Only the writer of a rival for a key can then be outside the quorum that acknowledged it, so no holder lists one.
+    pub fn compute_write_quorum_size(voter_count: usize, holder_count: usize) -> usize {
+        (voter_count / 2 + 1).max(holder_count.saturating_sub(1))
+    }
+
     /// Returns the number of holders of which one is in every write quorum.
     pub fn get_read_quorum_size(&self) -> usize {
         self.holders.len() + 1 - self.write_quorum_size
@@ -78,7 +85,7 @@ impl Header {
                 let is_registered_voter = |(address, incarnation): &(String, ExecutorId)| {
                     voters.contains(address) && self.holders.get(address) == Some(incarnation)
                 };
-                let write_quorum_size = voters.len() / 2 + 1;
+                let write_quorum_size = WalEpoch::compute_write_quorum_size(voters.len(), holders.len());
                 if holders.len() < write_quorum_size || !holders.iter().all(is_registered_voter) {
                     return Verdict::Rejected;
                 }

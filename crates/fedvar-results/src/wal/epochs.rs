@@ -36,7 +36,7 @@ impl Store {
         let is_registered_voter = |(address, incarnation): &(String, ExecutorId)| {
             topology.voters.contains(address) && manifest.header.holders.get(address) == Some(incarnation)
         };
-        let is_majority = epoch.write_quorum_size == topology.voters.len() / 2 + 1;
+        let is_majority = epoch.write_quorum_size > topology.voters.len() / 2;
         epoch.state != WalState::Closed && !(is_majority && epoch.holders.iter().all(is_registered_voter))
     }
 
@@ -50,11 +50,14 @@ impl Store {
         holders
     }
 
-    /// A holder that is only unreachable stays, because write quorums avoid it.
+    /// An unreachable holder stays while write quorums can avoid it.
     fn is_epoch_outdated(&self, epoch: &WalEpoch) -> bool {
         let topology = self.ledger.get_topology();
-        let lacks_holder = self.list_next_holders(&topology).iter().any(|holder| !epoch.holders.contains(holder));
-        epoch.state != WalState::Open || lacks_holder || self.is_wal_degraded(&topology)
+        let next_holders = self.list_next_holders(&topology);
+        let lacks_holder = next_holders.iter().any(|holder| !epoch.holders.contains(holder));
+        let needs_smaller_quorum = next_holders.len() < epoch.write_quorum_size
+            && topology.is_quorum(next_holders.iter().map(|(address, _)| address));
+        epoch.state != WalState::Open || lacks_holder || needs_smaller_quorum || self.is_wal_degraded(&topology)
     }
 
     async fn change_epoch(&self) -> LedgerResult<()> {

@@ -25,10 +25,11 @@ const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
 const MAX_LOCK_AGE: Duration = Duration::from_secs(60);
 
 struct HeldBatch {
-    batch: Arc<Batch>,
+    /// The records whose keys it has claimed.
+    claimed: Arc<Batch>,
+    /// The records that surveys find. The writer lists none until the other holders have accepted them.
+    listed: Option<Arc<Batch>>,
     arrival_time: Instant,
-    /// The queries that this process, as their writer, will never acknowledge from this batch.
-    abandoned_ids: Vec<QueryId>,
 }
 
 struct KeyUse {
@@ -76,25 +77,38 @@ impl State {
 }
 
 impl HeldEpoch {
+    /// Returns whether `record` has no key, or one that is neither committed nor locked.
+    fn is_key_available(&self, record: &Record, manifest: &Manifest) -> bool {
+        let Some((result, key_hash)) = record.result.as_ref().zip(record.get_key_hash()) else { return true };
+        result.checked_batch_count >= manifest.header.indexed_batch_count
+            && !manifest.is_key_used(&key_hash, &manifest.clock)
+            && !self.lock_times.contains_key(&key_hash)
+    }
+
     /// Returns whether `record` is the first with its key, and then reserves that.
     fn claim_key(&mut self, record: &Record, manifest: &Manifest) -> bool {
-        let Some((result, key_hash)) = record.result.as_ref().zip(record.get_key_hash()) else { return true };
-        let query_id = record.header.id;
-        let is_unused = result.checked_batch_count >= manifest.header.indexed_batch_count
-            && !manifest.is_key_used(&key_hash, &manifest.clock);
-        if !is_unused || self.lock_times.contains_key(&key_hash) {
+        let Some(key_hash) = record.get_key_hash() else { return true };
+        if !self.is_key_available(record, manifest) {
             return false;
         }
+        let query_id = record.header.id;
         let key_use = self.key_uses.entry(key_hash).or_insert(KeyUse { query_id, batch_count: 0 });
         key_use.batch_count += usize::from(key_use.query_id == query_id);
         key_use.query_id == query_id
+    }
+
+    fn check_not_fenced(&self) -> LedgerResult<()> {
+        match self.is_fenced {
+            true => Err(LedgerError::Unavailable(format!("epoch {:016x} of the write-ahead log is fenced", self.id))),
+            false => Ok(()),
+        }
     }
 
     /// Returns the removed batches, so that they are freed outside the locks.
     fn remove_checkpointed_batches(&mut self, manifest: &Manifest) -> Vec<HeldBatch> {
         let is_checkpointed = |id: &BatchId| manifest.header.wal_epoch.is_checkpointed(id.writer, id.sequence_number);
         let removed = Vec::from_iter(self.batches.extract_if(.., |id, _| is_checkpointed(id)).map(|(_, held)| held));
-        for HeldBatch { batch, .. } in &removed {
+        for HeldBatch { claimed: batch, .. } in &removed {
             self.size -= batch.estimate_size();
             for key_hash in batch.records.iter().filter_map(|record| record.get_key_hash()) {
                 let key_use = self.key_uses.get_mut(&key_hash).expect("each held record has claimed its key");
@@ -109,28 +123,35 @@ impl HeldEpoch {
 }
 
 impl Store {
-    /// Adds the records of `batch` whose keys are free to the memory. Returns them, and the IDs of the others.
-    pub(super) fn accept_batch(&self, batch: &Batch) -> LedgerResult<(Arc<Batch>, Vec<QueryId>)> {
+    /// Adds the records of `batch` whose keys are free to the memory, and returns them.
+    ///
+    /// Surveys find those of this node's own batch only after [`Self::list_own_batch`].
+    pub(super) fn accept_batch(&self, batch: &Batch, is_own: bool) -> LedgerResult<Arc<Batch>> {
         let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
         let epoch = state.follow_manifest(&manifest, batch.epoch_id)?;
-        if epoch.is_fenced || epoch.size > MAX_HELD_SIZE {
-            let cause = if epoch.is_fenced { "is fenced" } else { "is full" };
-            return Err(LedgerError::Unavailable(format!("epoch {:016x} of the write-ahead log {cause}", epoch.id)));
+        epoch.check_not_fenced()?;
+        if epoch.size > MAX_HELD_SIZE {
+            return Err(LedgerError::Unavailable(format!("epoch {:016x} of the write-ahead log is full", epoch.id)));
         }
-        let (records, refused): (Vec<_>, Vec<_>) =
-            batch.records.iter().cloned().partition(|record| epoch.claim_key(record, &manifest));
-        let batch = Arc::new(batch.with_records(records));
-        epoch.size += batch.estimate_size();
-        let held = HeldBatch { batch: batch.clone(), arrival_time: Instant::now(), abandoned_ids: Vec::new() };
+        let claimed = Arc::new(batch.filter_records(|record| epoch.claim_key(record, &manifest)));
+        epoch.size += claimed.estimate_size();
+        let listed = (!is_own).then(|| claimed.clone());
+        let held = HeldBatch { claimed: claimed.clone(), listed, arrival_time: Instant::now() };
         assert!(epoch.batches.insert(batch.id, held).is_none(), "a writer sends each batch once");
-        Ok((batch, refused.iter().map(|record| record.header.id).collect()))
+        Ok(claimed)
     }
 
-    /// Omits queries of this node's batch from surveys, which then need no answer of its other holders.
-    pub(super) fn abandon_records(&self, batch_id: BatchId, query_ids: Vec<QueryId>) {
-        if let Some(held) = self.wal.holder.0.lock().epoch.batches.get_mut(&batch_id) {
-            held.abandoned_ids = query_ids;
-        }
+    /// Lets surveys find the records of this node's `batch`, which every other holder has accepted, and returns them.
+    ///
+    /// A survey that has meanwhile fenced the epoch or locked a key did not find them, so it excludes them.
+    pub(super) fn list_own_batch(&self, batch: &Batch) -> LedgerResult<Arc<Batch>> {
+        let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
+        let epoch = state.follow_manifest(&manifest, batch.epoch_id)?;
+        epoch.check_not_fenced()?;
+        let listed = Arc::new(batch.filter_records(|record| epoch.is_key_available(record, &manifest)));
+        let held = epoch.batches.get_mut(&batch.id).expect("no checkpoint passes a batch in flight");
+        held.listed = Some(listed.clone());
+        Ok(listed)
     }
 
     pub(super) fn list_known_keys(&self, key_hashes: &[KeyHash]) -> Vec<KeyHash> {
@@ -178,8 +199,8 @@ impl Store {
         epoch.id == epoch_id && has_orphans
     }
 
-    /// Applies the lock or the fence of `request`, and returns the batches from its cursor on, with their abandoned IDs.
-    fn list_held_batches(&self, request: &ListRecords) -> LedgerResult<Vec<(Arc<Batch>, Vec<QueryId>)>> {
+    /// Applies the lock or the fence of `request`, and returns the batches from its cursor on.
+    fn list_held_batches(&self, request: &ListRecords) -> LedgerResult<Vec<Arc<Batch>>> {
         let (mut state, manifest) = (self.wal.holder.0.lock(), self.ledger.read_manifest());
         let epoch = state.follow_manifest(&manifest, request.epoch_id)?;
         match &request.selector {
@@ -194,7 +215,7 @@ impl Store {
         }
         let is_pending = |id: &BatchId| !manifest.header.wal_epoch.is_checkpointed(id.writer, id.sequence_number);
         let batches = epoch.batches.range(request.get_batch_range()).filter(|(id, _)| is_pending(id));
-        Ok(batches.map(|(_, held)| (held.batch.clone(), held.abandoned_ids.clone())).collect())
+        Ok(batches.filter_map(|(_, held)| held.listed.clone()).collect())
     }
 
     fn check_incarnation(&self, incarnation: ExecutorId) -> LedgerResult<()> {
@@ -210,9 +231,9 @@ pub(super) struct AppendBatch {
     /// The process that the epoch counts on.
     pub incarnation: ExecutorId,
     pub batch: Arc<Batch>,
-    /// The receiver is the writer, and has already accepted `batch`.
+    /// The receiver is the writer, and every other holder has accepted `batch`.
     #[serde(skip)]
-    pub is_accepted: bool,
+    pub is_own: bool,
 }
 
 impl Method for AppendBatch {
@@ -226,9 +247,10 @@ impl HolderMethod for AppendBatch {
 
     async fn handle(self, store: &Store) -> LedgerResult<Vec<QueryId>> {
         store.check_incarnation(self.incarnation)?;
-        let (batch, refused_ids) =
-            if self.is_accepted { (self.batch, Vec::new()) } else { store.accept_batch(&self.batch)? };
-        store.wal.files.sync_batch(batch).await?;
+        let accepted =
+            if self.is_own { store.list_own_batch(&self.batch)? } else { store.accept_batch(&self.batch, false)? };
+        let refused_ids = self.batch.list_omitted_ids(&accepted);
+        store.wal.files.sync_batch(accepted).await?;
         Ok(refused_ids)
     }
 }
@@ -272,13 +294,12 @@ impl HolderMethod for ListRecords {
             store.list_held_batches(&self)?
         } else {
             let batches = store.read_former_batches(self.epoch_id).await?;
-            batches.range(self.get_batch_range()).map(|(_, batch)| (batch.clone(), Vec::new())).collect()
+            batches.range(self.get_batch_range()).map(|(_, batch)| batch.clone()).collect()
         };
         let (mut page, mut size) = (RecordPage { is_intact, batches: Vec::new(), next_cursor: None }, 0);
-        for (batch, abandoned_ids) in held_batches {
-            let records = batch.records.iter().filter(|record| !record.is_result_of(&abandoned_ids));
-            let selected =
-                batch.with_records(records.filter_map(|record| self.selector.select_record(record)).collect());
+        for batch in held_batches {
+            let selected = batch
+                .with_records(batch.records.iter().filter_map(|record| self.selector.select_record(record)).collect());
             size += selected.estimate_size();
             page.batches.extend((!selected.records.is_empty()).then_some(selected));
             if size >= PAGE_SIZE {

@@ -66,6 +66,17 @@ impl Batch {
         Self { holder_indexes: self.holder_indexes.clone(), records, ..*self }
     }
 
+    pub fn filter_records(&self, mut is_kept: impl FnMut(&Record) -> bool) -> Self {
+        self.with_records(self.records.iter().filter(|record| is_kept(record)).cloned().collect())
+    }
+
+    /// Returns the IDs of the records that [`Self::filter_records`] has left out of `filtered`.
+    pub fn list_omitted_ids(&self, filtered: &Self) -> Vec<QueryId> {
+        let mut kept = filtered.records.iter().peekable();
+        let omitted = self.records.iter().filter(|record| kept.next_if(|next| Arc::ptr_eq(next, record)).is_none());
+        omitted.map(|record| record.header.id).collect()
+    }
+
     pub fn estimate_size(&self) -> usize {
         self.records.iter().map(|record| record.estimate_size()).sum()
     }

@@ -1,13 +1,12 @@
 //! Decides from the replies to a survey which query has each idempotency key. It does no I/O.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fedvar_ledger::QueryId;
 use fedvar_ledger::manifest::{BitSet, KeyHash, WalEpoch};
 
-use super::record::{Batch, BatchId, LoggedResult, Record};
+use super::record::{Batch, BatchId, Record};
 
 /// The record of one batch and query, and the holders that listed it.
 struct Attempt {
@@ -15,17 +14,6 @@ struct Attempt {
     record: Arc<Record>,
     holder_indexes: BitSet,
     listing_indexes: BitSet,
-}
-
-/// What the writer of an attempt has replied, in order of strength.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum WriterEvidence {
-    /// It has restarted without the record, so that was acknowledged only if the writer has lost its disk.
-    Missing,
-    /// It is intact, and has acknowledged the record or still tries to.
-    Pending,
-    /// Its file has the record, so the whole quorum accepted that.
-    Chosen,
 }
 
 #[derive(Default)]
@@ -44,23 +32,9 @@ pub(super) struct Findings {
     pub keyed_records: Vec<Arc<Record>>,
 }
 
-fn remove_key(record: &Record) -> Arc<Record> {
-    let copy_result = |result: &LoggedResult| {
-        let (document, chunks) = (result.document.clone(), result.chunks.clone());
-        LoggedResult { key_hash: None, document, chunks, ..*result }
-    };
-    let (header, request) = (record.header.clone(), record.request.clone());
-    Arc::new(Record { header, request, result: record.result.as_ref().map(copy_result) })
-}
-
 impl Attempt {
     fn get_query_id(&self) -> QueryId {
         self.record.header.id
-    }
-
-    /// Returns the holders of its quorum that did not list it.
-    fn list_missing_indexes(&self) -> impl Iterator<Item = u32> {
-        self.holder_indexes.iter().filter(|index| !self.listing_indexes.contains(*index))
     }
 }
 
@@ -88,8 +62,10 @@ impl Replies {
         }
     }
 
-    fn is_refused_by_intact_holder(&self, attempt: &Attempt) -> bool {
-        attempt.list_missing_indexes().any(|index| self.intact_indexes.contains(index))
+    /// Returns whether no intact holder of the attempt's quorum lacks it.
+    fn is_candidate(&self, attempt: &Attempt) -> bool {
+        let lacks_record = |index| self.intact_indexes.contains(index) && !attempt.listing_indexes.contains(index);
+        !attempt.holder_indexes.iter().any(lacks_record)
     }
 
     /// Returns `None` unless a read quorum of intact holders has replied, and has left each key at most one query.
@@ -99,7 +75,7 @@ impl Replies {
         }
         let mut keyed_records = Vec::new();
         for attempts in self.attempts_by_key.values() {
-            let mut candidates = attempts.iter().filter(|attempt| !self.is_refused_by_intact_holder(attempt));
+            let mut candidates = attempts.iter().filter(|attempt| self.is_candidate(attempt));
             let Some(first) = candidates.next() else { continue };
             if candidates.any(|other| other.get_query_id() != first.get_query_id()) {
                 return None;
@@ -109,47 +85,19 @@ impl Replies {
         Some(Findings { unkeyed_records: self.unkeyed_records.values().cloned().collect(), keyed_records })
     }
 
-    fn find_writer_evidence(&self, attempt: &Attempt, epoch: &WalEpoch) -> WriterEvidence {
-        let is_writer = |index: &u32| epoch.holders[*index as usize].1 == attempt.batch_id.writer;
-        match attempt.listing_indexes.iter().find(is_writer) {
-            None => WriterEvidence::Missing,
-            Some(index) if self.intact_indexes.contains(index) => WriterEvidence::Pending,
-            Some(_) => WriterEvidence::Chosen,
-        }
-    }
-
-    /// Returns `None` while two writers still try to get one key. A barrier must have followed the replies.
+    /// `epoch` must be from a barrier after the replies.
     ///
-    /// A restarted holder can have lost a record, but it never had two queries with one key above the checkpoints.
-    pub fn conclude_from_all_holders(mut self, epoch: &WalEpoch) -> Option<Findings> {
+    /// Above the checkpoints, no holder lists a rival of an acknowledged query. So any candidate can take its key.
+    pub fn conclude_from_all_holders(mut self, epoch: &WalEpoch) -> Findings {
         let is_pending = |id: &BatchId| !epoch.is_checkpointed(id.writer, id.sequence_number);
         self.unkeyed_records.retain(|(id, ..), _| is_pending(id));
-        self.attempts_by_key.values_mut().for_each(|attempts| attempts.retain(|attempt| is_pending(&attempt.batch_id)));
-        let unkeyed_records = self.unkeyed_records.values().cloned().collect();
-        let mut findings = Findings { unkeyed_records, keyed_records: Vec::new() };
-        for attempts in self.attempts_by_key.values() {
-            let has_rival = |attempt: &Attempt| {
-                let mut rivals = attempts.iter().filter(|other| other.get_query_id() != attempt.get_query_id());
-                rivals.any(|rival| attempt.list_missing_indexes().any(|index| rival.listing_indexes.contains(index)))
-            };
-            let candidates =
-                attempts.iter().filter(|attempt| !self.is_refused_by_intact_holder(attempt) && !has_rival(attempt));
-            let mut candidates =
-                Vec::from_iter(candidates.map(|attempt| (self.find_writer_evidence(attempt, epoch), attempt)));
-            candidates.sort_by_key(|(evidence, attempt)| (Reverse(*evidence), attempt.list_missing_indexes().count()));
-            let Some(&(best_evidence, best)) = candidates.first() else { continue };
-            findings.keyed_records.push(best.record.clone());
-            for (evidence, other) in candidates.iter().filter(|(_, other)| other.get_query_id() != best.get_query_id())
-            {
-                match (best_evidence, evidence) {
-                    (WriterEvidence::Chosen, _) => {}
-                    (_, WriterEvidence::Pending) => return None,
-                    // It was acknowledged only if its writer and another holder have both lost their disks.
-                    _ => findings.unkeyed_records.push(remove_key(&other.record)),
-                }
-            }
-        }
-        Some(findings)
+        let choose_record = |attempts: &Vec<Attempt>| {
+            let attempt =
+                attempts.iter().find(|attempt| is_pending(&attempt.batch_id) && self.is_candidate(attempt))?;
+            Some(attempt.record.clone())
+        };
+        let keyed_records = self.attempts_by_key.values().filter_map(choose_record).collect();
+        Findings { unkeyed_records: self.unkeyed_records.into_values().collect(), keyed_records }
     }
 }
 
@@ -157,9 +105,10 @@ impl Replies {
 mod tests {
     use super::*;
     use crate::queries::QueryHeader;
+    use crate::wal::LoggedResult;
 
     /// Returns the only batch of holder `writer_index`, whose query has that number and the same key as all others.
-    fn create_batch(writer_index: u32, holder_indexes: &[u32]) -> Batch {
+    fn create_batch(writer_index: u32, holder_indexes: BitSet) -> Batch {
         let (id, owner) = (QueryId::new(writer_index.into(), 0), "alice".into());
         let header = QueryHeader { id, owner, submitted_at_unix_ms: 0, sites: BitSet::default() };
         let (request, document, chunks) = Default::default();
@@ -168,48 +117,50 @@ mod tests {
         Batch {
             epoch_id: 0,
             id: BatchId { writer: writer_index.into(), sequence_number: 0 },
-            holder_indexes: holder_indexes.iter().copied().collect(),
+            holder_indexes,
             records: vec![Arc::new(Record { header, request, result: Some(result) })],
         }
     }
 
-    /// Holders 0 and 4 write rivals that meet at holder 2. Each reply is its intactness and the writer that it lists.
-    fn decide(replies_by_holder: [(bool, Option<u32>); 5]) -> Option<[Vec<u64>; 2]> {
-        let holders = (0..5).map(|index| (index.to_string(), index)).collect();
-        let (epoch, mut replies) =
-            (WalEpoch { holders, write_quorum_size: 3, ..Default::default() }, Replies::default());
-        for (index, (is_intact, writer_index)) in (0..).zip(replies_by_holder) {
-            let create =
-                |writer_index| create_batch(writer_index, if writer_index == 0 { &[0, 1, 2] } else { &[2, 3, 4] });
-            replies.add_reply(index, is_intact, Vec::from_iter(writer_index.map(create)));
+    fn list_writer_indexes(findings: Findings) -> Vec<u64> {
+        assert!(findings.unkeyed_records.is_empty());
+        findings.keyed_records.iter().map(|record| record.header.id.get_ledger_time_ms()).collect()
+    }
+
+    /// Holder 0 has acknowledged its query. The last holder is outside that quorum, and has the file of an attempt of
+    /// holder 1 that failed and was checkpointed before. Every other one is intact, has restarted or has lost its disk.
+    #[test]
+    fn acknowledged_query_keeps_its_key_whichever_minority_loses_its_disks() {
+        for holder_count in 3..=7u32 {
+            let epoch = WalEpoch {
+                holders: (0..holder_count).map(|index| (index.to_string(), index.into())).collect(),
+                write_quorum_size: WalEpoch::compute_write_quorum_size(holder_count as usize, holder_count as usize),
+                checkpoints: [(1, 1)].into(),
+                ..Default::default()
+            };
+            let acknowledged = create_batch(0, (0..epoch.write_quorum_size as u32).collect());
+            let failed = create_batch(1, (1..holder_count).collect());
+            for combination in 0..3u32.pow(holder_count) {
+                let [is_intact, is_lost] = [0, 2].map(|state| move |index| combination / 3u32.pow(index) % 3 == state);
+                if (0..holder_count).filter(|index| is_lost(*index)).count() as u32 > (holder_count - 1) / 2 {
+                    continue;
+                }
+                let mut replies = Replies::default();
+                for index in (0..holder_count).rev() {
+                    let batch = if index + 1 == holder_count { &failed } else { &acknowledged };
+                    replies.add_reply(
+                        index,
+                        is_intact(index),
+                        Vec::from_iter((!is_lost(index)).then(|| batch.clone())),
+                    );
+                    let early_findings = replies.conclude_from_read_quorum(&epoch);
+                    assert!(
+                        early_findings.is_none_or(|findings| list_writer_indexes(findings) == [0]),
+                        "{combination}"
+                    );
+                }
+                assert_eq!(list_writer_indexes(replies.conclude_from_all_holders(&epoch)), [0], "{combination}");
+            }
         }
-        let findings =
-            replies.conclude_from_read_quorum(&epoch).or_else(|| replies.conclude_from_all_holders(&epoch))?;
-        let list_writers = |records: Vec<Arc<Record>>| {
-            Vec::from_iter(records.iter().map(|record| record.header.id.get_ledger_time_ms()))
-        };
-        Some([findings.keyed_records, findings.unkeyed_records].map(list_writers))
-    }
-
-    #[test]
-    fn key_goes_to_the_query_that_can_have_been_acknowledged() {
-        let (intact, restarted) = (|writer| (true, writer), |writer| (false, writer));
-        let (first, last) = (Some(0), Some(4));
-        let expected = Some([vec![4], vec![]]);
-        // The first writer has given up, the common holder has the last query, or the last writer's file has it.
-        assert_eq!(decide([intact(None), intact(first), restarted(None), intact(last), intact(last)]), expected);
-        assert_eq!(
-            decide([restarted(None), restarted(first), restarted(last), restarted(None), restarted(None)]),
-            expected
-        );
-        assert_eq!(decide([intact(first), intact(first), restarted(None), restarted(last), restarted(last)]), expected);
-    }
-
-    #[test]
-    fn two_live_writers_are_awaited_and_a_dead_rival_keeps_its_id() {
-        let mut replies = [(true, Some(0)), (true, Some(0)), (false, None), (true, Some(4)), (true, Some(4))];
-        assert_eq!(decide(replies), None);
-        replies[4] = (false, None);
-        assert_eq!(decide(replies), Some([vec![0], vec![4]]));
     }
 }

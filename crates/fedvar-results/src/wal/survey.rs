@@ -77,9 +77,7 @@ impl Store {
         if current_epoch.id != epoch.id || current_epoch.state == WalState::Closed {
             return Ok(Findings::default());
         }
-        let report_appends =
-            || LedgerError::NoQuorum("two queries with one idempotency key are still being stored".into());
-        replies.conclude_from_all_holders(&current_epoch).ok_or_else(report_appends)
+        Ok(replies.conclude_from_all_holders(&current_epoch))
     }
 
     /// Commits the findings of a survey that has locked their keys, or has fenced the epoch.

@@ -95,7 +95,7 @@ async fn append_records(store: Arc<Store>, mut appends: Vec<Append>) {
     {
         let executor = store.ledger.get_executor_id();
         let own_index = holder_indexes.iter().find(|index| epoch.holders[*index as usize].1 == executor);
-        // After a crash, only its writer's copy shows which of two records with one key can have been acknowledged.
+        // A writer outside its quorum could send rivals for a key to the one holder outside another quorum.
         appends.retain(|(record, _)| own_index.is_some() || record.get_key_hash().is_none());
         if appends.is_empty() {
             return;
@@ -105,16 +105,12 @@ async fn append_records(store: Arc<Store>, mut appends: Vec<Append>) {
         let batch = Arc::new(Batch { epoch_id: epoch.id, id, holder_indexes, records });
         match store.replicate_batch(&epoch, batch.clone(), own_index).await {
             Ok(refused_ids) => {
-                if !refused_ids.is_empty() {
-                    appends.retain(|(record, _)| !record.is_result_of(&refused_ids));
-                    store.abandon_records(id, refused_ids);
-                }
+                appends.retain(|(record, _)| !record.is_result_of(&refused_ids));
                 writer.end_batch(&batch, &appends);
                 store.metrics.wal_record_count.inc_by(appends.len() as u64);
                 return appends.into_iter().for_each(|(_, reply)| _ = reply.send(()));
             }
             Err(indexes) => {
-                store.abandon_records(id, batch.records.iter().map(|record| record.header.id).collect());
                 writer.end_batch(&batch, &[]);
                 failed_indexes.insert_all(&indexes);
             }
@@ -125,8 +121,8 @@ async fn append_records(store: Arc<Store>, mut appends: Vec<Append>) {
 impl Store {
     /// Returns the IDs that some holder refused, or else the indexes of the holders that failed.
     ///
-    /// This node, at `own_index`, claims the keys first and syncs last. So it sends one query for each key, and its
-    /// file has only records that the whole quorum has accepted.
+    /// This node, at `own_index`, claims the keys first and accepts last. So it sends one query for each key, and
+    /// lists only records that the whole quorum has accepted.
     async fn replicate_batch(
         &self,
         epoch: &WalEpoch,
@@ -135,12 +131,13 @@ impl Store {
     ) -> Result<Vec<QueryId>, BitSet> {
         let mut refused_ids = Vec::new();
         if let Some(index) = own_index {
-            (batch, refused_ids) = self.accept_batch(&batch).map_err(|_| BitSet::from_iter([index]))?;
+            let claimed = self.accept_batch(&batch, true).map_err(|_| BitSet::from_iter([index]))?;
+            (refused_ids, batch) = (batch.list_omitted_ids(&claimed), claimed);
         }
         let append = async |index: u32, batch: Arc<Batch>| {
             let (address, incarnation) = &epoch.holders[index as usize];
             let (size, start_time) = (batch.estimate_size(), Instant::now());
-            let request = AppendBatch { incarnation: *incarnation, batch, is_accepted: own_index == Some(index) };
+            let request = AppendBatch { incarnation: *incarnation, batch, is_own: own_index == Some(index) };
             let result = self.call_quorum_member(address, size, request).await;
             result.inspect(|_| self.latencies.record_append(address, size, start_time.elapsed())).map_err(|_| index)
         };
@@ -156,9 +153,8 @@ impl Store {
             return Err(failed_indexes);
         }
         if let Some(index) = own_index {
-            let records = batch.records.iter().filter(|record| !record.is_result_of(&refused_ids));
-            let chosen = Arc::new(batch.with_records(records.cloned().collect()));
-            append(index, chosen).await.map_err(|index| BitSet::from_iter([index]))?;
+            let accepted = Arc::new(batch.filter_records(|record| !record.is_result_of(&refused_ids)));
+            refused_ids.extend(append(index, accepted).await.map_err(|index| BitSet::from_iter([index]))?);
         }
         Ok(refused_ids)
     }

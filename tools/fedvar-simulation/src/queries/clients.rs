@@ -61,7 +61,11 @@ impl Clients {
     }
 
     /// Returns `None` if the call can be repeated. An unknown ID is an error.
-    pub(super) async fn attempt_call<T: DeserializeOwned>(&self, address: Option<&String>, call: &Call) -> Result<Option<T>> {
+    pub(super) async fn attempt_call<T: DeserializeOwned>(
+        &self,
+        address: Option<&String>,
+        call: &Call,
+    ) -> Result<Option<T>> {
         let address =
             address.or_else(|| self.coordinator_addresses.choose(&mut rand::rng())).context("no coordinator")?;
         let is_membership = matches!(call, Call::SetMember { .. });

@@ -213,9 +213,7 @@ impl Faults {
                 self.coordinators[0].day.store(self.random.random_range(0..2 * TRUE_DAY), Ordering::Relaxed);
                 ("clock steps", Vec::new())
             }
-            0..5 if are_disks_intact => {
-                (self.lose_disk(simulation, index), vec![Repair::Restart(host.clone())])
-            }
+            0..5 if are_disks_intact => (self.lose_disk(simulation, index), vec![Repair::Restart(host.clone())]),
             0..8 => ("power losses", vec![self.cut_power(simulation, index)]),
             8 => (
                 "power losses of all coordinators",

@@ -56,7 +56,8 @@ async fn sleep_up_to(max_ms: u64) {
 }
 
 pub fn run_scenario(seed: u64, defect: Option<Defect>, scenario: Scenario) -> Result<Report> {
-    let (has_removals, runs_engine) = (scenario == Scenario::Removals, matches!(scenario, Scenario::Queries | Scenario::Removals));
+    let (has_removals, runs_engine) =
+        (scenario == Scenario::Removals, matches!(scenario, Scenario::Queries | Scenario::Removals));
     let contests_keys = scenario == Scenario::Keys;
     let (mut simulation, mut random) = (create_simulation(seed, MAX_DURATION), StdRng::seed_from_u64(!seed));
     let history = SharedHistory::default();

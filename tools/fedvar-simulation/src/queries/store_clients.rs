@@ -1,5 +1,7 @@
 //! Clients of the result store, which send one key to several coordinators at once and read each answer back.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result, ensure};
 use fedvar_ledger::QueryId;
 use futures::future::try_join_all;
@@ -82,6 +84,7 @@ impl Clients {
             let (owner, idempotency_key) = (owner.into(), idempotency_key.clone());
             Call::Store(StoreCall::Submit { owner, idempotency_key, is_running: random_bool(0.1) })
         };
+        let is_contested = Cell::new(copy_count > 1);
         let submit_copy = async |index: u64| {
             sleep_up_to(1 + if self.contests_keys { 4 } else { 20 } * index).await;
             let call = create_call();
@@ -89,7 +92,9 @@ impl Clients {
                 let coordinator_index = random_range(0..self.coordinator_addresses.len());
                 let address = &self.coordinator_addresses[coordinator_index];
                 if let Some(answer) = self.attempt_call::<StoredAnswer>(Some(address), &call).await? {
-                    self.history.lock().key_winner_index = (copy_count > 1).then_some(coordinator_index);
+                    if is_contested.take() {
+                        self.history.lock().key_winner_index = Some(coordinator_index);
+                    }
                     return Ok::<_, anyhow::Error>(answer);
                 }
             }
