@@ -47,7 +47,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [http-limits](http-limits.md): The HTTP layer: limits and cost
 - [index-queries](index-queries.md): From an index to byte ranges
 - [inflate-batches](inflate-batches.md): Inflating faster than libdeflate
-- [intermittent-tests](intermittent-tests.md): Three tests that failed intermittently
+- [intermittent-tests](intermittent-tests.md): Tests that failed intermittently
 - [ledger-format](ledger-format.md): The encoding of the ledger
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where

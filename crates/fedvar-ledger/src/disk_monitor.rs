@@ -1,6 +1,7 @@
 //! Watches the disk's free space and the duration of its writes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -23,7 +24,7 @@ pub async fn run_space_monitor(node: Arc<Node>) {
         sleep(CHECK_INTERVAL).await;
         let disk = node.disk.clone();
         if let Ok(byte_count) = node.disk.run_blocking(move || disk.get_available_byte_count()).await {
-            *node.available_byte_count.lock() = byte_count;
+            node.available_byte_count.store(byte_count, Ordering::Relaxed);
         }
     }
 }

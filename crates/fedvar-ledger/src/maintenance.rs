@@ -123,7 +123,7 @@ pub async fn run_compaction(node: Arc<Node>) {
         metrics.applied_entry_count.set(progress.applied_log_id.next_index() as i64);
         metrics.query_count.set(node.published.manifest.read().count_queries() as i64);
         metrics.query_size.set(node.published.manifest.read().byte_count as i64);
-        metrics.available_disk_size.set(*node.available_byte_count.lock() as i64);
+        metrics.available_disk_size.set(node.get_available_byte_count() as i64);
         if let Ok(session) = node.get_session() {
             metrics.log_size.set(session.stores.log.get_byte_count() as i64);
             let _ = compact_log(&node, &session).await;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use fedvar_rpc::Transport;
@@ -112,7 +112,7 @@ pub struct Node {
     pub round_trips: Mutex<BTreeMap<String, Duration>>,
     pub last_id: Mutex<Option<QueryId>>,
     pub samples: Mutex<Samples>,
-    pub available_byte_count: Mutex<u64>,
+    pub available_byte_count: AtomicU64,
     pub last_snapshot_page_time: Mutex<Option<Instant>>,
 
     pub proposals: ProposalQueue,
@@ -246,12 +246,16 @@ impl Node {
         read(&*self.get_stores()?.get_state_store()).map_err(|error| self.report_storage_error(error))
     }
 
+    pub fn get_available_byte_count(&self) -> u64 {
+        self.available_byte_count.load(Ordering::Relaxed)
+    }
+
     pub fn check_local_disk(&self) -> LedgerResult<()> {
         self.check_free_space(self.config.min_free_disk_mib)
     }
 
     pub fn check_free_space(&self, min_free_mib: u64) -> LedgerResult<()> {
-        let available_byte_count = *self.available_byte_count.lock();
+        let available_byte_count = self.get_available_byte_count();
         match available_byte_count > min_free_mib << 20 {
             true => Ok(()),
             false => Err(LedgerError::DiskFull { available_byte_count }),

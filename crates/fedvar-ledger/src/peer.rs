@@ -198,6 +198,8 @@ impl Node {
         unreachable_addresses.retain(|address| *address != self.address && !self.peers.lock().contains_key(address));
         let withdrawal_cause = *self.withdrawal_cause.read();
         let is_ready = *self.is_ready.borrow() && withdrawal_cause.is_none();
+        // A guard inside the literal would be held while the later fields take their locks.
+        let holder_status = self.holder_status.lock().clone();
         Ok(PeerStatus {
             address: self.address.clone(),
             executor_id: self.executor_id,
@@ -210,7 +212,7 @@ impl Node {
                 Some(_) if withdrawal_cause.is_some() || is_ready => withdrawal_cause.map(Into::into),
                 Some(_) => self.check_local_disk().err().map(|error| error.to_string()),
             },
-            available_byte_count: *self.available_byte_count.lock(),
+            available_byte_count: self.get_available_byte_count(),
             is_disk_full,
             has_damaged_store: stores.has_damaged_store,
             is_disk_hung: self.is_disk_hung(),
@@ -218,7 +220,7 @@ impl Node {
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
-            holder_status: self.holder_status.lock().clone(),
+            holder_status,
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),

@@ -193,7 +193,7 @@ impl Ledger {
     /// Returns the number of bytes to free, so that `reserve_mib` are free beyond `min_free_disk_mib`.
     pub fn compute_disk_shortage(&self, reserve_mib: u64) -> u64 {
         let required_mib = self.node.config.min_free_disk_mib.saturating_add(reserve_mib);
-        required_mib.saturating_sub(*self.node.available_byte_count.lock() >> 20).saturating_mul(1 << 20)
+        required_mib.saturating_sub(self.node.get_available_byte_count() >> 20).saturating_mul(1 << 20)
     }
 
     /// Returns `query_quota_mib` in bytes, or the size that the disk of each of a majority of the voters can hold, if
@@ -204,7 +204,7 @@ impl Ledger {
             let size = status.result_byte_count.saturating_add(available_byte_count);
             status.has_reported_copies.then(|| size.saturating_sub(node.config.min_free_disk_mib << 20))
         };
-        let own_capacity = compute_capacity(&node.holder_status.lock(), *node.available_byte_count.lock());
+        let own_capacity = compute_capacity(&node.holder_status.lock(), node.get_available_byte_count());
         let find_capacity = |address: &String| match node.peers.lock().get(address) {
             Some(peer) => compute_capacity(&peer.holder_status, peer.available_byte_count),
             None => own_capacity.filter(|_| *address == node.address),
