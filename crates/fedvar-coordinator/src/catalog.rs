@@ -1,4 +1,4 @@
-//! Changes of the catalog, validated against the version that they replace.
+//! Changes of the catalog, validated against the version that they replace. Concurrent ones share a commit.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -8,7 +8,8 @@ use axum::http::StatusCode;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_ledger::{LedgerError, LedgerResult, StagedChanges};
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
-use futures::TryFutureExt;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::auth::{Caller, check_request_token};
@@ -52,35 +53,117 @@ fn report_contention() -> ApiError {
     ApiError::busy(format!("other changes of the catalog delayed this one for {CONTENTION_TIMEOUT:?}"))
 }
 
+/// The changes of one request, in both forms.
+#[derive(Clone)]
+struct PreparedChanges {
+    changes: Vec<CatalogChange>,
+    staged: StagedChanges,
+}
+
+/// The first version of a batch, once it is committed.
+type BatchOutcome = Shared<BoxFuture<'static, LedgerResult<u64>>>;
+
+/// Requests that are committed together, each with its own version. Each was validated against the catalog with the
+/// changes of those before it.
+pub struct CatalogBatch {
+    expected_version: u64,
+    /// It lacks `last_changes`, which are applied only if another request follows.
+    catalog: Arc<Catalog>,
+    last_changes: Vec<CatalogChange>,
+    request_count: u64,
+    staged: StagedChanges,
+    outcome: BatchOutcome,
+}
+
+impl CatalogBatch {
+    /// Returns the catalog that the next request replaces, or `None` if the batch takes no further request.
+    fn predict_catalog(&mut self) -> Option<Arc<Catalog>> {
+        for change in std::mem::take(&mut self.last_changes) {
+            Arc::make_mut(&mut self.catalog).apply_change(self.expected_version + self.request_count, change);
+        }
+        (!self.staged.is_full() && !self.catalog.is_partially_restored()).then(|| self.catalog.clone())
+    }
+}
+
+/// What becomes of a request once the batch that it has seen is committed.
+enum Admission {
+    Joined { previous: Arc<Catalog>, request_index: u64 },
+    Refused(ApiError),
+    Postponed,
+}
+
 impl Coordinator {
-    /// Commits what `stage_changes` derives from the current catalog, and repeats both if another commit comes first.
-    async fn compare_and_set<F>(&self, mut stage_changes: impl FnMut(&Catalog) -> ApiResult<F>) -> ApiResult<Commit>
+    /// Commits the batch once the requests that now wait for the lock have joined it.
+    fn start_batch(&self, catalog: Arc<Catalog>, PreparedChanges { changes, staged }: PreparedChanges) -> CatalogBatch {
+        let (ledger, lock) = (self.ledger.clone(), self.catalog_lock.clone());
+        let commit = tokio::spawn(async move {
+            let mut guard = lock.write().await;
+            let batch = guard.take().expect("only this task removes the batch");
+            ledger.commit_staged_changes(Some(batch.expected_version), &batch.staged).await
+        });
+        let describe_abort = |error| Err(LedgerError::NoQuorum(format!("the commit was interrupted: {error}")));
+        let outcome = commit.unwrap_or_else(describe_abort).boxed().shared();
+        CatalogBatch {
+            expected_version: catalog.version,
+            catalog,
+            last_changes: changes,
+            request_count: 1,
+            staged,
+            outcome,
+        }
+    }
+
+    /// Commits what `prepare_changes` derives from the current catalog, and repeats both if another commit comes first.
+    async fn compare_and_set<F>(&self, mut prepare_changes: impl FnMut(&Catalog) -> ApiResult<F>) -> ApiResult<Commit>
     where
-        F: Future<Output = LedgerResult<Arc<StagedChanges>>>,
+        F: Future<Output = LedgerResult<PreparedChanges>>,
     {
-        let deadline = Instant::now() + CONTENTION_TIMEOUT;
-        let _guard = timeout_at(deadline, self.catalog_lock.write()).await.map_err(|_| report_contention())?;
+        let mut prepare_changes =
+            |catalog: &Catalog| check_request_token(catalog).and_then(|()| prepare_changes(catalog));
         // A commit shows that its catalog was current, so only a refusal or a conflict needs the barrier.
-        let mut local_catalog = Some(self.ledger.get_local_catalog());
+        let (deadline, mut needs_barrier) = (Instant::now() + CONTENTION_TIMEOUT, false);
         while Instant::now() < deadline {
-            let is_confirmed = local_catalog.is_none();
-            let previous = match local_catalog.take() {
-                Some(catalog) => catalog,
-                None => self.ledger.read_catalog().await?,
+            let mut guard = timeout_at(deadline, self.catalog_lock.write()).await.map_err(|_| report_contention())?;
+            let (admission, outcome) = if let Some(batch) = &mut *guard {
+                let admission = match batch.predict_catalog().map(|catalog| (prepare_changes(&catalog), catalog)) {
+                    None => Admission::Postponed,
+                    Some((Err(error), _)) => Admission::Refused(error),
+                    Some((Ok(preparation), previous)) => {
+                        let PreparedChanges { changes, staged } = preparation.await?;
+                        batch.staged.append_version(&staged);
+                        (batch.last_changes, batch.request_count) = (changes, batch.request_count + 1);
+                        Admission::Joined { previous, request_index: batch.request_count - 1 }
+                    }
+                };
+                (admission, batch.outcome.clone())
+            } else {
+                let previous =
+                    if needs_barrier { self.ledger.read_catalog().await? } else { self.ledger.get_local_catalog() };
+                let preparation = match prepare_changes(&previous) {
+                    Err(_) if !std::mem::replace(&mut needs_barrier, true) => continue,
+                    result => result?,
+                };
+                let batch = guard.insert(self.start_batch(previous.clone(), preparation.await?));
+                (Admission::Joined { previous, request_index: 0 }, batch.outcome.clone())
             };
-            let staging = match check_request_token(&previous).and_then(|()| stage_changes(&previous)) {
-                Err(_) if !is_confirmed => continue,
-                result => result?,
-            };
-            let staged = staging.await?;
-            match self.ledger.commit_staged_changes(Some(previous.version), &staged).await {
-                Err(LedgerError::VersionConflict { .. }) => {
+            drop(guard);
+            match (outcome.await, admission) {
+                (Err(LedgerError::VersionConflict { .. }), _) => {
+                    needs_barrier = true;
                     sleep(Duration::from_millis(rand::random_range(0..MAX_CONFLICT_DELAY_MS))).await;
                 }
-                result => return Ok(Commit { previous, version: result? }),
+                (outcome, Admission::Joined { previous, request_index }) => {
+                    return Ok(Commit { previous, version: outcome? + request_index });
+                }
+                (Ok(_), Admission::Refused(error)) => return Err(error),
+                (Err(_), Admission::Refused(_)) | (_, Admission::Postponed) => {}
             }
         }
         Err(report_contention())
+    }
+
+    async fn prepare_changes(&self, changes: Vec<CatalogChange>) -> LedgerResult<PreparedChanges> {
+        Ok(PreparedChanges { staged: self.ledger.stage_changes(changes.clone()).await?, changes })
     }
 
     /// Commits the small changes that `build_changes` derives from the catalog that they replace.
@@ -88,7 +171,7 @@ impl Coordinator {
         &self,
         mut build_changes: impl FnMut(&Catalog) -> ApiResult<Vec<CatalogChange>>,
     ) -> ApiResult<Commit> {
-        self.compare_and_set(|catalog| Ok(self.ledger.stage_changes(build_changes(catalog)?).map_ok(Arc::new))).await
+        self.compare_and_set(|catalog| Ok(self.prepare_changes(build_changes(catalog)?))).await
     }
 
     /// Like [`Self::update_catalog`], but a 404 waits until the catalog is in force, because the request can be the
@@ -112,8 +195,8 @@ impl Coordinator {
         changes: Vec<CatalogChange>,
         check: impl Fn(&Catalog) -> ApiResult<()>,
     ) -> ApiResult<Commit> {
-        let staged = Arc::new(self.ledger.stage_changes(changes).await?);
-        self.compare_and_set(|catalog| check(catalog).map(|()| ready(Ok(staged.clone())))).await
+        let prepared = self.prepare_changes(changes).await?;
+        self.compare_and_set(|catalog| check(catalog).map(|()| ready(Ok(prepared.clone())))).await
     }
 
     /// Commits changes that are valid in every catalog.

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::audit_events::PendingRefusals;
 use crate::auth::Authenticator;
 use crate::budget::Budget;
+use crate::catalog::CatalogBatch;
 use crate::error::{ApiError, ApiResult};
 use crate::http::BodyBudgets;
 use crate::registration::{RunningAttempts, SourceComparer};
@@ -42,8 +43,8 @@ pub struct Coordinator {
     pub attempts: RunningAttempts,
     pub source_comparer: SourceComparer,
     /// Held exclusively for a compare-and-set and shared for other changes of the catalog, so that
-    /// the changes of this node do not make each other retry.
-    pub catalog_lock: RwLock<()>,
+    /// the changes of this node do not make each other retry. It holds the batch that is not yet proposed.
+    pub catalog_lock: Arc<RwLock<Option<CatalogBatch>>>,
     /// Cancelled when the node starts to shut down.
     pub shutdown: CancellationToken,
 }

@@ -16,13 +16,29 @@ use crate::{LedgerError, LedgerResult};
 
 /// Changes beyond this many inline bytes in one commit are staged, even if they are small.
 const MAX_INLINE_SIZE: usize = 4 << 20;
+const MAX_BATCH_SIZE: usize = 1 << 20;
 const MIN_BLOB_SIZE: usize = 1 << 10;
 
 /// Changes whose large parts are already replicated, so that committing them takes one small entry.
 /// They must be committed within a few minutes.
+#[derive(Clone)]
 pub struct StagedChanges {
     changes: Vec<EncodedChange>,
     is_restore_step: bool,
+}
+
+impl StagedChanges {
+    /// Adds the changes of another request. They get the next catalog version, in the same atomic commit.
+    pub fn append_version(&mut self, next: &Self) {
+        self.changes.push(EncodedChange::NextVersion);
+        self.changes.extend_from_slice(&next.changes);
+        self.is_restore_step &= next.is_restore_step;
+    }
+
+    /// Returns whether a commit with further changes would delay the other entries of the log.
+    pub fn is_full(&self) -> bool {
+        self.changes.iter().map(EncodedChange::estimate_size).sum::<usize>() >= MAX_BATCH_SIZE
+    }
 }
 
 pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {

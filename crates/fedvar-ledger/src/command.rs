@@ -19,6 +19,18 @@ pub enum EncodedChange {
     Inline(Bytes),
     /// Staged by earlier [`Command::StageBlobPart`] commands.
     Blob(Digest),
+    /// The following changes are those of another request, and get the next catalog version.
+    NextVersion,
+}
+
+impl EncodedChange {
+    pub fn estimate_size(&self) -> usize {
+        match self {
+            Self::Inline(bytes) => bytes.len(),
+            Self::Blob(digest) => digest.len(),
+            Self::NextVersion => 1,
+        }
+    }
 }
 
 /// The replicated clock and the retention limits that follow from it.
@@ -96,14 +108,10 @@ impl Command {
     /// Returns roughly the encoded size, for the limits on batches and queues.
     pub fn estimate_size(&self) -> usize {
         const FIXED_SIZE: usize = 128;
-        let get_change_size = |change: &EncodedChange| match change {
-            EncodedChange::Inline(bytes) => bytes.len(),
-            EncodedChange::Blob(digest) => digest.len(),
-        };
         FIXED_SIZE
             + match self {
                 Self::StageBlobPart { bytes, .. } | Self::StageCommandPart { bytes, .. } => bytes.len(),
-                Self::ChangeCatalog { changes, .. } => changes.iter().map(get_change_size).sum(),
+                Self::ChangeCatalog { changes, .. } => changes.iter().map(EncodedChange::estimate_size).sum(),
                 Self::ChangeManifest(command) => command.estimate_size(),
                 Self::ChangeRecords(transaction) => transaction.estimate_size(),
                 _ => 0,

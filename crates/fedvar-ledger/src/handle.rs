@@ -171,7 +171,8 @@ impl Ledger {
         catalog_writer::stage_changes(&self.node, changes).await
     }
 
-    /// The second step of [`Self::change_catalog`], which can be repeated after a version conflict.
+    /// The second step of [`Self::change_catalog`], which can be repeated after a version conflict. Returns the
+    /// first of the versions of `staged`.
     pub async fn commit_staged_changes(
         &self,
         expected_version: Option<u64>,

@@ -4,11 +4,11 @@ use std::cell::LazyCell;
 use std::sync::Arc;
 
 use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity, list_matching_identities};
-use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::person_directory::Pseudonym;
+use fedvar_protocol::{Digest, Name};
 use foldhash::HashSet;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -112,21 +112,23 @@ struct FilePseudonyms {
 #[derive(Clone)]
 struct PseudonymWeighter;
 
-impl Weighter<DatasetKey, Arc<FilePseudonyms>> for PseudonymWeighter {
-    fn weight(&self, _: &DatasetKey, files: &Arc<FilePseudonyms>) -> u64 {
+impl Weighter<SummaryKey, Arc<FilePseudonyms>> for PseudonymWeighter {
+    fn weight(&self, _: &SummaryKey, files: &Arc<FilePseudonyms>) -> u64 {
         (1 + files.paths.len() + files.identities.as_ref().map_or(0, HashSet::len)) as u64
     }
 }
 
 /// A dataset's ID and version.
 pub type DatasetKey = (Name, DatasetVersion);
+/// Has the digest of the summary, because a version in a batch that fails is used again.
+type SummaryKey = (DatasetKey, Option<Digest>);
 
 /// Compares a dataset with the others of its site, where either has a summary.
 ///
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
 /// compared by the end of the path, the size and index where possible, and the datasets must also share a person
 /// or the sample names of a file. The people of a restored dataset are unknown, so a new file alone decides.
-pub struct SourceComparer(Cache<DatasetKey, Arc<FilePseudonyms>, PseudonymWeighter>);
+pub struct SourceComparer(Cache<SummaryKey, Arc<FilePseudonyms>, PseudonymWeighter>);
 
 impl Default for SourceComparer {
     fn default() -> Self {
@@ -173,7 +175,8 @@ impl SourceComparer {
                 identities: record.file_identities.map(HashSet::from_iter),
             }))
         };
-        self.0.get_or_insert_with(&(dataset.id.clone(), dataset.version), decode_record).ok()
+        let digest = files.summary.as_ref().map(|summary| summary.head_digest);
+        self.0.get_or_insert_with(&((dataset.id.clone(), dataset.version), digest), decode_record).ok()
     }
 }
 

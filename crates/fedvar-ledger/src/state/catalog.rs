@@ -104,6 +104,7 @@ pub fn load_catalog(view: &dyn View, registry: &Registry) -> io::Result<Catalog>
             EncodedChange::Blob(digest) => {
                 decode_blob(view, digest, registry.blobs.get(digest).map_or(0, |blob| blob.part_count))?
             }
+            EncodedChange::NextVersion => return Err(create_corruption_error("a catalog row has no change")),
         };
         catalog.apply_change(row.version, change);
     }
@@ -156,7 +157,7 @@ impl State {
         &mut self,
         transaction: &mut Transaction,
         node: &Node,
-        version: u64,
+        first_version: u64,
         request: ChangeRequest<'_>,
     ) -> io::Result<CommandResult> {
         if let Some(version) = read_value(transaction, Table::CatalogRequests, &request.id.0)? {
@@ -171,8 +172,13 @@ impl State {
         if request.changes.iter().any(is_missing) || self.is_catalog_request_expired(request.id) {
             return Ok(Err(LedgerError::NoQuorum("the catalog change was prepared too long before its commit".into())));
         }
+        let mut version = first_version;
         for encoded in request.changes {
             let change = match encoded {
+                EncodedChange::NextVersion => {
+                    version += 1;
+                    continue;
+                }
                 EncodedChange::Inline(bytes) => decode_change(bytes)?,
                 EncodedChange::Blob(digest) => {
                     let change = node.decoded_blobs.wait_for_change(digest).await;
@@ -190,8 +196,8 @@ impl State {
         }
         Arc::make_mut(&mut self.catalog).version = version;
         self.get_registry_mut(transaction).catalog_version = version;
-        transaction.put(Table::CatalogRequests, &request.id.0, &version);
-        Ok(Ok(CommandOutput::CatalogVersion(version)))
+        transaction.put(Table::CatalogRequests, &request.id.0, &first_version);
+        Ok(Ok(CommandOutput::CatalogVersion(first_version)))
     }
 
     fn write_catalog_row(

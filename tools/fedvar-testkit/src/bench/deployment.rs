@@ -20,7 +20,7 @@ use super::resources::ProcessList;
 use super::scenario::Scenario;
 use super::traffic::{MAX_FLOODING_USER_COUNT, USER_COUNT};
 
-const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 8;
+const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 64;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
