@@ -19,7 +19,7 @@ const MAX_RUN_COUNT: u64 = 32;
 /// A larger contig has more runs of this size, so that a region of wide files spreads over the workers.
 const LARGE_RUN_SIZE: u64 = 16 << 20;
 const MAX_LARGE_RUN_COUNT: u64 = 4096;
-/// With [`Placement::Range`], the runs of every dataset's summary have this many bases.
+/// The runs of every dataset's summary have this many bases, so a site's datasets share their readers at a position.
 const RANGE_SHIFT: u32 = 22;
 /// The readers with the highest ranks hold the resident data of a run.
 pub const COPY_COUNT: usize = 2;
@@ -60,21 +60,31 @@ impl From<&QueryTuning> for RunLayout {
 }
 
 impl RunLayout {
-    fn has_shared_runs(self, dataset: &Dataset) -> bool {
-        self.placement == Placement::Range && dataset.summary_path.is_some()
-    }
-
     pub fn compute_run_shift(self, dataset: &Dataset, contig: &DatasetContig) -> u32 {
-        if self.has_shared_runs(dataset) { RANGE_SHIFT } else { contig.compute_run_shift(self.run_size_kib) }
+        if dataset.summary_path.is_some() { RANGE_SHIFT } else { contig.compute_run_shift(self.run_size_kib) }
     }
 
     pub fn compute_run_key(self, dataset: &Dataset, contig: &ContigKey, run_index: u64) -> u64 {
-        if self.placement == Placement::Site {
-            return hash_text(&dataset.site);
+        if dataset.summary_path.is_some() || self.placement == Placement::Site {
+            return self.compute_range_key(&dataset.site, contig, run_index << RANGE_SHIFT | 1);
         }
-        let dataset_key = if self.has_shared_runs(dataset) { 0 } else { dataset.version };
-        mix_hash(mix_hash(dataset_key, hash_text(contig.as_str())), run_index)
+        mix_hash(mix_hash(dataset.version, hash_text(contig.as_str())), run_index)
     }
+
+    /// Returns the key of the run at `position` in every summarized dataset of `site`.
+    pub fn compute_range_key(self, site: &str, contig: &ContigKey, position: u64) -> u64 {
+        let site_key = match self.placement {
+            Placement::Site => return hash_text(site),
+            Placement::Window => hash_text(site),
+            Placement::Range => 0,
+        };
+        mix_hash(mix_hash(site_key, hash_text(contig.as_str())), find_range_index(position))
+    }
+}
+
+/// Returns the index of the run at `position` in the summary of a dataset.
+pub fn find_range_index(position: u64) -> u64 {
+    position.saturating_sub(1) >> RANGE_SHIFT
 }
 
 /// A run belongs to the reader with the highest rank.

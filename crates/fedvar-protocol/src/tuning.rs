@@ -176,10 +176,11 @@ pub struct QueryTuning {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Placement {
-    /// Each run of shards has its own reader, so a query can use all of the site's permits.
+    /// Each run of shards has its own reader, so a query can use all of the site's permits. The summaries of one site
+    /// share their runs.
     #[default]
     Window,
-    /// As `Window`, but the summaries of all datasets have the same runs, so a small query needs the fewest workers.
+    /// As `Window`, but the summaries of all sites rank their readers alike, so a small query needs the fewest workers.
     /// It is off because one worker then does all of a query's work, and that of a hot gene; select it if there are many
     /// more sites than workers, and most queries are variants (journal/memory-by-range.md).
     Range,

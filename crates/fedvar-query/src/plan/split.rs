@@ -9,7 +9,7 @@ use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
-use fedvar_protocol::placement::RunLayout;
+use fedvar_protocol::placement::{RunLayout, find_range_index};
 use fedvar_protocol::task::Selection;
 use fedvar_protocol::tuning::QueryTuning;
 
@@ -57,6 +57,7 @@ pub(crate) struct TaskSplitter<'a> {
     contig_index: u32,
     contig: &'a DatasetContig,
     run_shift: u32,
+    has_dataset_summary: bool,
     /// Tasks end at multiples of `1 << task_shift`.
     task_shift: u32,
     next_min_position: u64,
@@ -80,11 +81,28 @@ impl<'a> TaskSplitter<'a> {
             _ if contig.is_summarized => u64::BITS - 1,
             _ => run_shift,
         };
-        Self { tasks, dataset_index, contig_index, contig, run_shift, task_shift, next_min_position: 0 }
+        let has_dataset_summary = dataset.summary_path.is_some();
+        Self {
+            tasks,
+            dataset_index,
+            contig_index,
+            contig,
+            run_shift,
+            has_dataset_summary,
+            task_shift,
+            next_min_position: 0,
+        }
+    }
+
+    fn find_run_index(&self, position: u64) -> u64 {
+        match self.has_dataset_summary {
+            true => find_range_index(position),
+            false => self.contig.get_piece_index(position, self.run_shift),
+        }
     }
 
     fn push_task(&mut self, position: u64, repeat_margin: u64, work: Work) {
-        let run_index = self.contig.get_piece_index(position, self.run_shift) as u32;
+        let run_index = self.find_run_index(position) as u32;
         self.tasks.push(PlannedTask {
             dataset_index: self.dataset_index,
             contig_index: self.contig_index,
@@ -97,7 +115,7 @@ impl<'a> TaskSplitter<'a> {
     /// `loci` have consecutive indexes from `first_index`.
     pub fn push_lookups(&mut self, mut first_index: u32, mut loci: &[&Locus], max_lookup_count: usize) {
         while let Some(first) = loci.first() {
-            let get_run_index = |locus: &Locus| self.contig.get_piece_index(locus.interval.start, self.run_shift);
+            let get_run_index = |locus: &Locus| self.find_run_index(locus.interval.start);
             let mut lookup_count =
                 loci.partition_point(|locus| get_run_index(locus) == get_run_index(first)).min(max_lookup_count);
             // Symbolic alleles at one position can match the same call, which one task counts once.

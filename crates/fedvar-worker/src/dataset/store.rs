@@ -37,7 +37,7 @@ struct StoreState {
     catalog: CatalogView,
     datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
     /// They outlive a purge of their dataset.
-    changed_objects: HashMap<DatasetVersion, ChangedObjects>,
+    changed_objects: HashMap<DatasetVersion, Arc<ChangedObjects>>,
     handovers: Vec<IndexHandover>,
 }
 

@@ -4,7 +4,7 @@ use fedvar_formats::summary::{Page, PageRead, PagedSummary, Section};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::grants::WorkerId;
-use fedvar_protocol::placement::{COPY_COUNT, ReaderPlacement, RunLayout, count_higher_readers};
+use fedvar_protocol::placement::{COPY_COUNT, ReaderPlacement, RunLayout, count_higher_readers, find_range_index};
 use fedvar_protocol::resident::{ResidentSection, SegmentId};
 
 use super::store::Priority;
@@ -13,6 +13,8 @@ use super::store::Priority;
 const MAX_SEGMENT_SIZE: u64 = 48 << 10;
 /// A task belongs to the run in which it starts, so the readers of a run also hold this many bases after it.
 const RUN_MARGIN: u64 = 1 << 17;
+/// A contig's last page has no end. Every reader is the first of one among this many runs.
+const MAX_PAGE_RUN_COUNT: usize = 64;
 
 /// Decides which runs of one site's datasets belong to this worker.
 #[derive(Clone, PartialEq, Eq)]
@@ -74,11 +76,13 @@ impl RunAssignment {
         };
         let mut segments = Vec::<PlannedSegment>::new();
         for (key, contig) in &summary.contigs {
-            let Some(dataset_contig) = dataset.contigs.get(key) else { continue };
-            let run_shift = self.layout.compute_run_shift(dataset, dataset_contig);
+            if !dataset.contigs.contains_key(key) {
+                continue;
+            }
             let find_priority = |[first_run, last_run]: [u64; 2]| {
-                let run_keys =
-                    (first_run..=last_run).map(|run_index| self.layout.compute_run_key(dataset, key, run_index));
+                let run_keys = (first_run..=last_run)
+                    .take(MAX_PAGE_RUN_COUNT)
+                    .map(|run_index| self.layout.compute_run_key(dataset, key, run_index));
                 let readers = self.readers.iter().map(|reader| reader.0);
                 let ranks = run_keys.map(|run_key| count_higher_readers(run_key, self.worker, readers.clone()));
                 priorities.get(ranks.min()?).copied()
@@ -88,8 +92,7 @@ impl RunAssignment {
             for (page_index, Page { interval, location }) in
                 contig.index.iter_pages(convert_section(section), 0).enumerate()
             {
-                let runs = [interval.start.saturating_sub(RUN_MARGIN), interval.end]
-                    .map(|position| dataset_contig.get_piece_index(position, run_shift));
+                let runs = [interval.start.saturating_sub(RUN_MARGIN), interval.end].map(find_range_index);
                 let known_priority =
                     previous.filter(|&(previous_runs, _)| previous_runs == runs).map(|(_, priority)| priority);
                 let (_, priority) = *previous.insert((runs, known_priority.unwrap_or_else(|| find_priority(runs))));

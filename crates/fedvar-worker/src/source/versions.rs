@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
@@ -44,14 +44,63 @@ pub(crate) struct ObjectId {
 ///
 /// The first change ends its query, which hides the others. So it adds all files, and the value tells whether a file's
 /// own change was seen.
-pub(crate) type ChangedObjects = Arc<RwLock<BTreeMap<ObjectId, bool>>>;
+#[derive(Default)]
+pub(crate) struct ChangedObjects {
+    objects: Mutex<BTreeMap<ObjectId, bool>>,
+    /// Whether `objects` has an entry. Every task and every probe reads it.
+    has_object: AtomicBool,
+}
+
+impl ChangedObjects {
+    fn update_objects(&self, update: impl FnOnce(&mut BTreeMap<ObjectId, bool>)) {
+        let objects = &mut *self.objects.lock();
+        update(objects);
+        self.has_object.store(!objects.is_empty(), Ordering::Release);
+    }
+}
+
+/// An optional [`Instant`], in nanoseconds since [`TIME_ORIGIN`].
+struct AtomicTime(AtomicI64);
+
+static TIME_ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+impl AtomicTime {
+    const NONE: i64 = i64::MIN;
+
+    fn convert_time(time: Instant) -> i64 {
+        let origin = *TIME_ORIGIN;
+        time.saturating_duration_since(origin).as_nanos() as i64
+            - origin.saturating_duration_since(time).as_nanos() as i64
+    }
+
+    fn raise_to(&self, time: Instant) {
+        self.0.fetch_max(Self::convert_time(time), Ordering::AcqRel);
+    }
+
+    fn clear(&self) {
+        self.0.store(Self::NONE, Ordering::Release);
+    }
+
+    fn measure_age(&self, now: Instant) -> Duration {
+        match self.0.load(Ordering::Acquire) {
+            Self::NONE => Duration::MAX,
+            time => Duration::from_nanos((Self::convert_time(now) - time).max(0) as u64),
+        }
+    }
+}
+
+impl Default for AtomicTime {
+    fn default() -> Self {
+        Self(AtomicI64::new(Self::NONE))
+    }
+}
 
 pub(crate) struct FileVersions {
     /// By file and kind, the start of the last request that the site answered with the registered version.
-    confirmation_times: Vec<Mutex<[Option<Instant>; 2]>>,
+    confirmation_times: Vec<[AtomicTime; 2]>,
     /// The kind of object that every file has.
     pub main_kind: ObjectKind,
-    pub changed_objects: ChangedObjects,
+    pub changed_objects: Arc<ChangedObjects>,
     /// That of the registered version of a dataset's summary. It outlives the cached head.
     summary_trailer: OnceLock<[u8; TRAILER_SIZE]>,
 }
@@ -59,7 +108,7 @@ pub(crate) struct FileVersions {
 impl FileVersions {
     pub fn new(file_count: usize, main_kind: ObjectKind) -> Self {
         Self {
-            confirmation_times: (0..file_count).map(|_| Mutex::default()).collect(),
+            confirmation_times: (0..file_count).map(|_| Default::default()).collect(),
             main_kind,
             changed_objects: Arc::default(),
             summary_trailer: OnceLock::new(),
@@ -68,30 +117,33 @@ impl FileVersions {
 
     /// Returns the time since the last confirmation, or [`Duration::MAX`].
     pub fn get_age(&self, id: ObjectId) -> Duration {
-        let times = self.confirmation_times[id.file_number as usize].lock();
-        times[id.kind as usize].map_or(Duration::MAX, |time| time.elapsed())
+        self.get_age_at(id, Instant::now())
+    }
+
+    /// As [`Self::get_age`], without reading the clock.
+    pub fn get_age_at(&self, id: ObjectId, now: Instant) -> Duration {
+        self.confirmation_times[id.file_number as usize][id.kind as usize].measure_age(now)
     }
 
     pub fn has_changed_object(&self) -> bool {
-        !self.changed_objects.read().is_empty()
+        self.changed_objects.has_object.load(Ordering::Acquire)
     }
 
     /// Records the `outcome` of a request for `id` that started at `start_time`.
     pub fn record_outcome<T>(&self, id: ObjectId, start_time: Instant, outcome: &Result<T, FileError>) {
-        let time = &mut self.confirmation_times[id.file_number as usize].lock()[id.kind as usize];
+        let time = &self.confirmation_times[id.file_number as usize][id.kind as usize];
         match outcome {
-            Ok(_) => *time = (*time).max(Some(start_time)),
+            Ok(_) => time.raise_to(start_time),
             Err(FileError::Read(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
-                *time = None;
-                let mut objects = self.changed_objects.write();
-                if objects.is_empty() {
-                    objects.extend(
-                        (0..self.confirmation_times.len() as u32)
-                            .map(|number| (self.main_kind.identify(number), false)),
-                    );
-                    tracing::warn!(%error, "a registered file is no longer available");
-                }
-                objects.insert(id, true);
+                time.clear();
+                self.changed_objects.update_objects(|objects| {
+                    if objects.is_empty() {
+                        let file_numbers = 0..self.confirmation_times.len() as u32;
+                        objects.extend(file_numbers.map(|number| (self.main_kind.identify(number), false)));
+                        tracing::warn!(%error, "a registered file is no longer available");
+                    }
+                    objects.insert(id, true);
+                });
             }
             Err(_) => {}
         }
@@ -173,20 +225,21 @@ impl DatasetAccess {
     pub async fn confirm_changed_objects(&self) -> Result<(), TaskError> {
         let changed_objects = &self.dataset.versions.changed_objects;
         // One request suffices while the dataset is still changed.
-        let seen_id = changed_objects.read().iter().find(|(_, is_seen)| **is_seen).map(|(&id, _)| id);
+        let seen_id = changed_objects.objects.lock().iter().find(|(_, is_seen)| **is_seen).map(|(&id, _)| id);
         if let Some(id) = seen_id {
             self.check_version(id).await?;
         }
         let check_object = |id| async move {
             let outcome = self.check_version(id).await;
-            let mut objects = changed_objects.write();
             // A file that is only unreadable fails the tasks that read it.
-            if matches!(outcome, Err(TaskError::SiteUnavailable(_))) && objects.get(&id) == Some(&false) {
-                objects.remove(&id);
-            }
+            changed_objects.update_objects(|objects| {
+                if matches!(outcome, Err(TaskError::SiteUnavailable(_))) && objects.get(&id) == Some(&false) {
+                    objects.remove(&id);
+                }
+            });
             outcome
         };
-        let ids: Vec<_> = changed_objects.read().keys().copied().collect();
+        let ids: Vec<_> = changed_objects.objects.lock().keys().copied().collect();
         stream::iter(ids).map(check_object).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect().await
     }
 
@@ -211,7 +264,7 @@ impl DatasetAccess {
                 };
                 versions.record_outcome(id, start_time, &outcome);
                 if outcome.is_ok() {
-                    versions.changed_objects.write().remove(&id);
+                    versions.changed_objects.update_objects(|objects| _ = objects.remove(&id));
                 }
                 outcome.map_err(|error| error.into_task_error(&access.get_object(id).path))
             }
