@@ -1,5 +1,8 @@
 //! Lists the variants as which callers can report a composite.
 
+use std::collections::HashSet;
+use std::ops::Range;
+
 use super::allele::Window;
 use super::composite::Composite;
 use super::distance::{COST_TOLERANCE, GAP_OPENING_COST, MISMATCH_COST, PrefixCosts, compute_distance};
@@ -52,8 +55,31 @@ pub(super) fn decompose_composite(
     if window.bases.len().max(haplotype.len()) > MAX_WINDOW_LENGTH {
         return Some(Decomposition { whole, parts, unaligned_interval: Some(interval), cell_count: haplotype.len() });
     }
-    visit_aligned_edits(&window.bases, &haplotype, |start, end, bases| parts.extend(create_variant(start, end, bases)));
+    // A repeat has many equivalent edits, and each normalization reads the whole repeat.
+    let mut visited_edits = HashSet::new();
+    visit_aligned_edits(&window.bases, &haplotype, |start, end, bases| {
+        let mut edit = (start..end, bases.to_vec());
+        if sequence.is_some() {
+            shift_edit_left(&window.bases, &mut edit);
+        }
+        if visited_edits.insert(edit) {
+            parts.extend(create_variant(start, end, bases));
+        }
+    });
     Some(Decomposition { whole, parts, unaligned_interval: None, cell_count: 2 * haplotype.len() * window.bases.len() })
+}
+
+/// Moves an insertion or a deletion, given as offsets in `reference` and new bases, to its leftmost equivalent there.
+fn shift_edit_left(reference: &[u8], (offsets, bases): &mut (Range<usize>, Vec<u8>)) {
+    let is_deletion = bases.is_empty();
+    while (is_deletion || offsets.start == offsets.end) && offsets.start > 1 {
+        let last_base = bases.last().unwrap_or(&reference[offsets.end - 1]);
+        if reference[offsets.start - 1] != *last_base || !b"ACGT".contains(last_base) {
+            break;
+        }
+        bases.rotate_right(usize::from(!is_deletion));
+        *offsets = offsets.start - 1..offsets.end - 1;
+    }
 }
 
 /// Returns the normalized variant that replaces the bases of `window` from the offset `start` to before `end`.
