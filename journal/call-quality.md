@@ -17,6 +17,6 @@ Only the chosen options were built.
 
 ## Limits
 
-- A region whose only carriers fail is absent, as with `pass_only`. That includes a protein target.
+- A region whose only carriers fail is absent, as with `pass_only`. A protein target follows the rules of a variant ([absent-72](bugs/absent-71-to-73.md)).
 - With `min_dosage`, `allele_count` is that of the people who reach it.
 - Pseudoautosomal regions are known only for GRCh37 and GRCh38. A male's `0/1` outside them is one allele.

@@ -51,7 +51,6 @@ is its fourth function. The next step is to count the records that a small query
 ## Limits
 
 - Counts use the first 64 affected bases.
-- A protein target is a region, so it is absent, with a partly covered dataset, if the only person is missing at one base of the codon.
 - A missing call on a structural variant's line marks no bases, and a structural witness needs only POS. An exome caller never covers a whole deletion.
 - A dataset is partly covered for missing bases only if it has no hit, because totals answer a hit without its pages.
 - A witness is a person, not one of their files. A silent shard would otherwise override a missing call in another.

@@ -61,6 +61,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [absent-68-insertion-without-anchor](absent-68-insertion-without-anchor.md): A search for duplications missed a tandem copy without an anchor base
 - [absent-69-backup-during-the-upgrade](absent-69-backup-during-the-upgrade.md): A backup during the rolling upgrade lost breakend links
 - [absent-70-reference-call-over-a-trimmed-line](absent-70-reference-call-over-a-trimmed-line.md): An uncalled variant of a split joint file was "absent"
+- [absent-71-to-73](absent-71-to-73.md): Three wrong absents after the general rules
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset

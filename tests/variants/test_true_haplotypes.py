@@ -116,7 +116,7 @@ def test_carried_structural_variant_is_absent_in_no_representation(federation, s
         body = {"site": "a", "assembly": assembly, "whole_genome": True} | fields
         with federation.service.register_temporarily({"datasets/lab": body}):
             for event in events:
-                for request in event.list_requests(reference):
+                for request in event.list_requests(reference, representation):
                     result = federation.get_result(assembly=assembly, **request)
                     # Spelled alleles do not show that a call set has every class of structural variant.
                     is_uncovered = representation == "spelled" and result.get("verdict_reasons") == ["no_genotypes"]

@@ -165,6 +165,8 @@ pub struct RegionAnswer {
     pub saturated_intervals: Vec<Interval>,
     /// At some base, everybody who covers it is missing. Complete only without a hit.
     pub has_missing_base: bool,
+    /// A base of a protein target has no witness, so those of its other bases do not count.
+    pub lacks_required_witness: bool,
     /// For [`crate::EvaluationOptions::min_dosage`]. The sets of carriers then have everybody with an allele.
     pub dosages: Option<Box<RegionDosages>>,
     /// The carriers whom only unknown values keep out of the query's people. `None` if they keep nobody out.
@@ -189,6 +191,7 @@ impl RegionAnswer {
             let allele_count = self.unknown_value_carriers.as_mut().map(|people| dosages.retain_carriers(people));
             self.evidence.add_reason_if(allele_count > Some(0), Reason::UnknownValues);
         }
+        self.evidence.witnesses.has_witness &= !self.lacks_required_witness;
         self.groups.iter_mut().for_each(|totals| totals.count_people(is_existence_test));
     }
 
@@ -200,6 +203,7 @@ impl RegionAnswer {
     pub fn append(&mut self, other: Self) {
         self.add_dosages(other.dosages);
         self.has_missing_base |= other.has_missing_base;
+        self.lacks_required_witness |= other.lacks_required_witness;
         if let Some(carriers) = &other.unknown_value_carriers {
             self.unknown_value_carriers.get_or_insert_default().insert_all(carriers);
         }

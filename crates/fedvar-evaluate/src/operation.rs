@@ -7,7 +7,7 @@ use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_genome::possible_interval::PossibleInterval;
+use fedvar_genome::possible_interval::{Placement, PossibleInterval};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -270,8 +270,24 @@ impl EvaluationOptions {
         }
     }
 
+    pub(crate) fn is_protein_target(&self) -> bool {
+        self.consequences.as_ref().is_some_and(|filter| filter.is_protein_target())
+    }
+
+    /// Returns whether `key` has the change of a protein target, whatever the other conditions say.
+    pub(crate) fn has_protein_change(&self, key: &RowKey<'_>, sequence: Option<&dyn ContigSequence>) -> bool {
+        let filter = self.consequences.as_ref().filter(|filter| filter.is_protein_target());
+        filter.is_some_and(|filter| {
+            filter.matches(&key.to_variant(), key.attributes, sequence.expect(SEQUENCE_INVARIANT))
+        })
+    }
+
     /// Returns whether a region can keep the variant of `possible`.
     pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
+        let may_reach_target = |filter: &ConsequenceFilter| filter.may_match_open_allele(possible.interval.start);
+        if possible.placement == Placement::OpenEnd && !self.consequences.as_deref().is_some_and(may_reach_target) {
+            return false;
+        }
         self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()
                 || self.excluded_variants.binary_search(&possible.to_excluded_variant()).is_err())

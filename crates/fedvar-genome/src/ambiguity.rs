@@ -1,7 +1,9 @@
 //! Where a variant is, given that an insertion or a deletion can be written anywhere in its repeat.
 
 use crate::interval::Interval;
-use crate::normalize::{AlleleKind, ContigSequence, classify_allele, compute_search_interval, count_repeat_steps};
+use crate::normalize::{
+    AlleleKind, ContigSequence, classify_allele, compute_search_interval, count_repeat_steps, is_base,
+};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::VariantClass;
 
@@ -55,6 +57,34 @@ pub fn select_affected_bases(certain_interval: Interval, reference: &str, altern
         }
         _ => Interval::new(end.min(start + 1), end),
     }
+}
+
+/// The bases by which an allele can move in each direction without changing its haplotype.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shifts {
+    pub left: u64,
+    pub right: u64,
+}
+
+/// Returns the shifts of a deletion or a tandem duplication of `span`, whose first base is the anchor.
+///
+/// ```
+/// use fedvar_genome::{ambiguity::{Shifts, count_symbolic_shifts}, interval::Interval};
+///
+/// // `AGC` is deleted after the first `C`.
+/// let shifts = count_symbolic_shifts(Interval::new(3, 6), &b"TTCAGCAGT".to_vec());
+/// assert_eq!(shifts, Shifts { left: 1, right: 2 });
+/// ```
+pub fn count_symbolic_shifts(span: Interval, sequence: &dyn ContigSequence) -> Shifts {
+    let length = span.end - span.start;
+    let is_repeated = |&position: &u64| {
+        length > 0
+            && sequence
+                .get_base(position)
+                .is_some_and(|base| is_base(base) && sequence.get_base(position + length) == Some(base))
+    };
+    let left = (1..=span.start).rev().take_while(is_repeated).count() as u64;
+    Shifts { left, right: (span.start + 1..).take_while(is_repeated).count() as u64 }
 }
 
 /// Returns the repeat of the letters of an allele such as `-` or `+T`, which cannot be left-aligned, if it exceeds the span.

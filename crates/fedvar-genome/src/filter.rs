@@ -186,16 +186,22 @@ impl VariantFilter {
     /// Returns whether the variant of `possible` can meet every condition.
     pub fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
         let Interval { start, end } = possible.interval;
-        let keeps_placement = match possible.placement {
-            Placement::Span => {
-                let (variant, attributes) = (possible.to_symbolic_variant(), VariantAttributes::default());
-                self.matches(&variant, attributes) || self.may_match(&variant, attributes)
-            }
-            Placement::Overlap(length) => self.keeps_size(length, None),
-            Placement::Mate(_) | Placement::DeletedBase | Placement::Union => true,
+        let (variant, attributes) =
+            (possible.to_symbolic_variant(|length| self.choose_position(length)), Default::default());
+        let keeps_placement = match (variant, possible.placement) {
+            (Some(variant), _) => self.matches(&variant, attributes) || self.may_match(&variant, attributes),
+            (None, Placement::Overlap(length)) => self.keeps_size(length, None),
+            (None, _) => true,
         };
         let is_in_bounds = *self.positions.start() <= end && *self.ends.end() >= start.saturating_sub(1);
         keeps_placement && is_in_bounds && self.compute_queried_types().overlaps(possible.types)
+    }
+
+    /// Returns the position within the limits at which a symbolic allele of `length` has the largest reciprocal overlap.
+    fn choose_position(&self, length: u64) -> u64 {
+        let min_position = self.ends.start().saturating_sub(length).max(*self.positions.start());
+        let max_position = self.ends.end().saturating_sub(length).min(*self.positions.end());
+        self.overlap.map_or(0, |overlap| overlap.region.start).min(max_position).max(min_position)
     }
 
     fn keeps_class(&self, class: VariantClass) -> bool {

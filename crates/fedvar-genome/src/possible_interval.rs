@@ -14,6 +14,8 @@ use crate::variant_type::{TypeSet, VariantClass};
 
 /// A possible interval is *long* if it reaches further from its record, or is on another contig.
 pub const READ_MARGIN: u64 = 1000;
+/// A symbolic allele without an end may reach this far, which exceeds the longest human gene.
+pub const MAX_OPEN_LENGTH: u64 = 2_500_000;
 /// Normalization upper-cases every symbolic ALT of a file.
 pub const POSSIBLE_ROW_PREFIX: &str = "<possible:";
 
@@ -30,6 +32,12 @@ pub enum Placement {
     DeletedBase,
     /// The interval encloses several possible intervals.
     Union,
+    /// It starts in the interval and has this length, if it is written further left in its repeat.
+    Start(u64),
+    /// It ends in the interval and has this length, if it is written further right in its repeat.
+    End(u64),
+    /// It starts where the interval does, and states no end. Only a filter by consequences uses it.
+    OpenEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,12 +70,21 @@ impl PossibleInterval {
         PossibleKey { possible: self, is_passing: true, origin: None }.to_variant()
     }
 
-    /// Returns the symbolic allele that a [`Placement::Span`] stands for.
-    pub(crate) fn to_symbolic_variant(self) -> Variant {
+    /// Returns the symbolic allele that it stands for, if its length is known. Of several placements, it is the one whose
+    /// position is nearest to the result of `choose_position`, which gets that length.
+    pub(crate) fn to_symbolic_variant(self, choose_position: impl FnOnce(u64) -> u64) -> Option<Variant> {
         use VariantClass::*;
-        let names = [(SymbolicDeletion, "<DEL>"), (Duplication, "<DUP>"), (Inversion, "<INV>")];
+        let Interval { start, end } = self.interval;
+        let (length, min_position, max_position) = match self.placement {
+            Placement::Span => (end - start, start, start),
+            Placement::Start(length) => (length, start, end),
+            Placement::End(length) => (length, start.saturating_sub(length), end.saturating_sub(length)),
+            _ => return None,
+        };
+        let position = choose_position(length).clamp(min_position, max_position);
+        let names = [(SymbolicDeletion, "<DEL>"), (Duplication, "<DUP>"), (Inversion, "<INV>"), (CopyNumber, "<CNV>")];
         let name = names.iter().find(|&&(class, _)| self.types == class.into()).map_or("<CPX>", |&(_, name)| name);
-        Variant { position: self.interval.start, reference: "N".into(), alternate: name.into(), end: self.interval.end }
+        Some(Variant { position, reference: "N".into(), alternate: name.into(), end: position + length })
     }
 }
 
@@ -134,6 +151,9 @@ impl PossibleKey {
             Placement::Overlap(length) => ('o', length),
             Placement::Mate(position) => ('m', Some(position)),
             Placement::DeletedBase => ('d', None),
+            Placement::Start(length) => ('l', Some(length)),
+            Placement::End(length) => ('r', Some(length)),
+            Placement::OpenEnd => ('e', None),
             Placement::Union => unreachable!("only a link encloses several intervals"),
         };
         let locus =
@@ -154,6 +174,9 @@ impl PossibleKey {
             ("o", length) => Placement::Overlap(length.parse().ok()),
             ("m", position) => Placement::Mate(position.parse().ok()?),
             ("d", _) => Placement::DeletedBase,
+            ("l", length) => Placement::Start(length.parse().ok()?),
+            ("r", length) => Placement::End(length.parse().ok()?),
+            ("e", _) => Placement::OpenEnd,
             _ => return None,
         };
         let (interval, origin) = match fields.next() {

@@ -176,6 +176,11 @@ impl VariantClass {
         classes.iter().copied().chain([self]).collect()
     }
 
+    /// Returns whether it is a symbolic loss or gain of its span, which can be written anywhere in its repeat.
+    pub fn is_shiftable(self) -> bool {
+        matches!(self, Self::SymbolicDeletion | Self::Duplication | Self::CopyNumber)
+    }
+
     pub fn is_small(self) -> bool {
         self <= Self::ShortComplex
     }

@@ -42,14 +42,17 @@ class Event:
             for position, text in pairs
         ]
 
-    def list_requests(self, reference):
-        """Returns the queries for it: each representation as a variant, and a region inside it."""
+    def list_requests(self, reference, representation):
+        """Returns its queries for a file with `representation`: each exact one as a variant, and regions in it."""
         records = [record for name in REPRESENTATIONS[:3] for record in self.format_records(reference, name)]
-        # A symbolic allele is not shifted in its repeat, so the region overlaps every written span.
-        middle = max((self.anchor + self.end) // 2, self.anchor + self.repeat_length + 16)
-        region = {"region": f"chr1:{middle}-{middle + 5}"}
+        middle = (self.anchor + self.end) // 2
+        starts = [self.anchor + 1, middle, self.end + self.repeat_length - 5]
+        if representation == "imprecise":
+            # Its record has another length and no CIPOS, so only its own span is known.
+            starts = [middle + self.repeat_length]
+        regions = [{"region": f"chr1:{start}-{start + 5}"} for start in starts]
         requests = [{"variant": "chr1:{}:{}:{}".format(*record)} for record in records]
-        return [*requests, region, region | {"filter": {"variant_types": [self.kind]}}]
+        return [*requests, *regions, *(region | {"filter": {"variant_types": [self.kind]}} for region in regions)]
 
 
 def generate_events(generator):

@@ -132,8 +132,7 @@ impl Evaluator<'_> {
         if !is_mate_search && !result.counts.exists() {
             details.is_excluded = is_filtered;
             result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
-            let has_low_quality_hit = result.counts.low_quality_carrier_count > 0;
-            if has_low_quality_hit || self.options.pass_only && self.has_failing_hit(&matching_rows)? {
+            if self.has_filtered_call(&matching_rows, &result.counts)? {
                 result.reasons |= Reason::Filtered;
             }
             for row in &overlapping_rows {
@@ -146,8 +145,14 @@ impl Evaluator<'_> {
         Ok(result)
     }
 
-    /// Returns whether one of `rows` exists without `pass_only`.
-    fn has_failing_hit(&self, rows: &[Row<'_>]) -> Result<bool, EvaluateError> {
+    /// Returns whether `rows`, which have `counts` and no hit, would have one without `calls` and `pass_only`.
+    pub(super) fn has_filtered_call(&self, rows: &[Row<'_>], counts: &VariantCounts) -> Result<bool, EvaluateError> {
+        if counts.low_quality_carrier_count > 0 {
+            return Ok(true);
+        }
+        if !self.options.pass_only {
+            return Ok(false);
+        }
         let is_hit = |class: &CallClass| {
             class
                 .call

@@ -51,6 +51,9 @@ impl Evaluator<'_> {
                 None => self.find_region_witnesses(selection.interval, selected_blocks, answer)?,
             }
             self.find_possible_variants(selection, selected_blocks, answer)?;
+            if self.options.is_protein_target() {
+                self.examine_protein_variants(selection, selected_blocks, answer)?;
+            }
             self.find_cluster_tiles(selection, selected_blocks, &mut answer.cluster_tile_indexes)?;
         }
         self.add_possible_rows(selection, selected_blocks, answer)
@@ -103,6 +106,12 @@ impl Evaluator<'_> {
         };
         let coverages = intervals.iter().map(|&interval| coverage.measure_coverage(interval, types, has_people));
         answer.coverage = coverages.reduce(Coverage::combine);
+        if self.options.is_protein_target() {
+            let types = self.options.get_supporting_types();
+            let is_whole =
+                |&interval: &Interval| coverage.measure_coverage(interval, types, has_people) == Coverage::Whole;
+            answer.lacks_required_witness |= !intervals.iter().all(is_whole);
+        }
         let covered_people = self.strata.select_people(|stratum| {
             intervals.iter().any(|&interval| coverage.cover_variant(stratum, interval, types).is_covered)
         });
@@ -336,6 +345,35 @@ impl Evaluator<'_> {
         self.distribute_carriers(&carriers, answer);
         answer.baseline.tracks.extend(self.list_tracks(blocks, interval)?);
         Ok(())
+    }
+
+    /// Applies the rules of a variant without a hit to the variants of a protein target: each base of its codons needs a
+    /// witness, a line on which everybody is missing needs a call, and a filter that hides a carrier gives a reason.
+    fn examine_protein_variants(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        answer.lacks_required_witness |= answer.has_missing_base;
+        let decoder = &mut SetDecoder::default();
+        visit_rows(blocks, selection, |row| {
+            if !self.options.has_protein_change(&row.key, self.sequence) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let counts = self.count_row(&row, decoder)?.counts;
+            let is_filtered = match counts.exists() {
+                true => !self.options.keeps_variant(&row.key, self.sequence),
+                false => self.has_filtered_call(&[row], &counts)?,
+            };
+            answer.evidence.add_reason_if(is_filtered, Reason::Filtered);
+            if let Some(is_called) =
+                self.find_call(&row, decoder)?.filter(|&is_called| is_called || answer.has_missing_base)
+            {
+                answer.evidence.witnesses.add_listed_variant(ListedVariant::Small(row.key.compute_hash()), is_called);
+            }
+            Ok(ControlFlow::Continue(()))
+        })
     }
 
     /// Looks for uncalled structural variants, for withdrawn evidence, and for a variant that the filter leaves out and

@@ -1,11 +1,11 @@
 //! Derives the possible intervals of one ALT from the fields of its record.
 
-use fedvar_genome::ambiguity::find_surrounding_repeat;
+use fedvar_genome::ambiguity::{Shifts, count_symbolic_shifts, find_surrounding_repeat};
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::interval_link::IntervalLink;
-use fedvar_genome::possible_interval::{Placement, PossibleInterval, PossibleKey, READ_MARGIN};
+use fedvar_genome::possible_interval::{MAX_OPEN_LENGTH, Placement, PossibleInterval, PossibleKey, READ_MARGIN};
 use fedvar_genome::tandem_copy::list_duplication_spans;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass, compute_variant_length};
@@ -77,17 +77,42 @@ fn derive_intervals(
             add_interval(Some(contig_name), possible);
         }
     }
+    let count_shifts =
+        |span| decoder.sequence.map_or(Shifts::default(), |sequence| count_symbolic_shifts(span, sequence));
+    if class.is_shiftable() {
+        for possible in list_repeat_flanks(variant.span(), class, count_shifts(variant.span())) {
+            add_interval(None, possible);
+        }
+    }
     let mut types = class.list_other_readings();
     let breakend = Breakend::parse(&variant.alternate).filter(|_| class == VariantClass::Breakend);
     let contig = ContigKey::new(decoder.contig_name);
     if let Some((event_class, span)) = breakend.and_then(|breakend| breakend.infer_event(&contig, site.position())) {
         add_interval(Some(decoder.contig_name), PossibleInterval::new(span, event_class, Placement::Span));
         types = types.union(event_class.into());
+        // A deletion is between its breakends, and a duplication includes both. The sequence has the positions of `variant`.
+        let (start, end) =
+            (span.start + variant.position - site.position(), span.end + variant.position - site.position());
+        let shifts = match event_class {
+            VariantClass::SymbolicDeletion if start < end => count_shifts(Interval::new(start, end - 1)),
+            VariantClass::Duplication => count_shifts(Interval::new(start.saturating_sub(1), end)),
+            _ => Shifts::default(),
+        };
+        for possible in list_repeat_flanks(span, event_class, shifts) {
+            add_interval(Some(decoder.contig_name), possible);
+        }
     }
     let mut breakpoints = vec![(FieldKey::PositionConfidence, variant.position)];
     match breakend.and_then(|breakend| breakend.mate).or_else(|| parse_symbolic_mate(site, class, decoder.contig_name))
     {
-        None => breakpoints.push((FieldKey::EndConfidence, variant.end)),
+        None => {
+            breakpoints.push((FieldKey::EndConfidence, variant.end));
+            let has_extent = !matches!(class, VariantClass::Breakend | VariantClass::SymbolicInsertion);
+            if has_extent && compute_variant_length(variant, attributes).is_none() {
+                let interval = variant.span().extend_right(MAX_OPEN_LENGTH);
+                add_interval(None, PossibleInterval::new(interval, types, Placement::OpenEnd));
+            }
+        }
         Some((contig_name, position)) => {
             let interval = parse_confidence_interval(site, FieldKey::EndConfidence, position);
             let placement = Placement::Mate(site.position());
@@ -105,6 +130,19 @@ fn derive_intervals(
             );
         }
     }
+}
+
+/// Yields the bases beside `span` that the other placements of its variant cover.
+fn list_repeat_flanks(span: Interval, class: VariantClass, shifts: Shifts) -> impl Iterator<Item = PossibleInterval> {
+    let length = span.end - span.start;
+    let flanks = [
+        (span.start.saturating_sub(shifts.left).max(1)..span.start, Placement::Start(length)),
+        (span.end + 1..span.end + 1 + shifts.right, Placement::End(length)),
+    ];
+    let flanks = flanks.into_iter().filter(|(positions, _)| !positions.is_empty());
+    flanks.map(move |(positions, placement)| {
+        PossibleInterval::new(Interval::new(positions.start, positions.end - 1), class, placement)
+    })
 }
 
 /// Returns `position` widened by the offsets of CIPOS or CIEND, of all ALTs.

@@ -99,6 +99,8 @@ impl NaiveVariant {
 pub struct NaiveScan {
     /// Each after its contig, and before the ALT that has it.
     pub possible_intervals: Vec<(String, Interval, String)>,
+    /// The contig, the position and the carriers of each ALT `*`.
+    pub asterisks: Vec<(String, u64, Vec<u32>)>,
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
     /// By contig, and by each position of the certain interval divided by [`LINE_BIN_LENGTH`].
     small_lines: HashMap<String, HashMap<u64, Vec<Arc<SmallLine>>>>,
@@ -277,8 +279,15 @@ impl NaiveScan {
                     }
                     false => indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0))),
                 };
-                if !may_exist || !variant.alternate.starts_with('<') {
+                if !may_exist || !is_visible || !variant.alternate.starts_with('<') {
                     continue;
+                }
+                let is_shiftable = ["<DEL", "<DUP"].iter().any(|name| variant.alternate.starts_with(name));
+                if let Some(sequence) = sequence.filter(|_| is_shiftable && variant.end > position) {
+                    let Interval { start, end } = find_symbolic_repeat(variant.span(), sequence);
+                    let flanks = [(start, position - 1), (variant.end + 1, end)];
+                    let flanks = flanks.into_iter().filter(|(start, end)| start <= end);
+                    intervals.extend(flanks.map(|(start, end)| (start, end, &*variant.alternate)));
                 }
                 if let [Some(low), Some(high)] = get_info("CIEND")[..] {
                     intervals.push((
@@ -294,8 +303,12 @@ impl NaiveScan {
                 }
             }
             for (index, &alternate) in alternates.iter().enumerate().filter(|_| is_passing || !pass_only) {
-                if ["*", "<NON_REF>"].contains(&alternate) && is_carried(&[index + 1]) {
-                    intervals.push((position, if alternate == "*" { position } else { end }, alternate));
+                if alternate == "<NON_REF>" && is_carried(&[index + 1]) {
+                    intervals.push((position, end, alternate));
+                } else if alternate == "*" && has_genotypes {
+                    let is_carrier = |(_, call): &(_, &&str)| parse_call(call, &[index + 1], true).dosage.0 > 0;
+                    let carriers = sample_numbers.iter().zip(&genotypes).filter(is_carrier);
+                    self.asterisks.push((columns[0].into(), position, carriers.map(|(&number, _)| number).collect()));
                 }
             }
             self.possible_intervals.extend(
@@ -348,6 +361,21 @@ impl NaiveScan {
         let variants = self.contigs.get(contig).into_iter().flatten();
         variants.filter(move |(key, variant)| selection.selects(Interval::new(key.position, variant.certain_end)))
     }
+}
+
+/// Moves a symbolic deletion or duplication of `span` both ways for as long as it gives the same haplotype.
+fn find_symbolic_repeat(span: Interval, sequence: &dyn ContigSequence) -> Interval {
+    let is_same_base = |left, right| {
+        sequence.get_base(left).is_some_and(|base| base != b'N' && sequence.get_base(right) == Some(base))
+    };
+    let (mut leftmost, mut rightmost) = (span, span);
+    while is_same_base(leftmost.start, leftmost.end) {
+        leftmost = Interval::new(leftmost.start - 1, leftmost.end - 1);
+    }
+    while is_same_base(rightmost.start + 1, rightmost.end + 1) {
+        rightmost = Interval::new(rightmost.start + 1, rightmost.end + 1);
+    }
+    leftmost.enclose(rightmost)
 }
 
 /// Moves an indel that agrees with `sequence` right for as long as it gives the same haplotype.

@@ -1,7 +1,9 @@
 //! Decides whether a structural variant and another variant may be one event.
 
+use compact_str::ToCompactString;
+
 use super::{VariantMatcher, compute_repeat_span};
-use crate::ambiguity::compute_affected_bases;
+use crate::ambiguity::{compute_affected_bases, count_symbolic_shifts};
 use crate::breakend::Breakend;
 use crate::interval::Interval;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, compute_search_interval, get_symbolic_id};
@@ -31,8 +33,14 @@ impl VariantMatcher<'_> {
             return possible.types.overlaps(types) && possible.interval.overlaps(bases);
         }
         let Some(StructuralEvent { span, max_shift, .. }) = self.event else { return false };
-        if possible.placement == Placement::Span {
-            let variant = possible.to_symbolic_variant();
+        if possible.placement == Placement::OpenEnd {
+            return false;
+        }
+        if let Some(mut variant) = possible.to_symbolic_variant(|_| span.start) {
+            // A REF that contradicts the reference would be related to every query that it overlaps.
+            if let Some(base) = self.sequence.and_then(|sequence| sequence.get_base(variant.position)) {
+                variant.reference = char::from(base).to_compact_string();
+            }
             return self.matches(&variant)
                 || self.relate(self.contig, &variant, VariantAttributes::default()).is_some();
         }
@@ -161,7 +169,7 @@ pub(super) struct StructuralEvent {
     span: Interval,
     /// `None` for a symbolic allele without an end, or a symbolic insertion without SVLEN.
     length: Option<u64>,
-    /// See [`compute_max_shift`].
+    /// How much further right it can be written in its repeat.
     max_shift: u64,
 }
 
@@ -188,7 +196,11 @@ impl StructuralEvent {
             Breakend => (EventType::Breakend, None),
             OtherSymbolic => (EventType::Other, span_length),
         };
-        Some(Self { event_type, span: variant.span(), length, max_shift: compute_max_shift(variant, sequence) })
+        let max_shift = match sequence {
+            Some(sequence) if class.is_shiftable() => count_symbolic_shifts(variant.span(), sequence).right,
+            _ => compute_max_shift(variant, sequence),
+        };
+        Some(Self { event_type, span: variant.span(), length, max_shift })
     }
 
     /// Returns the equivalent event whose start is nearest to `position`.

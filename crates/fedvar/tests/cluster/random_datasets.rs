@@ -168,6 +168,22 @@ fn has_composite(
         && CompositeSearch::new(target, &Vec::from_iter(alleles), Some(dataset.sequence)).may_find_alleles()
 }
 
+/// Returns whether somebody has the ALT `*` in `interval`, and no record that removes its base, whatever its FILTER.
+fn has_unexplained_asterisk(dataset: &RandomDataset<'_>, contig: &str, interval: Interval, pass_only: bool) -> bool {
+    dataset.scans[usize::from(pass_only)].asterisks.iter().any(|(other_contig, position, carriers)| {
+        let base = Interval::new(*position, *position);
+        let is_deletion = |key: &Variant| match classify_allele(&key.alternate) {
+            AlleleKind::Sequence => key.reference.len() > 1,
+            _ => key.alternate == "<DEL>",
+        };
+        let is_explained = |person: &u32| {
+            let mut variants = dataset.scans[0].select_variants(contig, Selection::overlapping(base));
+            variants.any(|(key, variant)| is_deletion(key) && variant.list_carriers().any(|other| other == *person))
+        };
+        other_contig == contig && interval.contains(base) && !carriers.iter().all(is_explained)
+    })
+}
+
 /// Sends every kind of query on `interval`.
 async fn check_region(
     cluster: &TestCluster,
@@ -191,9 +207,8 @@ async fn check_region(
             scan.possible_intervals.iter().filter(move |entry| entry.0 == contig && entry.1.overlaps(interval));
         entries.map(|entry| entry.2.as_str())
     };
-    // With `pass_only`, a deletion that the scan lacks can explain `*`.
-    let is_possible =
-        list_possible_alleles(interval).any(|allele| allele != "*" || !pass_only || count_result["exists"].is_null());
+    let is_possible = list_possible_alleles(interval).next().is_some()
+        || has_unexplained_asterisk(dataset, contig, interval, pass_only);
     let target = Target::Region(RegionTarget { interval, filter: None, condition: None, frequent_variants: &[] });
     let is_inconclusive =
         lacks_genotypes || is_possible || has_composite(&count_result, target, scan, contig, interval, dataset);
@@ -240,16 +255,12 @@ async fn check_region(
         let is_related = |(other, variant): (&Variant, &NaiveVariant)| {
             matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
         };
-        // The scan does not tell whose deletion explains `*`, so both verdicts pass where somebody may carry one.
         let bases = fedvar_genome::ambiguity::compute_affected_bases(key, Some(dataset.sequence));
-        let may_explain_asterisk = |(other, variant): (&Variant, &NaiveVariant)| {
-            other.end > other.position && other.span().overlaps(bases) && variant.compute_counts().exists()
-        };
-        let is_short_deletion = (2..50).contains(&key.reference.len()) && key.alternate == key.reference[..1];
-        let is_unexplained = is_short_deletion && !pass_only && !scan.contigs[contig].iter().any(may_explain_asterisk);
-        let relates_asterisk = is_unexplained || key.reference.len() > 1 && result["exists"].is_null();
-        let is_possible =
-            list_possible_alleles(bases).any(|allele| allele == "<NON_REF>" || allele == "*" && relates_asterisk);
+        let (reference_length, alternate_length) = (key.reference.len(), key.alternate.len());
+        let is_insertion = reference_length == 1 && key.alternate.starts_with(&*key.reference);
+        let may_delete_base = reference_length != alternate_length && !is_insertion;
+        let is_possible = list_possible_alleles(bases).any(|allele| allele == "<NON_REF>")
+            || may_delete_base && has_unexplained_asterisk(dataset, contig, bases, pass_only);
         let has_failing_hit = variant.compute_counts().filtered_carrier_count > 0 || variant.has_any_uncounted_evidence;
         let is_inconclusive = is_possible
             || has_failing_hit

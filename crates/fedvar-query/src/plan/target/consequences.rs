@@ -191,7 +191,8 @@ impl TargetResolver<'_> {
             }
             transcript_count += parts.transcripts.len();
             let code = GeneticCode::for_contig(&contig.key);
-            let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals);
+            let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals)
+                .with_target_start(regions[0].start);
             let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
             if !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty() {
                 self.push_regions(&mut narrowed, contig.clone(), intervals)?;
