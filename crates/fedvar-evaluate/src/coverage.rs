@@ -236,6 +236,22 @@ impl ContigCoverage {
         self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
     }
 
+    fn iter_files(&self) -> impl Iterator<Item = &FileCoverage> {
+        self.strata.iter().flatten().chain(&self.sites_only_files)
+    }
+
+    /// Returns the types that some file covers somewhere.
+    pub fn get_covered_types(&self) -> TypeSet {
+        self.iter_files().map(|file| file.types).fold(TypeSet::NONE, TypeSet::union)
+    }
+
+    /// Returns the sorted intervals that some file covers for some type.
+    pub fn list_covered_intervals(&self) -> Vec<Interval> {
+        let files = self.iter_files().filter(|file| file.types != TypeSet::NONE);
+        let files_by_list: HashMap<_, _> = files.map(|&file| (file.list_index, file)).collect();
+        merge_intervals(files_by_list.into_values().flat_map(|file| self.get_intervals(file)).copied().collect())
+    }
+
     /// A variant is covered if its type is, and any base of `span`, its certain interval. An unknown `stratum` covers nothing.
     #[inline]
     pub(crate) fn cover_variant(&self, stratum: u32, span: Interval, types: TypeSet) -> VariantCoverage {

@@ -23,6 +23,7 @@ mod line_facts;
 mod long_intervals;
 mod lookup_results;
 mod merged;
+mod misses;
 mod operation;
 mod quality;
 mod row_batch;
@@ -55,6 +56,7 @@ pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRI
 pub use lookup_results::LookupResults;
 pub use merged::composites::may_have_composite_at_edge;
 pub use merged::{MergedBlock, PartRows, PartSums, RegionCounts, RowSelection, RowTotals, count_region};
+pub use misses::MissTotals;
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use quality::{CallFilter, CallQuality};
 pub use row_batch::{RowBatch, RowCursor};

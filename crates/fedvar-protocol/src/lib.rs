@@ -19,6 +19,7 @@ pub mod monitoring;
 pub mod network;
 pub mod person_directory;
 pub mod placement;
+pub mod probe;
 pub mod protocol;
 pub mod request_order;
 pub mod resident;

@@ -160,6 +160,11 @@ pub struct QueryTuning {
     pub hot_block_load_interval_ms: u64,
     /// A plan of fewer bytes is not classed by the length of its regions. Tests lower it.
     pub negligible_plan_kib: u64,
+    /// Asks the workers which datasets have anything to say before it plans their tasks. Turn it off only to measure
+    /// it (journal/compiled-plans.md).
+    pub probes_datasets: bool,
+    /// A scope with at most this many datasets uses a hot block without a probe. Tests lower it.
+    pub max_small_scope_dataset_count: usize,
     pub placement: Placement,
     /// Gives the readers of a congested site equal shares of the uncached tasks. Turn it off only to measure it
     /// (journal/placement.md).
@@ -198,6 +203,8 @@ impl Default for QueryTuning {
             hot_block_query_count: 5,
             hot_block_load_interval_ms: 1000,
             negligible_plan_kib: 16 << 10,
+            probes_datasets: true,
+            max_small_scope_dataset_count: 256,
             placement: Placement::Window,
             balances_readers: true,
             hedge_tasks: true,

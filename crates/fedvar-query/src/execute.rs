@@ -8,12 +8,13 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_protocol::task::TaskAnswer;
 use fedvar_results::{ChunkWriter, LeasedRows, RowLease};
+use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
-use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, probe_sites};
 use crate::fallback::FallbackTrigger;
 use crate::hot::HotView;
 use crate::merge::{
@@ -140,6 +141,20 @@ struct Execution<'a, S> {
     has_read_site: bool,
 }
 
+/// Returns the final plan of `outline`, which has only the datasets with something to say.
+pub(crate) async fn probe_outline(
+    outline: &Plan,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+) -> Result<Plan, QueryError> {
+    let start_time = Instant::now();
+    let probes = match outline.has_small_scope(&directory.tuning) && directory.hot_blocks.is_hot(outline) {
+        true => Vec::new(),
+        false => probe_sites(outline, directory, context).await,
+    };
+    outline.plan_datasets(probes, start_time.elapsed(), &directory.tuning)
+}
+
 /// Returns the answer without the sites of `failures`, at the latest shortly after `context.deadline`.
 pub(crate) async fn execute_plan(
     progress: &Progress,
@@ -203,7 +218,7 @@ async fn run_own_tasks(
         Some(_) => None,
         None => directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await,
     };
-    let context = match plan.tasks.is_empty() || view.as_ref().is_some_and(HotView::has_all_datasets) {
+    let context = match !plan.has_open_tasks() || view.as_ref().is_some_and(HotView::has_all_datasets) {
         true => context,
         false => &record_reads(context, sink).await?,
     };
@@ -215,6 +230,7 @@ async fn run_own_tasks(
     if plan.frequency_plan.is_some() {
         (0..plan.sites.len()).for_each(|site_index| progress.update_site(&execution.merger, site_index));
     }
+    execution.accept_probed_results();
     if let Some(view) = view {
         execution.use_hot_blocks(view);
     }
@@ -372,6 +388,14 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         execution
     }
 
+    fn accept_probed_results(&mut self) {
+        let results = &self.plan.probed_results;
+        results.iter().for_each(|(index, result)| self.merger.accept_lookup(*index, result.clone()));
+        for site_index in results.iter().map(|&(index, _)| self.plan.datasets[index].site_index).dedup() {
+            self.progress.update_site(&self.merger, site_index);
+        }
+    }
+
     fn use_hot_blocks(&mut self, view: HotView<'a>) {
         self.hot_rows = view.answer_datasets(&mut self.merger);
         self.is_streaming &= self.hot_rows.is_none();
@@ -413,8 +437,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.fill_window(dataset_index));
         let mut events = Vec::new();
-        let late_time = Instant::now() + LATENESS_THRESHOLD;
-        let mut median_count = Some(self.merger.count_open_datasets() / 2);
+        let late_time = Instant::now() + LATENESS_THRESHOLD.saturating_sub(self.plan.probe_duration);
+        let mut median_count = Some((self.merger.count_open_datasets() + self.plan.count_probed_datasets()) / 2);
         loop {
             let now = Instant::now();
             if !self.merger.is_finished() && now >= self.deadline {
@@ -597,7 +621,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         for site_index in 0..self.plan.sites.len() {
             let missing_task_count = self.merger.count_missing_tasks(site_index);
             if missing_task_count > 0 {
-                let task_count = self.plan.sites[site_index].tasks.len();
+                let task_count = self.plan.sites[site_index].count_tasks();
                 let reason =
                     format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
                 self.fail_site(site_index, self.append_last_error(site_index, reason));

@@ -53,14 +53,16 @@ pub(crate) struct Progress {
 
 impl Progress {
     pub fn new(plan: Arc<Plan>) -> Arc<Self> {
-        let create_status = |site: &PlannedSite| SiteStatus {
-            progress: SiteProgress { completed_task_count: 0, task_count: site.tasks.len() as u64 },
-            ..SiteStatus::default()
+        let create_status = |site: &PlannedSite| {
+            let probed_count = if plan.is_outline() { 0 } else { site.unplanned.queried_count.into() };
+            let progress = SiteProgress { completed_task_count: probed_count, task_count: site.count_tasks() as u64 };
+            let duration = (probed_count == progress.task_count).then_some(plan.probe_duration);
+            SiteStatus { progress, duration, ..SiteStatus::default() }
         };
         Arc::new(Self {
             sites: Mutex::new(plan.sites.iter().map(create_status).collect()),
+            start_time: Instant::now() - plan.probe_duration,
             plan,
-            start_time: Instant::now(),
             snapshots: SnapshotExchange::default(),
         })
     }
@@ -80,7 +82,7 @@ impl Progress {
     pub fn list_slowest_sites(&self) -> Vec<SiteDuration> {
         let statuses = self.sites.lock();
         let sites = self.plan.sites.iter().zip(statuses.iter());
-        let queried_sites = sites.filter(|(site, _)| !site.tasks.is_empty() && !site.site.paused);
+        let queried_sites = sites.filter(|(site, _)| site.is_queried() && !site.site.paused);
         let durations = queried_sites
             .map(|(site, status)| (status.duration.unwrap_or_else(|| self.start_time.elapsed()), &site.site.id));
         let create_entry = |(duration, id): (Duration, &Name)| SiteDuration {

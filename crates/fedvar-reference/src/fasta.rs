@@ -163,6 +163,12 @@ impl Reference {
         self.file.is_stale()
     }
 
+    /// Returns whether a read or [`Self::is_stale`] has found that. It makes no system call.
+    #[inline]
+    pub fn is_known_stale(&self) -> bool {
+        self.file.is_known_stale()
+    }
+
     pub fn get_contig(&self, contig: &ContigKey) -> Option<&dyn ContigSequence> {
         self.contigs.get(contig).map(|contig| contig as _)
     }

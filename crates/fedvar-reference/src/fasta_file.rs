@@ -47,8 +47,15 @@ impl FastaFile {
 
     /// Returns whether reads may fail until the file is opened again.
     pub fn is_stale(&self) -> bool {
+        if !self.file.metadata().and_then(|metadata| metadata.modified()).is_ok_and(|time| time == self.modified_at) {
+            self.has_failed.store(true, Ordering::Relaxed);
+        }
+        self.is_known_stale()
+    }
+
+    #[inline]
+    pub fn is_known_stale(&self) -> bool {
         self.has_failed.load(Ordering::Relaxed)
-            || !self.file.metadata().and_then(|metadata| metadata.modified()).is_ok_and(|time| time == self.modified_at)
     }
 
     /// Fills `buffer` with the part of `range` that is inside the file.

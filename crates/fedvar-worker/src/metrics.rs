@@ -22,6 +22,8 @@ pub(crate) struct WorkerMetrics {
     pub shard_hits: Counter,
     pub shard_jobs: Counter,
     pub shard_joins: Counter,
+    pub silent_datasets: Counter,
+    pub answered_datasets: Counter,
     pub row_hits: Counter,
     pub short_reads: Counter,
     pub index_loads: Counter,
@@ -57,6 +59,10 @@ impl WorkerMetrics {
         let description = ("shards", "Shards answered from cached totals, by a new job, or by a shared job");
         let [shard_hits, shard_jobs, shard_joins] =
             register_series(registry, description, "source", ["cache", "job", "shared_job"]);
+        let description =
+            ("probed_datasets", "Datasets that needed no task, by whether they had anything at the target");
+        let [silent_datasets, answered_datasets] =
+            register_series(registry, description, "outcome", ["silent", "answered"]);
         let (row_hits, index_loads, cache_bytes) = (Counter::default(), Counter::default(), Gauge::default());
         let short_reads = Counter::default();
         registry.register(
@@ -97,6 +103,8 @@ impl WorkerMetrics {
             shard_hits,
             shard_jobs,
             shard_joins,
+            silent_datasets,
+            answered_datasets,
             row_hits,
             short_reads,
             index_loads,

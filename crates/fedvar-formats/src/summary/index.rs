@@ -10,6 +10,7 @@ use fedvar_protocol::codec::{self, DecodeError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::occupancy::coarsen_intervals;
 use super::table::DeltaTable;
 use crate::{FormatError, Result};
 
@@ -37,6 +38,7 @@ const SECTION_NAMES: [&str; SECTION_COUNT] =
     ["keys", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls"];
 const TOTALS_NAME: &str = "totals";
 const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
+const OCCUPIED_INTERVALS_NAME: &str = "occupied_intervals";
 
 /// A range of a summary, with the CRC-32 that the head states for it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +106,9 @@ pub struct ContigIndex {
     totals: [DeltaTable<2>; 2],
     /// The end and the start of intervals in which everybody carries a variant, without and with `pass_only`.
     saturated_intervals: [DeltaTable<2>; 2],
+    /// The start and the end of intervals that contain every row and track. Empty if they are unknown.
+    #[serde(skip)]
+    occupied_intervals: DeltaTable<2>,
 }
 
 impl ContigIndex {
@@ -112,6 +117,7 @@ impl ContigIndex {
         let sections = SECTION_NAMES.into_iter().zip(self.sections.iter().map(codec::encode));
         let tables = [(TOTALS_NAME, &self.totals), (SATURATED_INTERVALS_NAME, &self.saturated_intervals)];
         let parts = sections.chain(tables.map(|(name, table)| (name, codec::encode(table))));
+        let parts = parts.chain([(OCCUPIED_INTERVALS_NAME, codec::encode(&self.occupied_intervals))]);
         parts.map(|(name, content)| (name.into(), content.into())).collect()
     }
 
@@ -124,6 +130,7 @@ impl ContigIndex {
             sections: Default::default(),
             totals: decode_part(parts.get(TOTALS_NAME))?,
             saturated_intervals: decode_part(parts.get(SATURATED_INTERVALS_NAME))?,
+            occupied_intervals: decode_part(parts.get(OCCUPIED_INTERVALS_NAME))?,
         };
         for (section, name) in index.sections.iter_mut().zip(SECTION_NAMES) {
             *section = decode_part(parts.get(name))?;
@@ -160,6 +167,23 @@ impl ContigIndex {
         let table = &self.saturated_intervals[usize::from(pass_only)];
         let rows = table.iter_from(ends.start.checked_sub(1).map_or(0, |position| table.count_up_to(position)));
         rows.take_while(move |&[end, _]| end <= ends.end).map(|[end, start]| Interval::new(start.min(end), end))
+    }
+
+    /// `intervals` are the [`super::EncodedPart::list_occupied_intervals`] of all parts.
+    pub fn set_occupied_intervals(&mut self, intervals: Vec<Interval>) {
+        self.occupied_intervals = DeltaTable::default();
+        for Interval { start, end } in coarsen_intervals(intervals) {
+            self.occupied_intervals.push_row([start, end]);
+        }
+    }
+
+    /// Returns intervals that contain every row and track.
+    pub fn list_occupied_intervals(&self) -> Vec<Interval> {
+        if self.occupied_intervals.row_count() == 0 {
+            return vec![Interval::WHOLE_CONTIG];
+        }
+        let rows = self.occupied_intervals.iter_from(0);
+        rows.map(|[start, end]| Interval::new(start.min(end).min(MAX_POSITION), end.min(MAX_POSITION))).collect()
     }
 
     /// Returns the section that holds every call as `filter` leaves it.
@@ -210,7 +234,7 @@ impl ContigIndex {
 
     pub fn memory_size(&self) -> usize {
         let measure_section = |index: &SectionIndex| index.pages.memory_size() + size_of_val(&*index.checksums);
-        let tables = self.totals.iter().chain(&self.saturated_intervals);
+        let tables = self.totals.iter().chain(&self.saturated_intervals).chain([&self.occupied_intervals]);
         self.sections.iter().map(measure_section).chain(tables.map(DeltaTable::memory_size)).sum()
     }
 

@@ -12,6 +12,7 @@ mod index;
 mod key_search;
 mod keys;
 mod long_intervals;
+mod occupancy;
 mod page;
 mod part;
 mod plan;

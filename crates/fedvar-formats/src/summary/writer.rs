@@ -54,6 +54,7 @@ struct ContigWriter {
     /// Of all written parts.
     dosages: [Dosages; 2],
     saturation: [SaturationTracker; 2],
+    occupied_intervals: Vec<Interval>,
     keys: Run,
     counts: Run,
     /// Dosages lie between the Calls pages, so that each edge of a count is one read.
@@ -68,6 +69,7 @@ impl ContigWriter {
         self.next_position = part.interval.end + 1;
         self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
         self.add_saturated_intervals(&mut part);
+        self.occupied_intervals.extend(part.list_occupied_intervals());
         for (start, content) in part.keys {
             self.keys.push_page(&[Section::Keys], start, content);
         }
@@ -170,6 +172,7 @@ impl<W: Write> SummaryWriter<W> {
             dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
             saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
             contig: PagedContig::new(strata),
+            occupied_intervals: Vec::new(),
             keys: Run::default(),
             counts: Run::default(),
             calls: Run::default(),
@@ -217,6 +220,7 @@ impl<W: Write> SummaryWriter<W> {
         let Some(mut writer) = self.contig.take() else { return Ok(()) };
         assert_eq!(writer.next_position, MAX_POSITION + 1, "the parts of contig {} end early", writer.key);
         writer.write_runs(&mut self.output, 0)?;
+        writer.contig.index.set_occupied_intervals(writer.occupied_intervals);
         if !writer.has_high_quality_pages {
             writer.contig.index.clear_section(Section::HighQualityCalls);
         }

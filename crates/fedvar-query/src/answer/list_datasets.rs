@@ -95,8 +95,7 @@ mod tests {
             ..Default::default()
         };
         let datasets = (0..6).map(create_dataset).collect();
-        let sites =
-            [SiteAnswer { id: "s1".into(), failure: None, datasets, data_age_s: 0, is_stale: false, totals: None }];
+        let sites = [SiteAnswer { id: "s1".into(), datasets, ..Default::default() }];
         let variant = VariantAnswer { lift_failures: vec![(1, "unmapped".into())], ..Default::default() };
         for (max_name_count, expected_count) in [(2, Some(3)), (3, None)] {
             let result = ListDatasets::new(&sites, max_name_count).render_coverage(&variant);

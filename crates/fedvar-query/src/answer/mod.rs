@@ -15,6 +15,7 @@ mod render;
 mod row_codec;
 mod row_columns;
 mod row_store;
+mod sites;
 
 use std::sync::Arc;
 
@@ -32,7 +33,8 @@ use smallvec::SmallVec;
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
-use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals, sum_dataset_counts};
+use self::sites::{SiteBuilder, list_sites};
+use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Timing;
 use crate::request::as_json;
@@ -97,6 +99,8 @@ impl OmittedSites {
             return false;
         }
         self.site_count += 1;
+        self.sample_count += site.other_datasets.sample_count;
+        self.uncovered_dataset_count += site.other_datasets.uncovered_count as usize;
         for dataset in &site.datasets {
             self.sample_count += u64::from(dataset.sample_count);
             self.uncovered_dataset_count += usize::from(dataset.coverage == Coverage::None);
@@ -106,12 +110,24 @@ impl OmittedSites {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The datasets of a complete site that add only these totals to the document.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OtherDatasets {
+    pub sample_count: u64,
+    pub uncovered_count: u32,
+    /// If there are any, and the document shows the site: the IDs of all of its datasets.
+    pub all_ids: Option<Arc<[Name]>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteAnswer {
     pub id: Name,
     /// Set if the site is incomplete, and then its datasets have no hits and no decision.
     pub failure: Option<String>,
+    /// Without `other_datasets`.
     pub datasets: SmallVec<[DatasetAnswer; 1]>,
+    #[serde(default)]
+    pub other_datasets: OtherDatasets,
     pub data_age_s: u64,
     /// Some of its data was past `cache_ttl_s`, and used under `stale_if_error_s`.
     #[serde(default)]
@@ -175,8 +191,7 @@ impl TargetAnswer {
 impl StoredDocument {
     pub fn new(plan: &Plan, mut answer: Result<Answer, QueryFailure>) -> Self {
         if let Ok(Answer { sites, omitted_sites, .. }) = &mut answer
-            && !plan.echo.names_datasets()
-            && !plan.echo.include_datasets
+            && !plan.names_all_datasets()
         {
             sites.retain(|site| !omitted_sites.add_site(site));
         }
@@ -220,7 +235,6 @@ impl Answer {
         has_read_site: bool,
     ) -> Self {
         let decision = merger.decide_query(&variants);
-        let has_invalid_entry = merger.has_invalid_entry();
         let target = match &plan.target.form {
             TargetForm::Regions => TargetAnswer::Regions,
             TargetForm::Variant => {
@@ -231,39 +245,8 @@ impl Answer {
                 TargetAnswer::VariantList { entries: entries.collect(), variants }
             }
         };
-        let has_dataset_counts = plan.echo.include_datasets && plan.echo.kind == QueryKind::Count;
-        let mut sites = list_sites(plan);
-        for (site_index, (site, planned)) in sites.iter_mut().zip(&plan.sites).enumerate() {
-            if !merger.is_complete(site_index) {
-                site.failure =
-                    Some(merger.get_failure(site_index).unwrap_or("the site is still being read").to_owned());
-                continue;
-            }
-            let sum_totals = |dataset_indexes| match &target {
-                TargetAnswer::Variant(variant) if has_dataset_counts && !variant.is_excluded => {
-                    let counts = sum_dataset_counts(merger, dataset_indexes);
-                    Some(VariantTotals::new(&counts, 0, variant.totals.has_unknown_ploidy))
-                }
-                _ => None,
-            };
-            site.totals = sum_totals(planned.datasets.clone()).map(Into::into);
-            for (dataset, dataset_index) in site.datasets.iter_mut().zip(planned.datasets.clone()) {
-                let totals = merger.get_totals(dataset_index);
-                let (counts, variant_count) = (merger.get_hit_counts(dataset_index), totals.variant_count);
-                let variant_count = if plan.datasets[dataset_index].adds_counts { variant_count } else { 0 };
-                dataset.hits = counts.has_hit().then(|| {
-                    let (totals, text) = (sum_totals(dataset_index..dataset_index + 1), plan.echo.variant.as_deref());
-                    let frequency = totals.zip(text).and_then(|(totals, text)| totals.to_dataset_frequency(text));
-                    DatasetHits { counts, variant_count, frequency: frequency.map(Box::new) }
-                });
-                dataset.decision = merger.decide_dataset(dataset_index, has_invalid_entry);
-                dataset.coverage = merger.get_coverage(dataset_index);
-                dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
-                site.is_stale |= planned.site.stale_if_error_ms > 0 && totals.data_age_ms > planned.site.cache_ttl_ms;
-                site.data_age_s = site.data_age_s.max((totals.data_age_ms + totals.stored_age_ms) / 1000);
-            }
-        }
-        let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());
+        let builder = SiteBuilder::new(plan, merger, &target);
+        let (sites, dataset_rows) = (builder.build_sites(), builder.list_dataset_rows());
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
         Self {
@@ -281,35 +264,7 @@ impl Answer {
             consequences: plan.target.consequences.entries.clone(),
             unknown_value_carrier_count: (plan.echo.people.is_some() && plan.echo.has_single_verdict())
                 .then(|| merger.count_unknown_value_carriers()),
-            dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
+            dataset_rows,
         }
     }
-}
-
-/// Returns the sites of `plan` without any evidence.
-fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
-    let sites = plan.sites.iter().map(|site| {
-        let datasets = plan.datasets[site.datasets.clone()].iter().map(|planned| DatasetAnswer {
-            id: planned.dataset.id.clone(),
-            coverage: planned.coverage,
-            sample_count: if planned.coverage == Coverage::None || !planned.adds_counts {
-                0
-            } else {
-                planned.dataset.count_people()
-            },
-            hits: None,
-            decision: None,
-            is_unverified: planned.dataset.is_unverified(),
-            lift_index: planned.lift_index,
-        });
-        SiteAnswer {
-            id: site.site.id.clone(),
-            failure: None,
-            datasets: datasets.collect(),
-            data_age_s: 0,
-            is_stale: false,
-            totals: None,
-        }
-    });
-    sites.collect()
 }

@@ -172,13 +172,16 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
     SiteResult {
         id: site.id.to_string(),
         state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
-        datasets: site.datasets.iter().map(|dataset| dataset.id.clone()).collect(),
+        datasets: match &site.other_datasets.all_ids {
+            Some(ids) => ids.to_vec(),
+            None => site.datasets.iter().map(|dataset| dataset.id.clone()).collect(),
+        },
         exists: evidence.decide_verdict().to_exists(),
         carrier_count,
         allele_count,
         homozygous_count: None,
         allele_frequency: None,
-        sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
+        sample_count: site.count_samples(),
         dataset_sample_counts: Vec::new(),
         reason: site.failure.clone(),
         data_age_s: Some(site.data_age_s).filter(|&age_s| age_s > 0),
@@ -202,15 +205,15 @@ fn render_coverage(
         select_datasets(|dataset| dataset.lift_index.is_some()),
         select_datasets(|dataset| dataset.is_unverified),
     ];
-    let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
-    let sample_count =
-        complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum::<u64>() + omitted.sample_count;
+    let complete_sites = sites.iter().filter(|site| site.failure.is_none());
+    let sample_count = complete_sites.map(SiteAnswer::count_samples).sum::<u64>() + omitted.sample_count;
     if !request.names_datasets() {
+        let other_count: usize = sites.iter().map(|site| site.other_datasets.uncovered_count as usize).sum();
         let omit_zero = |count: usize| (count > 0).then_some(count as u32);
         return QueryResult {
             sample_count,
             uncounted_dataset_count: Some(uncounted.count() as u32),
-            uncovered_dataset_count: Some((uncovered.count() + omitted.uncovered_dataset_count) as u32),
+            uncovered_dataset_count: Some((uncovered.count() + other_count + omitted.uncovered_dataset_count) as u32),
             partly_covered_dataset_count: omit_zero(partly_covered.count() + omitted.partly_covered_dataset_count),
             lifted_dataset_count: omit_zero(lifted.count()),
             unverified_dataset_count: omit_zero(unverified.count()),

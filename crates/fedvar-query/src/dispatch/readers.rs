@@ -133,7 +133,7 @@ pub(crate) struct ReaderDirectory {
     pub pauses: PauseClock,
     pub hot_blocks: HotBlocks,
     pub(super) run_rates: RunRates,
-    pub(super) tuning: QueryTuning,
+    pub tuning: QueryTuning,
 }
 
 impl ReaderDirectory {
@@ -212,7 +212,7 @@ impl ReaderDirectory {
     /// Returns the congested site that serves the fewest queries, among those that `plan` queries.
     pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<CongestedSite<'a>> {
         let table = self.get_table();
-        let congested_sites = plan.sites.iter().filter(|site| !site.tasks.is_empty()).filter_map(|site| {
+        let congested_sites = plan.sites.iter().filter(|site| site.is_queried()).filter_map(|site| {
             let group = table
                 .get_group(&site.site.id)
                 .filter(|group| group.load.is_congested() && !group.health.is_degraded())?;

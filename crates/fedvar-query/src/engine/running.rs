@@ -21,7 +21,7 @@ use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
-use crate::execute::{ChunkSink, ExecutionError};
+use crate::execute::{ChunkSink, ExecutionError, probe_outline};
 use crate::fallback::execute_with_fallback;
 use crate::plan::{Plan, Planner};
 use crate::progress::{Progress, Timing};
@@ -282,6 +282,10 @@ impl QueryEngine {
         query.permit.wait_for_turn().await;
         let (directory, mut earlier_results) = (&self.0.directory, None);
         loop {
+            if progress.plan.is_outline() {
+                progress = Progress::new(Arc::new(probe_outline(&progress.plan, directory, &context).await?));
+                *query.progress.lock() = progress.clone();
+            }
             match execute_with_fallback(
                 &progress,
                 directory,

@@ -95,6 +95,15 @@ impl HotBlocks {
         self.capacity > 0
     }
 
+    /// Returns whether `key` has a block, or gets one after another query. It counts no query.
+    pub(super) fn is_hot_block(&self, key: &BlockKey) -> bool {
+        let state = self.state.lock();
+        let slot = state.slots.get(key);
+        let can_load = slot.is_none_or(|slot| slot.next_load_time <= Some(Instant::now()));
+        slot.is_some_and(|slot| slot.block.is_some())
+            || (can_load && slot.map_or(0, |slot| slot.score).saturating_add(1) >= state.min_new_score)
+    }
+
     /// Counts one query of `key`. Returns its block, and whether a load may start.
     pub(super) fn record_query(&self, key: BlockKey, now: Instant) -> (Option<Arc<HotBlock>>, bool) {
         let State { slots, min_new_score, .. } = &mut *self.state.lock();

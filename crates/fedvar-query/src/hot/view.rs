@@ -1,5 +1,6 @@
 //! One query's use of the hot blocks.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,23 +72,33 @@ fn can_cache_rows(plan: &Plan, planned: &PlannedDataset) -> bool {
 }
 
 impl HotBlocks {
-    /// Counts the query of `plan`, and starts the loads that are due.
-    ///
-    /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
-    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
-    pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
+    /// Returns the interval of `plan`, the indexes of the blocks that can answer it, and the key of each.
+    fn locate_blocks(&self, plan: &Plan) -> Option<(Interval, RangeInclusive<u64>, impl Fn(u64) -> BlockKey)> {
         let totals = select_hot_totals(&plan.echo).ok()?;
         let interval = find_interval(plan).ok().filter(|interval| self.is_enabled() && interval.start > 0)?;
         let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
-        if last_index - first_index >= MAX_BLOCK_COUNT {
-            return None;
-        }
-        let create_key = |block_index| BlockKey {
+        let create_key = move |block_index| BlockKey {
             assembly: plan.echo.assembly.as_str().into(),
             contig: plan.target.contigs[plan.target.loci[0].contig_index as usize].key.clone(),
             block_index,
             totals,
         };
+        (last_index - first_index < MAX_BLOCK_COUNT).then_some((interval, first_index..=last_index, create_key))
+    }
+
+    /// Returns whether each block of `plan` is loaded, or due for a load.
+    pub fn is_hot(&self, plan: &Plan) -> bool {
+        self.locate_blocks(plan)
+            .is_some_and(|(_, mut indexes, create_key)| indexes.all(|index| self.is_hot_block(&create_key(index))))
+    }
+
+    /// Counts the query of `plan`, and starts the loads that are due.
+    ///
+    /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
+    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
+    pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
+        let (interval, block_indexes, create_key) = self.locate_blocks(plan)?;
+        let (first_index, last_index) = block_indexes.into_inner();
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let mut blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
         // Rows need every dataset, and a load that adds one is much cheaper than the tasks of all.

@@ -75,7 +75,7 @@ pub(crate) struct DatasetTotals {
 
 /// Returns the `sample_count` of a variant in one dataset.
 pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
-    if kind == QueryKind::Exists { result.covered_sample_count } else { result.counts.count_samples().cast_unsigned() }
+    result.count_samples(kind == QueryKind::Exists)
 }
 
 impl DatasetTotals {

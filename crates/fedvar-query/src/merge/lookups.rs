@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Reasons, RelatedVariant, VariantCounts};
+use fedvar_evaluate::{
+    Decision, Evidence, MAX_RELATED_VARIANT_COUNT, MissTotals, Reason, Reasons, RelatedVariant, VariantCounts,
+};
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -89,7 +91,9 @@ pub(crate) fn compute_max_name_count(entry_count: usize) -> usize {
 pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let plan = merger.plan;
     let entry_count = plan.echo.variants.as_ref().map_or(plan.target.loci.len(), Vec::len);
-    let max_name_count = if plan.echo.names_datasets() { compute_max_name_count(entry_count) } else { 0 };
+    // The document takes the datasets of a single variant from its sites.
+    let names_datasets = plan.echo.names_datasets() && plan.echo.variants.is_some();
+    let max_name_count = if names_datasets { compute_max_name_count(entry_count) } else { 0 };
     let evidence = Evidence { reasons: merger.list_query_reasons(), ..Evidence::default() };
     let create_builder = |_| VariantBuilder { max_name_count, evidence: evidence.clone(), ..VariantBuilder::default() };
     let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
@@ -101,6 +105,9 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
         (UncoveredDatasets::new(builders.len(), max_name_count), UnlistedRuns::default());
     for (site_index, site) in plan.sites.iter().enumerate() {
         let is_complete = merger.is_complete(site_index);
+        if let Some(misses) = site.unplanned.misses.as_deref().filter(|_| is_complete) {
+            builders[0].add_misses(misses);
+        }
         for dataset_index in site.datasets.clone() {
             let (mut next_index, locus_count) = (0, builders.len());
             let queried_loci = plan.datasets[dataset_index].tasks.clone().map(get_loci);
@@ -154,11 +161,7 @@ pub(crate) fn sum_dataset_counts(merger: &Merger, dataset_indexes: std::ops::Ran
 /// Returns all that [`VariantBuilder::add_result`] adds for `result`, if that is only a sum.
 fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupResult) -> Option<UnlistedTotals> {
     let (counts, adds_counts) = (result.counts, merger.plan.datasets[dataset_index].adds_counts);
-    let has_variants = result.is_listed || counts.exists() || !result.overlapping_variants.is_empty();
-    let is_sum = !has_variants
-        && result.reasons.is_empty()
-        && result.details.is_none()
-        && merger.get_totals(dataset_index).group_values.is_empty();
+    let is_sum = result.is_plain_miss() && merger.get_totals(dataset_index).group_values.is_empty();
     let witnesses = result.to_evidence(false).witnesses;
     is_sum.then(|| UnlistedTotals {
         counts: if adds_counts { counts } else { VariantCounts::default() },
@@ -169,6 +172,12 @@ fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupR
 }
 
 impl VariantBuilder {
+    fn add_misses(&mut self, misses: &MissTotals) {
+        self.evidence.witnesses.merge(&misses.to_witnesses());
+        self.sample_count += misses.sample_count;
+        self.totals.counts += misses.counts;
+    }
+
     fn add_unlisted_totals(&mut self, totals: UnlistedTotals) {
         self.evidence.witnesses.has_witness |= totals.genotyped_dataset_count > 0;
         self.evidence.witnesses.has_call |= totals.called_dataset_count > 0;

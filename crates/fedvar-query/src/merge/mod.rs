@@ -310,7 +310,11 @@ impl<'a> Merger<'a> {
     }
 
     pub fn count_missing_tasks(&self, site_index: usize) -> usize {
-        self.datasets[self.plan.sites[site_index].datasets.clone()].iter().map(|merge| merge.missing_task_count).sum()
+        let site = &self.plan.sites[site_index];
+        if self.plan.is_outline() {
+            return site.count_tasks();
+        }
+        self.datasets[site.datasets.clone()].iter().map(|merge| merge.missing_task_count).sum()
     }
 
     pub fn is_accepted(&self, task_index: usize) -> bool {

@@ -24,7 +24,7 @@ const FILE_COST_SIZE: u64 = 64 << 10;
 /// The size of a row in a worker's response.
 pub(super) const ROW_SIZE: u64 = 8;
 
-/// An estimate for one dataset, with no data cached.
+/// An estimate for one dataset, or for those of one site, with no data cached.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DatasetCost {
     pub byte_count: u64,
@@ -38,9 +38,30 @@ pub(crate) struct DatasetCost {
     pub file_count: u64,
     /// An upper estimate of the rows that workers return.
     pub row_byte_count: u64,
+    /// The most `row_byte_count` of one dataset.
+    pub max_row_byte_count: u64,
 }
 
 impl DatasetCost {
+    pub fn for_one_lookup(contig: &DatasetContig) -> Self {
+        let mut cost = Self::default();
+        cost.add_lookups_in_shards(contig, 1, 1);
+        cost
+    }
+
+    /// Adds another dataset. The numbers of shards and of bases remain those of the one with the most.
+    #[inline]
+    pub fn add_dataset(&mut self, other: &Self) {
+        self.byte_count += other.byte_count;
+        self.first_read_size += other.first_read_size;
+        self.shard_count = self.shard_count.max(other.shard_count);
+        self.lookup_count += other.lookup_count;
+        self.base_count = self.base_count.max(other.base_count);
+        self.file_count += other.file_count;
+        self.row_byte_count += other.row_byte_count;
+        self.max_row_byte_count = self.max_row_byte_count.max(other.max_row_byte_count);
+    }
+
     /// Adds the variants of one contig, which are in ascending order. It does not count the shards of a long list.
     pub fn add_lookups(&mut self, contig: &DatasetContig, loci: &[&Locus]) {
         let get_shard = |locus: &&Locus| (locus.interval.start.max(1) - 1) >> contig.shard_shift;
@@ -50,8 +71,12 @@ impl DatasetCost {
             }
             _ => loci.chunk_by(|left, right| get_shard(left) == get_shard(right)).count() as u64,
         };
+        self.add_lookups_in_shards(contig, loci.len() as u64, shard_count);
+    }
+
+    fn add_lookups_in_shards(&mut self, contig: &DatasetContig, lookup_count: u64, shard_count: u64) {
         self.shard_count += shard_count;
-        self.lookup_count += loci.len() as u64;
+        self.lookup_count += lookup_count;
         self.first_read_size = self.first_read_size.max(contig.point_read_size.min(contig.compressed_size));
         self.byte_count += (shard_count * contig.point_read_size).min(contig.compressed_size);
     }
@@ -86,21 +111,18 @@ impl DatasetCost {
             }
         }
         self.byte_count += byte_count.min(contig.compressed_size);
+        self.max_row_byte_count = self.row_byte_count;
     }
 }
 
-/// `site_byte_counts` holds the planned bytes of each site.
-pub(crate) fn classify_cost(
-    site_byte_counts: &[u64],
-    datasets: impl Iterator<Item = DatasetCost> + Clone,
-    negligible_byte_count: u64,
-) -> WorkClass {
-    let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
-    let base_count = datasets.clone().map(|cost| cost.base_count).max().unwrap_or(0);
-    let file_cost_size = FILE_COST_SIZE * datasets.clone().map(|cost| cost.file_count).sum::<u64>();
-    let lookup_count: u64 = datasets.clone().map(|cost| cost.lookup_count).sum();
-    let shard_count = datasets.map(|cost| cost.shard_count).max().unwrap_or(0);
-    let is_negligible = site_byte_counts.iter().sum::<u64>() + file_cost_size < negligible_byte_count;
+pub(crate) fn classify_cost<'a>(sites: impl Iterator<Item = &'a DatasetCost>, negligible_byte_count: u64) -> WorkClass {
+    let (mut total, mut max_site_byte_count) = (DatasetCost::default(), 0);
+    for cost in sites {
+        total.add_dataset(cost);
+        max_site_byte_count = cost.byte_count.max(max_site_byte_count);
+    }
+    let DatasetCost { byte_count, shard_count, lookup_count, base_count, file_count, .. } = total;
+    let is_negligible = byte_count + FILE_COST_SIZE * file_count < negligible_byte_count;
     let exceeds = |max_base_count, max_byte_count| {
         base_count >= max_base_count && !is_negligible || max_site_byte_count > max_byte_count
     };
@@ -124,7 +146,7 @@ mod tests {
     fn long_count_of_few_bytes_is_a_scan_only_if_it_spans_many_files() {
         let classify_file_count = |file_count| {
             let cost = DatasetCost { byte_count: 40_000, base_count: 50_000_000, file_count, ..Default::default() };
-            classify_cost(&[cost.byte_count; 40], [cost; 40].into_iter(), 16 << 20)
+            classify_cost([cost; 40].iter(), 16 << 20)
         };
         assert_eq!([0, 20].map(classify_file_count), [WorkClass::Interactive, WorkClass::Scan]);
     }

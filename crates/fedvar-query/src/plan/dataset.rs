@@ -5,7 +5,7 @@ use std::ops::Range;
 use fedvar_api::query::{Combine, QueryKind, QueryRequest, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_protocol::dataset::{AnswerDetail, DatasetContig};
+use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
 use fedvar_protocol::tuning::QueryTuning;
 
 use super::cost::DatasetCost;
@@ -98,13 +98,11 @@ impl<'a> DatasetPlanner<'a> {
             plan.unconsulted_datasets.push_dataset(dataset, (UnconsultedReason::OtherAssembly, detail));
             return Ok(());
         }
-        let is_region_count = matches!(self.target.form, TargetForm::Regions) && plan.echo.kind != QueryKind::Exists;
-        let can_hide_carriers = is_region_count && dataset.trusts_index();
         let mut planned = PlannedDataset {
             dataset: self.datasets.create_handle(scope_index),
             site_index: plan.sites.len(),
             coverage: Coverage::None,
-            adds_counts: dataset.max_detail >= plan.get_required_detail() && !can_hide_carriers,
+            adds_counts: plan.adds_counts(dataset),
             lift_index,
             tasks: plan.tasks.len()..plan.tasks.len(),
             cost: DatasetCost::default(),
@@ -177,8 +175,15 @@ impl Plan {
             .min(max_task_count)
     }
 
+    /// See [`PlannedDataset::adds_counts`].
+    pub fn adds_counts(&self, dataset: &Dataset) -> bool {
+        let is_region_count = matches!(self.target.form, TargetForm::Regions) && self.echo.kind != QueryKind::Exists;
+        let can_hide_carriers = is_region_count && dataset.trusts_index();
+        dataset.max_detail >= self.get_required_detail() && !can_hide_carriers
+    }
+
     /// The rows of a frequency plan are shown to nobody, so it needs only a dataset's counts.
-    fn get_required_detail(&self) -> AnswerDetail {
+    pub(super) fn get_required_detail(&self) -> AnswerDetail {
         match self.echo.kind {
             QueryKind::Exists => AnswerDetail::Exists,
             QueryKind::Records if self.max_rare_frequency.is_none() => AnswerDetail::Records,
@@ -204,7 +209,7 @@ fn group_loci<'a>(scope: &'a Scope, target: &'a Target, lift_index: Option<usize
         match (locus, groups.last_mut()) {
             (Some(locus), Some(group)) if continues_group => group.loci.push(locus),
             (Some(locus), _) => {
-                let layouts = scope.list_layouts(&target.contigs[locus.contig_index as usize].key);
+                let layouts = &scope.compile_contig(&target.contigs[locus.contig_index as usize].key).layouts;
                 groups.push(LocusGroup { first_index: index, loci: vec![locus], layouts });
             }
             (None, _) => {}

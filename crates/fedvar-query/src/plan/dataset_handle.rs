@@ -29,6 +29,12 @@ pub(crate) struct DatasetHandle {
     index: usize,
 }
 
+impl DatasetHandle {
+    pub fn get_scope_index(&self) -> usize {
+        self.index
+    }
+}
+
 impl Deref for DatasetHandle {
     type Target = Arc<Dataset>;
 

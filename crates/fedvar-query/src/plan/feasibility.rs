@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use fedvar_api::query::QueryKind;
 use itertools::Itertools;
 
+use super::cost::DatasetCost;
 use super::{Plan, PlannedDataset, PlannedSite, TargetForm};
 use crate::QueryError;
 
@@ -16,24 +17,23 @@ const MIN_REFUSED_DURATION_S: f64 = 1.0;
 const MAX_NAMED_DATASET_COUNT: usize = 10;
 
 impl Plan {
-    /// Returns the bytes that the query cannot avoid reading from an uncached dataset.
-    fn get_required_bytes(&self, dataset: &PlannedDataset) -> u64 {
+    /// Returns the bytes that the query cannot avoid reading from an uncached dataset or site.
+    fn get_required_bytes(&self, cost: &DatasetCost) -> u64 {
         match (self.echo.kind, &self.target.form) {
-            (QueryKind::Exists, TargetForm::Regions) => dataset.cost.first_read_size,
-            _ => dataset.cost.byte_count,
+            (QueryKind::Exists, TargetForm::Regions) => cost.first_read_size,
+            _ => cost.byte_count,
         }
     }
 
     pub(crate) fn estimate_transfer_time_s(&self, site: &PlannedSite) -> f64 {
-        let byte_count: u64 =
-            self.datasets[site.datasets.clone()].iter().map(|dataset| self.get_required_bytes(dataset)).sum();
+        let byte_count = self.get_required_bytes(&site.cost);
         let rate = site.site.max_bytes_per_second.unwrap_or(MAX_SITE_RATE).clamp(1, MAX_SITE_RATE);
         if site.site.paused { 0.0 } else { byte_count as f64 / rate as f64 }
     }
 
     fn estimate_decode_time_s(&self, decode_thread_count: Option<u32>) -> f64 {
-        let datasets = self.datasets.iter().filter(|dataset| !self.sites[dataset.site_index].site.paused);
-        let byte_count: u64 = datasets.map(|dataset| self.get_required_bytes(dataset)).sum();
+        let sites = self.sites.iter().filter(|site| !site.site.paused);
+        let byte_count: u64 = sites.map(|site| self.get_required_bytes(&site.cost)).sum();
         decode_thread_count.map_or(0.0, |count| byte_count as f64 / (u64::from(count) * MAX_DECODE_THREAD_RATE) as f64)
     }
 
@@ -52,11 +52,11 @@ impl Plan {
         let slow_sites =
             self.sites.iter().filter(|site| is_decode_bound || self.estimate_transfer_time_s(site) > timeout_s);
         let mut causes: Vec<_> = slow_sites.flat_map(|site| &self.datasets[site.datasets.clone()]).collect();
-        causes.sort_by_key(|dataset| Reverse(self.get_required_bytes(dataset)));
-        let max_byte_count = causes.first().map_or(0, |dataset| self.get_required_bytes(dataset));
-        causes.retain(|dataset| self.get_required_bytes(dataset) > max_byte_count / 100);
+        causes.sort_by_key(|dataset| Reverse(self.get_required_bytes(&dataset.cost)));
+        let max_byte_count = causes.first().map_or(0, |dataset| self.get_required_bytes(&dataset.cost));
+        causes.retain(|dataset| self.get_required_bytes(&dataset.cost) > max_byte_count / 100);
         let describe_cause = |dataset: &&PlannedDataset| {
-            format!("{} ({:.3} GB)", dataset.dataset.id, self.get_required_bytes(dataset) as f64 / 1e9)
+            format!("{} ({:.3} GB)", dataset.dataset.id, self.get_required_bytes(&dataset.cost) as f64 / 1e9)
         };
         let mut names = causes.iter().take(MAX_NAMED_DATASET_COUNT).map(describe_cause).join(", ");
         if causes.len() > MAX_NAMED_DATASET_COUNT {

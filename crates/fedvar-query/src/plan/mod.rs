@@ -1,6 +1,7 @@
 //! Turns a request and a catalog snapshot into tasks. Planning reads no file and no index.
 
 mod annotator;
+mod compiled;
 mod cost;
 mod coverage;
 mod dataset;
@@ -9,6 +10,7 @@ mod feasibility;
 mod filter;
 mod margin;
 mod options;
+mod outline;
 mod people;
 mod people_values;
 mod scope;
@@ -21,16 +23,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{Combine, Matching, QueryKind, QueryRequest};
-use fedvar_evaluate::SetOperation;
+use fedvar_evaluate::{LookupResult, SetOperation};
 use fedvar_genome::filter::VariantFilter;
 use fedvar_protocol::catalog::{Catalog, Site};
+use fedvar_protocol::probe::ProbeTarget;
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 use parking_lot::RwLock;
 
 pub(crate) use self::annotator::Annotator;
-use self::cost::classify_cost;
+use self::cost::{DatasetCost, classify_cost};
 use self::coverage::ContigPloidy;
 use self::dataset::DatasetPlanner;
 pub(crate) use self::dataset::PlannedDataset;
@@ -38,6 +41,7 @@ pub(crate) use self::filter::CommonVariants;
 use self::filter::build_matcher;
 use self::options::build_frequency_request;
 pub(crate) use self::options::select_hot_totals;
+use self::outline::UnplannedDatasets;
 use self::scope::Scope;
 pub(crate) use self::scope::{ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
@@ -62,6 +66,20 @@ pub(crate) struct PlannedSite {
     pub datasets: Range<usize>,
     /// Indexes into [`Plan::tasks`].
     pub tasks: Range<usize>,
+    cost: DatasetCost,
+    pub unplanned: UnplannedDatasets,
+}
+
+impl PlannedSite {
+    /// Returns the number of its tasks, with one for each dataset for which a probe stands.
+    pub fn count_tasks(&self) -> usize {
+        self.tasks.len() + self.unplanned.queried_count as usize
+    }
+
+    /// Returns whether the query uses the site's data.
+    pub fn is_queried(&self) -> bool {
+        self.count_tasks() > 0
+    }
 }
 
 pub(crate) struct Plan {
@@ -72,8 +90,15 @@ pub(crate) struct Plan {
     pub matcher: Option<VariantFilter>,
     pub people: fedvar_protocol::task::PeopleQuery,
     pub target: Arc<Target>,
+    pub scope: Arc<Scope>,
     pub sites: Vec<PlannedSite>,
+    /// After a probe, only those that need a task or are in `probed_results`.
     pub datasets: Vec<PlannedDataset>,
+    /// Set in an outline.
+    probe_target: Option<Arc<ProbeTarget>>,
+    /// The index and the result of each dataset that its probe has answered.
+    pub probed_results: Vec<(usize, LookupResult)>,
+    pub probe_duration: Duration,
     pub unconsulted_datasets: UnconsultedDatasets,
     pub tasks: Vec<PlannedTask>,
     pub class: WorkClass,
@@ -104,8 +129,8 @@ pub(crate) struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// `request` is valid, and `scope` is its scope in the catalog.
-    pub async fn build_plan(&self, request: &QueryRequest, scope: &Scope) -> Result<Plan, QueryError> {
+    /// `request` is valid, and `scope` is its scope in the catalog. The result can be an outline.
+    pub async fn build_plan(&self, request: &QueryRequest, scope: &Arc<Scope>) -> Result<Plan, QueryError> {
         let reference = match &scope.assembly.reference {
             Some(pinned_reference) => Some(self.references.open_reference(pinned_reference).await?),
             None => None,
@@ -120,7 +145,7 @@ impl Planner<'_> {
             read_base_count: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
-        let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
+        let scope = scope.lifted_scope.as_ref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
         if request.min_dosage.is_some() && target.loci.iter().any(|locus| locus.variant.is_some()) {
             return Err(QueryError::malformed(
                 "min_dosage requires a region or a gene; a variant has homozygous_count",
@@ -128,6 +153,9 @@ impl Planner<'_> {
         }
         let matcher = build_matcher(&echo, &target)?;
         let mut plan = self.create_empty_plan(scope, echo, &target, &matcher);
+        if self.fill_outline(&mut plan, reference.as_deref()) {
+            return Ok(plan);
+        }
         if request.people.is_some() || request.group_by.is_some() {
             plan.people = Box::pin(self.build_people_query(request, scope)).await?;
         }
@@ -148,7 +176,7 @@ impl Planner<'_> {
 
     fn create_empty_plan(
         &self,
-        scope: &Scope,
+        scope: &Arc<Scope>,
         echo: QueryRequest,
         target: &Arc<Target>,
         matcher: &Option<VariantFilter>,
@@ -164,10 +192,14 @@ impl Planner<'_> {
             matcher: matcher.clone(),
             people: Default::default(),
             target: target.clone(),
-            sites: Vec::with_capacity(self.catalog.sites.len()),
-            datasets: Vec::with_capacity(scope.datasets.len()),
+            scope: scope.clone(),
+            sites: Vec::new(),
+            datasets: Vec::new(),
+            probe_target: None,
+            probed_results: Vec::new(),
+            probe_duration: Duration::ZERO,
             unconsulted_datasets: scope.unconsulted_datasets.clone(),
-            tasks: Vec::with_capacity(scope.datasets.len()),
+            tasks: Vec::new(),
             class: WorkClass::Interactive,
             timeout: Duration::ZERO,
             row_buffer_size: self.tuning.row_buffer_kib << 10,
@@ -189,18 +221,23 @@ impl Planner<'_> {
         dataset_planner: &DatasetPlanner<'_>,
         includes_dataset: impl Fn(usize) -> bool,
     ) -> Result<(), QueryError> {
+        plan.datasets.reserve(scope.datasets.len());
         for (site, scope_indexes) in &scope.sites {
-            let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
+            let start = plan.get_site_start();
             scope_indexes
                 .clone()
                 .filter(|&index| includes_dataset(index))
                 .try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
-            let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
-            plan.sites.extend((!datasets.is_empty()).then(|| PlannedSite { site: site.clone(), datasets, tasks }));
+            let site = plan.finish_site(site, start);
+            plan.sites.extend((!site.datasets.is_empty()).then_some(site));
         }
-        let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
-        let costs = plan.datasets.iter().map(|dataset| dataset.cost);
-        plan.class = classify_cost(&site_byte_counts, costs, self.tuning.negligible_plan_kib << 10);
+        self.classify_plan(plan);
+        plan.check_feasibility(self.decode_thread_count)
+    }
+
+    /// Derives the class and the timeout from the cost of the sites.
+    fn classify_plan(&self, plan: &mut Plan) {
+        plan.class = classify_cost(plan.sites.iter().map(|site| &site.cost), self.tuning.negligible_plan_kib << 10);
         let is_small =
             plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(self.decode_thread_count) < 1.0;
         let entry_count = plan.echo.variants.as_ref().or(plan.echo.regions.as_ref()).map_or(0, Vec::len);
@@ -211,7 +248,6 @@ impl Planner<'_> {
             (plan.class, plan.timeout) =
                 (plan.class.max(frequency_plan.class), plan.timeout.max(frequency_plan.timeout));
         }
-        plan.check_feasibility(self.decode_thread_count)
     }
 }
 
@@ -220,24 +256,58 @@ impl Plan {
     pub fn copy_initial_plan(&self) -> Self {
         let copy_plan = |plan: &Arc<Self>| Arc::new(plan.copy_initial_plan());
         Self {
+            sites: self.sites.clone(),
+            datasets: self.datasets.clone(),
+            tasks: self.tasks.clone(),
+            probed_results: self.probed_results.clone(),
+            frequency_plan: self.frequency_plan.as_ref().map(copy_plan),
+            value_plan: self.value_plan.as_ref().map(copy_plan),
+            ..self.copy_without_datasets()
+        }
+    }
+
+    fn copy_without_datasets(&self) -> Self {
+        Self {
             echo: self.echo.clone(),
             matcher: self.matcher.clone(),
             people: self.people.clone(),
             target: self.target.clone(),
-            sites: self.sites.clone(),
-            datasets: self.datasets.clone(),
+            scope: self.scope.clone(),
+            sites: Vec::new(),
+            datasets: Vec::new(),
+            probe_target: None,
+            probed_results: Vec::new(),
             unconsulted_datasets: self.unconsulted_datasets.clone(),
-            tasks: self.tasks.clone(),
-            frequency_plan: self.frequency_plan.as_ref().map(copy_plan),
-            value_plan: self.value_plan.as_ref().map(copy_plan),
+            tasks: Vec::new(),
+            frequency_plan: None,
+            value_plan: None,
             common_variants: RwLock::default(),
             early_positions: RwLock::default(),
             ..*self
         }
     }
 
-    fn sum_site_bytes(&self, site: &PlannedSite) -> u64 {
-        self.datasets[site.datasets.clone()].iter().map(|dataset| dataset.cost.byte_count).sum()
+    /// Returns the indexes of the next site's first dataset and first task.
+    fn get_site_start(&self) -> (usize, usize) {
+        (self.datasets.len(), self.tasks.len())
+    }
+
+    /// Returns `site` with the datasets and the tasks that were added since [`Self::get_site_start`].
+    fn finish_site(&self, site: &Arc<Site>, (first_dataset, first_task): (usize, usize)) -> PlannedSite {
+        let (datasets, tasks) = (first_dataset..self.datasets.len(), first_task..self.tasks.len());
+        let mut cost = DatasetCost::default();
+        self.datasets[datasets.clone()].iter().for_each(|planned| cost.add_dataset(&planned.cost));
+        PlannedSite { site: site.clone(), datasets, tasks, cost, unplanned: UnplannedDatasets::default() }
+    }
+
+    /// Returns whether some task has no result from a probe.
+    pub fn has_open_tasks(&self) -> bool {
+        self.tasks.len() > self.probed_results.len()
+    }
+
+    /// Returns whether the document has fields of datasets without a hit.
+    pub fn names_all_datasets(&self) -> bool {
+        self.echo.names_datasets() || self.echo.include_datasets
     }
 
     /// Returns whether the tasks return row batches.
@@ -254,12 +324,12 @@ impl Plan {
     }
 
     pub fn estimate_row_bytes(&self) -> u64 {
-        self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).sum()
+        self.sites.iter().map(|site| site.cost.row_byte_count).sum()
     }
 
     /// Datasets share an unknown part of their variants, so this is the geometric mean of the two extremes.
     pub fn estimate_row_count(&self) -> u64 {
-        let max_byte_count = self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).max().unwrap_or(0);
+        let max_byte_count = self.sites.iter().map(|site| site.cost.max_row_byte_count).max().unwrap_or(0);
         (max_byte_count as f64 * self.estimate_row_bytes() as f64).sqrt() as u64 / cost::ROW_SIZE
     }
 
@@ -271,7 +341,7 @@ impl Plan {
     pub fn estimate_task_memory(&self) -> u64 {
         let is_regions = matches!(self.target.form, TargetForm::Regions);
         let variant_count = if is_regions { 0 } else { self.target.loci.len() as u64 };
-        self.tasks.len() as u64 * TASK_MEMORY_SIZE
+        self.sites.iter().map(PlannedSite::count_tasks).sum::<usize>() as u64 * TASK_MEMORY_SIZE
             + variant_count * (VARIANT_MEMORY_SIZE + self.datasets.len() as u64 * LOOKUP_MEMORY_SIZE)
     }
 
@@ -282,9 +352,8 @@ impl Plan {
     /// Returns the sites whose data the query uses.
     pub fn list_queried_sites(&self) -> impl Iterator<Item = &Site> {
         let value_sites = self.value_plan.as_ref().map_or(&[][..], |plan| &plan.sites);
-        let is_queried = |site: &&PlannedSite| {
-            !site.tasks.is_empty() || value_sites.iter().any(|other| other.site.id == site.site.id)
-        };
+        let is_queried =
+            |site: &&PlannedSite| site.is_queried() || value_sites.iter().any(|other| other.site.id == site.site.id);
         self.sites.iter().filter(is_queried).map(|site| &*site.site)
     }
 

@@ -96,3 +96,46 @@ pub(super) fn build_frequency_request(request: &QueryRequest) -> Option<(QueryRe
     };
     Some((request, max_frequency))
 }
+
+/// Returns whether a dataset without rows and coverage at the target of `request` adds nothing to its answer.
+pub(super) fn allows_probe(request: &QueryRequest) -> bool {
+    let QueryRequest {
+        // Every dataset reports its values, its groups or its people.
+        people,
+        group_by,
+        combine,
+        // A frequency counts the people of all datasets.
+        filter,
+        // A stored part has every dataset of its site.
+        wait_for_sites,
+        // These select the loci and the datasets.
+        kind: _,
+        assembly: _,
+        variant: _,
+        region: _,
+        regions: _,
+        gene: _,
+        feature: _,
+        transcript: _,
+        padding: _,
+        include_consequences: _,
+        variants: _,
+        target: _,
+        sites: _,
+        exclude_sites: _,
+        skipped_sites: _,
+        datasets: _,
+        // These apply to rows, or to the answer.
+        pass_only: _,
+        min_dosage: _,
+        calls: _,
+        dataset_limit: _,
+        limit: _,
+        timeout_s: _,
+        include_datasets: _,
+        site_detail: _,
+    } = request;
+    let needs_people = people.is_some() || group_by.is_some() || combine.is_some();
+    let has_frequency = filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some());
+    !(needs_people || has_frequency || *wait_for_sites)
+}

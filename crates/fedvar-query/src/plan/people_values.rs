@@ -14,7 +14,7 @@ impl Planner<'_> {
     /// Returns an existence query of one base in each dataset for which `plan` has no task.
     ///
     /// Returns `None` if no undeclared column has several values, or if one of those datasets cannot be queried.
-    pub(super) fn build_value_plan(&self, plan: &Plan, scope: &Scope) -> Option<Plan> {
+    pub(super) fn build_value_plan(&self, plan: &Plan, scope: &Arc<Scope>) -> Option<Plan> {
         plan.people.list_unchecked_values().iter().find(|values| values.len() > 1)?;
         let (mut ids, mut contigs) = (BTreeSet::new(), BTreeMap::new());
         for planned in plan.datasets.iter().filter(|planned| planned.tasks.is_empty()) {

@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use fedvar_api::query::{QueryRequest, UnconsultedReason};
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, Principal, Site};
-use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
+use fedvar_protocol::dataset::{AnswerDetail, Dataset};
 use itertools::Itertools;
 use parking_lot::RwLock;
 
+use super::compiled::CompiledContig;
 use crate::QueryError;
 
 /// Bounds the memory of the scopes of one catalog version.
@@ -54,7 +55,7 @@ pub(crate) struct ScopeContig {
     /// The spelling in one of the datasets.
     pub name: Name,
     pub has_records: bool,
-    layouts: OnceLock<Vec<Option<DatasetContig>>>,
+    compiled: OnceLock<CompiledContig>,
 }
 
 pub(crate) struct Scope {
@@ -64,11 +65,13 @@ pub(crate) struct Scope {
     pub datasets: Arc<Vec<Arc<Dataset>>>,
     /// Each site with its indexes into `datasets`.
     pub sites: Vec<(Arc<Site>, Range<usize>)>,
+    /// For each of `sites`, the IDs of its datasets.
+    pub dataset_ids: Vec<Arc<[Name]>>,
     pub unconsulted_datasets: UnconsultedDatasets,
     /// The other assemblies of `datasets`, to which a chain maps.
     pub lifted_assemblies: Vec<Arc<Assembly>>,
     /// The scope of a variant target, if that includes datasets of other assemblies.
-    pub lifted_scope: Option<Box<Scope>>,
+    pub lifted_scope: Option<Arc<Scope>>,
     contigs: HashMap<ContigKey, ScopeContig>,
 }
 
@@ -104,14 +107,11 @@ impl Scope {
         self.contigs.get(key)
     }
 
-    /// Returns each dataset's layout of a contig without its gaps, or none if no dataset has the contig.
-    ///
-    /// They are adjacent in memory, unlike the entries of the catalog.
-    pub fn list_layouts(&self, key: &ContigKey) -> &[Option<DatasetContig>] {
-        let copy_layout =
-            |dataset: &Arc<Dataset>| Some(DatasetContig { gaps: Vec::new(), ..dataset.contigs.get(key)?.clone() });
-        self.find_contig(key)
-            .map_or(&[], |contig| contig.layouts.get_or_init(|| self.datasets.iter().map(copy_layout).collect()))
+    /// The result is empty if no dataset has the contig.
+    pub fn compile_contig(&self, key: &ContigKey) -> &CompiledContig {
+        static EMPTY_CONTIG: LazyLock<CompiledContig> = LazyLock::new(CompiledContig::default);
+        let compile = || CompiledContig::new(key, &self.datasets, &self.sites);
+        self.find_contig(key).map_or(&EMPTY_CONTIG, |contig| contig.compiled.get_or_init(compile))
     }
 
     fn push_dataset(&mut self, dataset: &Arc<Dataset>, catalog: &Catalog) {
@@ -121,7 +121,7 @@ impl Scope {
         }
         for (key, contig) in &dataset.contigs {
             let create_contig =
-                || ScopeContig { name: contig.name.as_str().into(), has_records: false, layouts: OnceLock::new() };
+                || ScopeContig { name: contig.name.as_str().into(), has_records: false, compiled: OnceLock::new() };
             self.contigs.entry(key.clone()).or_insert_with(create_contig).has_records |= !contig.is_targets_only;
         }
     }
@@ -159,7 +159,7 @@ impl ScopeKey {
     fn build_scopes(&self, catalog: &Catalog) -> Result<Scope, QueryError> {
         let mut scope = self.build_scope(catalog, false)?;
         let lifted_scope = (!scope.assembly.chains.is_empty()).then(|| self.build_scope(catalog, true)).transpose()?;
-        scope.lifted_scope = lifted_scope.filter(|scope| !scope.lifted_assemblies.is_empty()).map(Box::new);
+        scope.lifted_scope = lifted_scope.filter(|scope| !scope.lifted_assemblies.is_empty()).map(Arc::new);
         let datasets = catalog.datasets.values().filter(|dataset| self.has_access(dataset));
         let columns: BTreeSet<_> = datasets.flat_map(|dataset| &dataset.queryable_columns).map(Name::as_str).collect();
         for (field, names) in [("people", &self.required_columns), ("group_by", &self.grouping_columns)] {
@@ -180,6 +180,7 @@ impl ScopeKey {
             user_groups: self.groups.clone(),
             datasets: Arc::default(),
             sites: Vec::new(),
+            dataset_ids: Vec::new(),
             unconsulted_datasets: UnconsultedDatasets::default(),
             lifted_assemblies: Vec::new(),
             lifted_scope: None,
@@ -196,6 +197,7 @@ impl ScopeKey {
             let (id, start) = (&datasets[0].site, scope.sites.last().map_or(0, |(_, indexes)| indexes.end));
             let site = catalog.sites.get(id).ok_or_else(|| QueryError::internal(format!("site {id} is missing")))?;
             scope.sites.push((site.clone(), start..start + datasets.len()));
+            scope.dataset_ids.push(datasets.iter().map(|dataset| dataset.id.clone()).collect());
         }
         Ok(scope)
     }

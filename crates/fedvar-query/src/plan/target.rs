@@ -328,7 +328,7 @@ impl TargetResolver<'_> {
     /// Refuses a `position` past the contig's end, unless a dataset's extent contradicts that end.
     fn check_position(&self, key: &ContigKey, position: u64) -> Result<(), QueryError> {
         let is_in_extent = || {
-            let mut contigs = self.scope.list_layouts(key).iter().flatten();
+            let mut contigs = self.scope.compile_contig(key).layouts.iter().flatten();
             contigs.any(|contig| position <= contig.extent.end)
         };
         let base_count = match self.get_sequence(key) {

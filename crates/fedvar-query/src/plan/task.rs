@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_api::query::QueryKind;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, intersect_intervals};
 use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, Selection, Task, TaskSpec};
 
 use super::split::PlannedTask;
-use super::{Plan, TargetForm, Work};
+use super::{Locus, Plan, TargetForm, Work};
 
 /// A builder forgets its specs once they have this many lookups, selections, excluded variants and values of `people`.
 const MAX_KEPT_ITEM_COUNT: usize = 100_000;
@@ -80,17 +81,19 @@ impl TaskBuilder {
     }
 }
 
+impl Locus {
+    /// Returns `None` for a region.
+    pub(super) fn build_lookup(&self, contig: &ContigKey) -> Option<Lookup> {
+        let lookup = Lookup::new(contig, self.variant.clone()?, self.other_reading.clone(), self.interval);
+        Some(lookup.with_surroundings(self.surroundings?))
+    }
+}
+
 impl Plan {
     fn build_spec(&self, task_index: usize) -> TaskSpec {
         let (task, planned) = (&self.tasks[task_index], self.get_task_dataset(task_index));
         let contig = self.target.contigs[task.contig_index as usize].key.clone();
-        let build_lookup = |locus_index| {
-            let locus = self.target.get_locus(planned.lift_index, locus_index)?;
-            Some(
-                Lookup::new(&contig, locus.variant.clone()?, locus.other_reading.clone(), locus.interval)
-                    .with_surroundings(locus.surroundings?),
-            )
-        };
+        let build_lookup = |locus_index| self.target.get_locus(planned.lift_index, locus_index)?.build_lookup(&contig);
         let operation = match (&task.work, self.get_dataset_kind(task.dataset_index as usize)) {
             (Work::Lookups(locus_indexes), _) => {
                 Operation::Lookup(locus_indexes.clone().filter_map(build_lookup).collect())
@@ -173,6 +176,16 @@ impl Plan {
 
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
         let (filter, excluded_variants) = self.build_task_filter(task_index);
+        let kind = self.get_dataset_kind(self.tasks[task_index].dataset_index as usize);
+        EvaluationOptions {
+            filter,
+            consequences: self.build_consequence_filter(task_index),
+            excluded_variants,
+            ..self.build_unfiltered_options(kind == QueryKind::Exists)
+        }
+    }
+
+    pub(super) fn build_unfiltered_options(&self, is_existence_test: bool) -> EvaluationOptions {
         EvaluationOptions {
             pass_only: self.echo.pass_only,
             min_dosage: self.echo.min_dosage.unwrap_or(1),
@@ -180,13 +193,12 @@ impl Plan {
                 fedvar_api::query::Calls::All => fedvar_evaluate::CallFilter::All,
                 fedvar_api::query::Calls::HighQuality => fedvar_evaluate::CallFilter::HighQuality,
             },
-            filter,
-            consequences: self.build_consequence_filter(task_index),
-            excluded_variants,
+            filter: None,
+            consequences: None,
+            excluded_variants: Vec::new(),
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
-            is_existence_test: self.get_dataset_kind(self.tasks[task_index].dataset_index as usize)
-                == QueryKind::Exists,
+            is_existence_test,
             min_end: 0,
         }
     }

@@ -149,7 +149,8 @@ async fn prefetch_indexes(worker: &Arc<Worker>, version: DatasetVersion) -> Resu
     };
     let has_free_capacity = |_: &u32| worker.tuning.prefetches_indexes && worker.cache.has_capacity_for_prefetch();
     let file_numbers = stream::iter((0..access.dataset.get_file_count()).take_while(has_free_capacity));
-    file_numbers.map(prefetch_index).buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).try_collect().await
+    file_numbers.map(prefetch_index).buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).try_collect::<()>().await?;
+    access.prepare_people().await
 }
 
 /// Checks, evenly over one period, each data file.

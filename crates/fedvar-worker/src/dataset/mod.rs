@@ -1,5 +1,6 @@
 //! A dataset's definition, arranged for finding files.
 
+pub(crate) mod footprint;
 pub(crate) mod handover;
 mod interval_tree;
 pub(crate) mod people;
@@ -19,6 +20,7 @@ use fedvar_reference::Reference;
 use parking_lot::Mutex;
 
 use crate::cache::CacheKey;
+use crate::dataset::footprint::ContigFootprint;
 use crate::dataset::interval_tree::IntervalTree;
 use crate::dataset::people::ContigPeople;
 use crate::resident::ResidentData;
@@ -54,6 +56,8 @@ pub(crate) struct LoadedContig {
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
+    /// Derived with `people`, if the dataset has a summary.
+    pub footprint: OnceLock<ContigFootprint>,
     /// The long possible intervals on this contig, each after the part with its record.
     pub interval_links: IntervalTree<(FilePart, IntervalLink)>,
     source_size: u64,
@@ -153,6 +157,7 @@ impl LoadedDataset {
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
+                footprint: OnceLock::new(),
                 interval_links: IntervalTree::new(links_by_contig.remove(key).unwrap_or_default()),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(

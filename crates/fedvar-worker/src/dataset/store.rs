@@ -19,7 +19,7 @@ use fedvar_rpc::{Lane, Transport};
 use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::cache::Cache;
 use crate::cache::single_flight::SingleFlight;
@@ -50,8 +50,20 @@ fn get_terms(site: &Site) -> (&str, bool, u64, Residency) {
     (&site.url, site.paused, site.cache_ttl_ms, site.resident)
 }
 
+/// See [`DatasetStore::check_references`].
+#[inline]
 fn needs_reload(dataset: &LoadedDataset) -> bool {
-    dataset.reference.as_ref().is_some_and(|reference| reference.is_stale())
+    dataset.reference.as_ref().is_some_and(|reference| reference.is_known_stale())
+}
+
+/// The loaded datasets. None is purged while it exists, so its holder must not wait.
+pub(crate) struct DatasetsGuard<'a>(RwLockReadGuard<'a, StoreState>);
+
+impl DatasetsGuard<'_> {
+    #[inline]
+    pub fn get_dataset(&self, version: DatasetVersion) -> Option<&LoadedDataset> {
+        self.0.datasets.get(&version).map(Arc::as_ref).filter(|dataset| !needs_reload(dataset))
+    }
 }
 
 pub(crate) struct DatasetStore {
@@ -93,6 +105,27 @@ impl DatasetStore {
             }
         }
         self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+    }
+
+    pub fn read_datasets(&self) -> DatasetsGuard<'_> {
+        DatasetsGuard(self.state.read())
+    }
+
+    /// Makes the datasets whose reference file has changed load again. It checks the first `max_count` distinct
+    /// references of `versions`, with a system call each.
+    pub fn check_references(&self, versions: impl Iterator<Item = DatasetVersion>, max_count: usize) {
+        let state = self.state.read();
+        let references = versions.filter_map(|version| state.datasets.get(&version)?.reference.as_ref());
+        let mut checked_references = Vec::new();
+        for reference in references {
+            if !checked_references.contains(&Arc::as_ptr(reference)) {
+                reference.is_stale();
+                checked_references.push(Arc::as_ptr(reference));
+            }
+            if checked_references.len() == max_count {
+                break;
+            }
+        }
     }
 
     pub fn find_loaded_dataset(&self, version: DatasetVersion) -> Option<Arc<LoadedDataset>> {

@@ -16,6 +16,7 @@ use futures::TryFutureExt;
 
 use crate::cache::CacheKey;
 use crate::cache::single_flight::SingleFlight;
+use crate::dataset::footprint::ContigFootprint;
 use crate::dataset::people::ContigPeople;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::{FileError, describe_panic, retry_corruption};
@@ -24,6 +25,8 @@ use crate::source::versions::DatasetAccess;
 
 /// Above the compressed size of any index that [`Index::parse`] accepts in practice.
 const MAX_INDEX_SIZE: u64 = 128 << 20;
+/// The people of further contigs, such as unplaced ones, are derived by their first query.
+const MAX_PREPARED_CONTIG_COUNT: usize = 256;
 
 /// The loads of cache entries. The key holds the class, so that a load never waits at a lower priority than its caller's.
 pub(crate) type EntryLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<dyn Any + Send + Sync>, TaskError>>;
@@ -101,14 +104,45 @@ impl DatasetAccess {
                 (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
             let people = contig.people.get_or_init(|| match summary.as_deref() {
                 Some(summary) => {
-                    ContigPeople::from_summary(definition, files, &contig.key, summary, remaining_strata, &ploidies)
-                        .into()
+                    let people = ContigPeople::from_summary(
+                        definition,
+                        files,
+                        &contig.key,
+                        summary,
+                        remaining_strata,
+                        &ploidies,
+                    );
+                    (contig.footprint)
+                        .get_or_init(|| ContigFootprint::new(&definition.assembly, &contig.key, summary, &people));
+                    people.into()
                 }
                 None => ContigPeople::from_files(definition, files, &contig.key, &ploidies).into(),
             });
             people.clone()
         };
         tokio::task::spawn_blocking(derive_people).await.map_err(|_| describe_panic())
+    }
+
+    /// Derives the people of those contigs of a dataset's summary that need no read beyond its head, so that a probe
+    /// can answer the first query.
+    pub async fn prepare_people(&self) -> Result<(), TaskError> {
+        let (dataset, definition) = (&self.dataset, &self.dataset.definition);
+        if !dataset.has_dataset_summary()
+            || self.find_index::<PagedSummary>(CacheKey::SummaryHead { file_number: 0 }).is_none()
+            || self.needs_remaining_strata()
+        {
+            return Ok(());
+        }
+        for (contig_number, contig) in (0..).zip(&dataset.contigs).take(MAX_PREPARED_CONTIG_COUNT) {
+            if definition.sex_column.is_none() || !matches!(contig.key.as_str(), "X" | "Y") {
+                self.get_people(contig_number).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn needs_remaining_strata(&self) -> bool {
+        self.dataset.definition.targets.is_none() && !self.dataset.files.withdrawn.is_empty()
     }
 
     /// Returns `None` unless the records of people whom only the sheet withdraws can hide a gap of the contig.
@@ -118,7 +152,7 @@ impl DatasetAccess {
         contig_number: u32,
     ) -> Result<Option<Strata>, TaskError> {
         let (dataset, key) = (&self.dataset, &self.dataset.contigs[contig_number as usize].key);
-        if dataset.definition.targets.is_some() || dataset.files.withdrawn.is_empty() {
+        if !self.needs_remaining_strata() {
             return Ok(None);
         }
         let Some(contig) = summary.contigs.get(key) else { return Ok(None) };

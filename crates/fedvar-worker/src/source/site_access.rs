@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_protocol::catalog::Site;
@@ -52,6 +53,12 @@ impl SiteAccess {
     pub fn for_registration(worker: Arc<Worker>, site: &str) -> Result<Self, TaskError> {
         let access = Self::new(worker, site, BACKGROUND_CONTEXT)?;
         Ok(Self { reader: access.reader.for_registration(), ..access })
+    }
+
+    /// Returns the age from which a query renews a confirmation, so that it never has to wait for one.
+    #[inline]
+    pub fn get_renewal_age(&self) -> Duration {
+        Duration::from_micros(self.site.cache_ttl_ms.saturating_mul(750))
     }
 
     /// Returns bytes that count against the memory budget until they are dropped.

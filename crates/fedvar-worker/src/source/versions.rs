@@ -215,7 +215,7 @@ impl DatasetAccess {
             return Some(self.site.refresh_unless_stale(self.check_version(id), use_stale_data).map_ok(drop).boxed());
         }
         max_age_ms.fetch_max(age.as_millis() as u64 + 1, Ordering::Relaxed);
-        if age >= cache_ttl / 4 * 3 {
+        if age >= self.site.get_renewal_age() {
             drop(self.check_version(id));
         }
         None

@@ -9,6 +9,7 @@ pub(crate) mod grid;
 mod groups;
 mod long_intervals;
 mod preemption;
+mod probe;
 mod pseudoautosomal;
 pub(crate) mod service;
 mod split;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use fedvar_protocol::Name;
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject, ReadPeople};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
+use fedvar_protocol::probe::ProbeDatasets;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
 use fedvar_protocol::resident::{FetchSegments, ResidentReport, ResidentSection};
 use fedvar_protocol::task::{Operation, WorkClass};
@@ -19,12 +20,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object, read_people};
 use crate::resident::send_segments;
 use crate::task::execute::execute_task;
+use crate::task::probe::probe_datasets;
 use crate::worker::Worker;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let [pinged_worker, summary_worker, header_worker] = [(); 3].map(|()| worker.clone());
-    let [reporting_worker, copied_worker] = [(); 2].map(|()| worker.clone());
+    let [reporting_worker, copied_worker, probed_worker] = [(); 3].map(|()| worker.clone());
     let create_report = move || {
         let (worker, is_draining) = (reporting_worker.clone(), shutdown.is_cancelled());
         async move {
@@ -38,6 +40,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
     Router::new()
         .add_unary(move |FetchWorkerReport| create_report())
         .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
+        .add_unary(move |request: ProbeDatasets| ready(probe_datasets(&probed_worker, &request)))
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))
@@ -92,6 +95,7 @@ async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSen
 
 async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
     let (query_id, context) = (request.query_id, ReadContext { class: request.class, user: request.user });
+    worker.datasets.check_references(request.tasks.iter().map(|task| task.dataset), usize::MAX);
     let run_task = |task| execute_task(worker.clone(), query_id, task, context);
     worker.calls.run_call(request, sender, run_task).await;
 }

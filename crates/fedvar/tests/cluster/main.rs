@@ -33,6 +33,7 @@ mod limits;
 mod misconfiguration;
 mod oidc;
 mod operation;
+mod probes;
 mod public_files;
 mod queries;
 mod query_guards;

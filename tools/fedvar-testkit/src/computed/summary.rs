@@ -226,6 +226,7 @@ impl ComputedSummary {
         let runs = build_runs(&template);
         let mut head = PagedSummary { number_count: template.strata.number_count(), ..PagedSummary::default() };
         let (mut segments, mut offset) = (Vec::new(), encode_prefix().len() as u64);
+        let occupied_intervals = template.parts.each_ref().map(EncodedPart::list_occupied_intervals);
         for (key, shifts) in &template.shifts {
             let (shifts, mut contig) = ([&[0], &shifts[..]].concat(), PagedContig::new(template.strata.clone()));
             let index = &mut contig.index;
@@ -248,6 +249,11 @@ impl ComputedSummary {
                 let extent = part.extent.map(|extent| Interval::new(extent.start + shift, extent.end + shift));
                 contig.extent = contig.extent.into_iter().chain(extent).reduce(Interval::enclose);
             }
+            let move_intervals = |(part_index, &shift): (usize, &u64)| {
+                let intervals = occupied_intervals[part_index.min(1)].iter();
+                intervals.map(move |interval| Interval::new(interval.start + shift, interval.end + shift))
+            };
+            contig.index.set_occupied_intervals(shifts.iter().enumerate().flat_map(move_intervals).collect());
             head.contigs.insert(key.clone(), contig);
         }
         head.description = PageLocation::new(offset, &template.description);

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::keys::look_up_in_keys;
+pub(crate) use self::keys::look_up_in_memory;
 use self::pages::{LoadedPage, PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;

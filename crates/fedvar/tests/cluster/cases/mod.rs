@@ -65,6 +65,13 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         fallbacks: &[KEY_HITS],
         ..DATASET_SUMMARIES
     },
+    probes: AnswerPath {
+        tuning: &["worker.keeps_resident_keys=true", "query.probes_datasets=true"],
+        warm_up: WarmUp::WaitForCounts,
+        shares: &[MinShare(PROBED_DATASETS, "present variant", 20), MinShare(PROBED_DATASETS, "absent variant", 20)],
+        fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS],
+        ..DATASET_SUMMARIES
+    },
     windows: AnswerPath {
         tuning: &["worker.caches_windows=true"],
         shares: &[MinShare(WINDOW_HITS, "present variant", 80), MinShare(WINDOW_HITS, "present region", 80)],

@@ -38,10 +38,11 @@ pub const SHARD_TOTAL_HITS: Metric = "fedvar_worker_shards_total{source=\"cache\
 pub const SHARD_ROW_HITS: Metric = "fedvar_worker_row_hits_total";
 pub const KEY_HITS: Metric = "fedvar_worker_key_hits_total";
 pub const RESIDENT_PAGE_HITS: Metric = "fedvar_worker_resident_page_hits_total";
+pub const PROBED_DATASETS: Metric = "fedvar_worker_probed_datasets_total";
 pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
 
 /// Each source of answers other than a summary's pages.
-const SOURCE_COUNTERS: [Metric; 8] = [
+const SOURCE_COUNTERS: [Metric; 9] = [
     FILE_READS,
     WINDOW_HITS,
     SHARD_JOBS,
@@ -49,15 +50,17 @@ const SOURCE_COUNTERS: [Metric; 8] = [
     SHARD_ROW_HITS,
     KEY_HITS,
     RESIDENT_PAGE_HITS,
+    PROBED_DATASETS,
     HOT_BLOCK_ANSWERS,
 ];
 
 /// Turns off each fast path. [`AnswerPath::tuning`] follows it.
-pub const BASE_TUNING: [&str; 5] = [
+pub const BASE_TUNING: [&str; 6] = [
     "worker.caches_windows=false",
     "worker.caches_shard_totals=false",
     "worker.caches_shard_rows=false",
     "worker.keeps_resident_keys=false",
+    "query.probes_datasets=false",
     "query.hot_block_query_count=1000000",
 ];
 

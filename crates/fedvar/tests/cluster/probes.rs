@@ -1,0 +1,203 @@
+//! A probe leaves datasets out of a plan, and the document equals that of a plan with all of them.
+
+use std::fmt::Write;
+use std::fs;
+
+use fedvar_api::admin::SiteUpdate;
+use fedvar_api::query::QueryState;
+use fedvar_cluster::{ClusterOptions, Role, Signal};
+use fedvar_site::Behavior;
+use itertools::iproduct;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script, wait_until};
+use crate::worker_cache::sum_worker_metric;
+
+const SILENT_DATASETS: &str = "probed_datasets_total{outcome=\"silent\"";
+const CONTIG_LENGTH: usize = 100_000;
+/// The first and the last position of a run of `T`.
+const REPEAT: (usize, usize) = (60_001, 66_000);
+
+struct Network {
+    cluster: TestCluster,
+    sites: [TestSite; 2],
+    sequence: String,
+}
+
+impl Network {
+    async fn start(tuning: &[&str]) -> Self {
+        let tuning = tuning.iter().map(|&assignment| assignment.into()).collect();
+        let options = ClusterOptions { workers: Some(2), coordinators: Some(1), tuning, ..Default::default() };
+        let cluster = TestCluster::start_with_options(options).await;
+        let sites =
+            [cluster.add_site("a", Behavior::default()).await, cluster.add_site("b", Behavior::default()).await];
+        let mut random = StdRng::seed_from_u64(1);
+        let draw_base = |position| match position {
+            _ if (REPEAT.0..=REPEAT.1).contains(&position) => 'T',
+            _ if position % 100 == 0 => 'A',
+            _ => ['A', 'C', 'G', 'T'][random.random_range(0..4)],
+        };
+        let sequence: String = (1..=CONTIG_LENGTH).map(draw_base).collect();
+        let reference_paths = sites.each_ref().map(|site| site.write_reference(&sequence));
+        cluster.add_assembly("test", Some(&reference_paths[0])).await;
+        let network = Self { cluster, sites, sequence };
+        network.register_datasets().await;
+        network
+    }
+
+    async fn register_datasets(&self) {
+        let format_snv = |position: u64, call: &str| format!("chr1\t{position}\t.\tA\tC\t.\tPASS\t.\tGT\t{call}\n");
+        let format_deletion = |start: u64, end: u64, call: &str| {
+            format!("chr1\t{start}\t.\tA\t<DEL>\t.\tPASS\tSVTYPE=DEL;END={end}\tGT\t{call}\n")
+        };
+        let format_block = |start: u64, end: u64| format!("chr1\t{start}\t.\tA\t<NON_REF>\t.\t.\tEND={end}\tGT\t0/0\n");
+        let genome = [
+            format_snv(10_100, "0/1\t0/0"),
+            format_deletion(20_000, 50_500, "0/1\t0/0"),
+            format_snv(30_000, "1/1\t0/1"),
+            format_snv(40_100, "0/1\t./."),
+            format!("chr1\t{}\t.\tAT\tA\t.\tPASS\t.\tGT\t0/1\t0/0\n", REPEAT.0 - 1),
+            format_snv(90_000, "0/1\t0/0"),
+        ];
+        self.register("a", "genome", &genome.concat(), None, json!({"whole_genome": true})).await;
+        let off_target_carrier = format_snv(30_000, "0/1\t0/0");
+        let panel = format_snv(10_100, "0/0\t0/1") + &format_snv(10_200, "0/0\t0/0") + &off_target_carrier;
+        self.register("a", "panel", &panel, Some("chr1\t10000\t11000"), json!({})).await;
+        let off_target_block = format_block(40_000, 40_500);
+        let gvcf = format_block(10_000, 10_500) + &off_target_block;
+        self.register("b", "gvcf", &gvcf, Some("chr1\t10000\t11000"), json!({})).await;
+        let structural_panel = format_deletion(50_100, 50_900, "0/1\t0/0");
+        self.register("b", "structural", &structural_panel, Some("chr1\t50000\t51000"), json!({})).await;
+        let repeat_panel = format_snv(66_100, "0/1\t0/0");
+        self.register("b", "repeat", &repeat_panel, Some("chr1\t65900\t66200"), json!({})).await;
+        let restricted = format_snv(10_300, "0/1\t0/0");
+        self.register("b", "restricted", &restricted, Some("chr1\t10000\t11000"), json!({"max_detail": "exists"}))
+            .await;
+        let other_contig = format_snv(10_100, "0/1\t0/0").replace("chr1", "chr2");
+        self.register("b", "other", &other_contig, Some("chr2\t10000\t11000"), json!({})).await;
+    }
+
+    async fn register(&self, site_id: &str, id: &str, records: &str, targets: Option<&str>, mut request: Value) {
+        let mut text = String::from("##fileformat=VCFv4.2\n");
+        ["chr1", "chr2"].iter().for_each(|name| writeln!(text, "##contig=<ID={name},length={CONTIG_LENGTH}>").unwrap());
+        text += "##INFO=<ID=END,Number=1,Type=Integer,Description=\"End\">\n";
+        text += "##INFO=<ID=SVTYPE,Number=1,Type=String,Description=\"Type\">\n";
+        text += "##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\">\n";
+        text += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
+        (9..records.lines().next().unwrap().split('\t').count())
+            .for_each(|index| write!(text, "\t{id}{index}").unwrap());
+        let site = &self.sites[usize::from(site_id == "b")];
+        site.write_file(&format!("{id}.vcf.gz"), format!("{text}\n{records}"), "vcf.gz+tbi");
+        let script = format!(
+            r#"echo "$0.vcf.gz" > files.tsv
+            "{EXECUTABLE}" summarize --manifest files.tsv --output "$0" --root . --reference reference.fa"#
+        );
+        run_script(&site.directory, &script, id);
+        if let Some(targets) = targets {
+            fs::write(site.directory.join(format!("{id}.bed")), format!("{targets}\n")).unwrap();
+            request["targets_path"] = json!(format!("{id}.bed"));
+        }
+        (request["site"], request["assembly"], request["summary_path"]) = (json!(site_id), json!("test"), json!(id));
+        self.cluster.client.register_dataset(id, &serde_json::from_value(request).unwrap(), |_| {}).await.unwrap();
+    }
+
+    async fn count_tasks(&self) -> u64 {
+        sum_worker_metric(&self.cluster, "tasks_total").await
+    }
+
+    /// Waits until a variant that only the genomes cover needs no task.
+    async fn wait_for_probes(&self) {
+        wait_until("a probe answers every dataset", async || {
+            let task_count = self.count_tasks().await;
+            let request = json!({"kind": "exists", "assembly": "test", "variant": "chr1:80000:A:G"});
+            assert_eq!(self.cluster.fetch_result(request).await["exists"], false);
+            self.count_tasks().await == task_count
+        })
+        .await;
+    }
+
+    /// Returns the document without the fields that differ between two runs.
+    async fn fetch_document(&self, request: Value) -> Value {
+        let mut document = json!(self.cluster.run_query(request).await.unwrap());
+        for field in ["id", "query", "duration_ms", "slowest_sites", "has_read_site"] {
+            document.as_object_mut().unwrap().remove(field);
+        }
+        for site in document["sites"].as_array_mut().unwrap() {
+            site.as_object_mut().unwrap().remove("data_age_s");
+        }
+        document
+    }
+
+    async fn compare_with_whole_plans(&self) {
+        assert_eq!(&self.sequence[REPEAT.0 - 2..REPEAT.0], "AT");
+        let variants = [10_100, 10_200, 10_300, 10_400, 30_000, 40_100, 40_200, 80_000, 90_000];
+        let variants = variants.map(|position| format!("chr1:{position}:A:C"));
+        let regions = ["10001-10500", "25000-26000", "29000-31000", "39000-41000", "59900-60010", "80000-81000"];
+        let targets = variants.into_iter().chain(regions.map(|region| format!("chr1:{region}")));
+        let options = [json!({}), json!({"site_detail": "hits"}), json!({"include_datasets": true})];
+        for (target, kind, options) in iproduct!(targets, ["exists", "count", "records"], &options) {
+            let mut request = options.clone();
+            (request["kind"], request["assembly"], request["target"]) = (json!(kind), json!("test"), json!(target));
+            let actual = self.fetch_document(request.clone()).await;
+            // Such a query has no probe.
+            request["wait_for_sites"] = json!(true);
+            assert_eq!(actual, self.fetch_document(request.clone()).await, "{request}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn documents_equal_those_of_whole_plans() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    network.wait_for_probes().await;
+    network.compare_with_whole_plans().await;
+    let (task_count, silent_count) =
+        (network.count_tasks().await, sum_worker_metric(&network.cluster, SILENT_DATASETS).await);
+    network.cluster.fetch_result(json!({"kind": "count", "assembly": "test", "region": "chr1:80000-91000"})).await;
+    assert_eq!(network.count_tasks().await, task_count + 1);
+    assert_eq!(sum_worker_metric(&network.cluster, SILENT_DATASETS).await, silent_count + 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_blocks_answer_the_datasets_that_a_probe_leaves() {
+    let tuning = [
+        "query.hot_block_query_count=1",
+        "query.hot_block_load_interval_ms=0",
+        "query.max_small_scope_dataset_count=0",
+    ];
+    let network = Network::start(&tuning).await;
+    network.wait_for_probes().await;
+    network.compare_with_whole_plans().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn site_of_silent_datasets_is_incomplete_once_it_is_paused_or_unconfirmed() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    let (cluster, request) =
+        (&network.cluster, json!({"kind": "exists", "assembly": "test", "variant": "chr1:80000:A:G"}));
+    network.wait_for_probes().await;
+    cluster.client.update_site("b", &SiteUpdate { paused: Some(true), ..SiteUpdate::default() }).await.unwrap();
+    assert_eq!(cluster.run_query(request.clone()).await.unwrap().incomplete_sites, ["b"]);
+    let update = SiteUpdate { paused: Some(false), cache_ttl_s: Some(Some(2.0)), ..SiteUpdate::default() };
+    cluster.client.update_site("b", &update).await.unwrap();
+    network.wait_for_probes().await;
+    fs::remove_dir_all(network.sites[1].directory.join("repeat")).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(cluster.run_query(request).await.unwrap().incomplete_sites, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn probe_of_a_lost_worker_goes_to_another_reader() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    network.wait_for_probes().await;
+    let cluster = &network.cluster;
+    for node_index in cluster.cluster.get_node_indexes(Role::Worker) {
+        cluster.cluster.send_signal(node_index, Signal::SIGSTOP);
+        let request = json!({"kind": "count", "assembly": "test", "variant": "chr1:30000:A:C"});
+        let document = cluster.run_query(request).await.unwrap();
+        assert_eq!((document.state, document.result.unwrap().carrier_count), (QueryState::Complete, Some(Some(3))));
+        cluster.cluster.send_signal(node_index, Signal::SIGCONT);
+    }
+}
