@@ -9,10 +9,11 @@ from urllib.parse import urlsplit
 
 
 @contextmanager
-def start_proxy(upstream_url, path_part, send_response):
+def start_proxy(upstream_url, path_part, send_response, sent_bodies=None):
     """Yields the proxy's URL. `send_response(connection, response)` answers each request line with `path_part`.
 
     As nginx does by default, the proxy sends HTTP/1.0 upstream, so only the end of the connection ends an export.
+    The list `sent_bodies` gets the body of each request.
     """
 
     class Handler(StreamRequestHandler):
@@ -26,8 +27,11 @@ def start_proxy(upstream_url, path_part, send_response):
             del headers["Connection"]
             head = request_line.replace("HTTP/1.1", "HTTP/1.0")
             head += "".join(f"{name}: {value}\r\n" for name, value in headers.items()) + "\r\n"
+            body = self.rfile.read(int(headers.get("Content-Length", 0)))
+            if sent_bodies is not None:
+                sent_bodies.append(body)
             with socket.create_connection(("127.0.0.1", urlsplit(upstream_url).port)) as upstream:
-                upstream.sendall(head.encode() + self.rfile.read(int(headers.get("Content-Length", 0))))
+                upstream.sendall(head.encode() + body)
                 response = b"".join(iter(lambda: upstream.recv(1 << 16), b""))
             (send_response if path_part in request_line else socket.socket.sendall)(self.connection, response)
 

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 pub mod admin;
+pub mod annotation;
 mod describe;
 pub mod error;
 pub mod export;

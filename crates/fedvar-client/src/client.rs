@@ -160,6 +160,12 @@ impl Client {
         Self { urls: [self.urls[index].clone()].into(), url_index: Arc::default(), ..self.clone() }
     }
 
+    /// Returns a client that starts `offset` coordinators after this one's, and fails over by itself.
+    pub fn with_coordinator_offset(&self, offset: usize) -> Self {
+        let url_index = (self.url_index.load(Ordering::Relaxed) + offset) % self.urls.len();
+        Self { url_index: Arc::new(url_index.into()), ..self.clone() }
+    }
+
     pub fn get_coordinator_count(&self) -> usize {
         self.urls.len()
     }

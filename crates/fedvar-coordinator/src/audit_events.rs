@@ -73,7 +73,7 @@ fn is_admin_action(method: &Method, route: &str) -> bool {
         _ => {
             route.starts_with("/v1/")
                 && !route.starts_with(QUERIES_ROUTE)
-                && !["/v1/lists", "/v1/watches"].contains(&route)
+                && !["/v1/annotations", "/v1/annotations/check", "/v1/lists", "/v1/watches"].contains(&route)
         }
     }
 }

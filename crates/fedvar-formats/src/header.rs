@@ -218,7 +218,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.
-fn find_field<'a>(fields: &'a str, key: &str) -> Option<&'a str> {
+pub fn find_field<'a>(fields: &'a str, key: &str) -> Option<&'a str> {
     let (mut is_quoted, mut is_escaped) = (false, false);
     let is_separator = move |character| {
         is_quoted ^= character == '"' && !is_escaped;

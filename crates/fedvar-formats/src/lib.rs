@@ -23,6 +23,6 @@ pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use blocks::{FileRecords, RecordLine, SortedLines};
 pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder, decode_consecutive_ranges};
 pub use error::{FormatError, Result};
-pub use header::{Header, HeaderContig, SampleNames};
+pub use header::{Header, HeaderContig, SampleNames, find_field};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
 pub use records::{RecordStatistics, Records};

@@ -17,6 +17,7 @@ pub(crate) fn build_allowance(pool: &Pool, worker: WorkerId) -> Allowance {
         max_byte_count: budget.max_byte_count,
         byte_ceiling,
         is_final: budget.granted_byte_count >= budget.max_byte_count,
+        allows_annotation: budget.granted_byte_count <= budget.max_byte_count / 2,
     });
     let readers = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&reader, _)| reader);
     let reader_index = readers.clone().filter(|&reader| reader < worker).count() as u32;

@@ -43,6 +43,20 @@ pub enum WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UserKey(pub u64);
 
+impl UserKey {
+    /// The high half of the keys of annotations.
+    const ANNOTATION_PREFIX: u64 = 0xa220_7a7e << 32;
+
+    /// Returns the key of the same user's annotations, which have their own turns and a lower daily limit.
+    pub const fn for_annotation(self) -> Self {
+        Self(Self::ANNOTATION_PREFIX | self.0 & u32::MAX as u64)
+    }
+
+    pub fn is_annotation(self) -> bool {
+        self == self.for_annotation()
+    }
+}
+
 /// Selects and divides a dataset's people by the columns of its sample sheet. The default is one group of everybody.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeopleQuery {

@@ -9,6 +9,9 @@ pub struct QueryConfig {
     /// The rows that one user's `records` queries can produce in an hour at this coordinator.
     #[arg(long, default_value_t = Self::default().user_rows_per_hour)]
     pub user_rows_per_hour: u64,
+    /// The alleles that one user can annotate in an hour at this coordinator.
+    #[arg(long, default_value_t = Self::default().user_annotated_alleles_per_hour)]
+    pub user_annotated_alleles_per_hour: u64,
     /// The memory for the merged counts of frequently queried loci. 0 sends every query to the workers.
     #[arg(long, default_value_t = Self::default().hot_cache_mib)]
     pub hot_cache_mib: f64,
@@ -16,6 +19,11 @@ pub struct QueryConfig {
 
 impl Default for QueryConfig {
     fn default() -> Self {
-        Self { user_variants_per_hour: 2_000_000, user_rows_per_hour: 200_000_000, hot_cache_mib: 512.0 }
+        Self {
+            user_variants_per_hour: 2_000_000,
+            user_rows_per_hour: 200_000_000,
+            user_annotated_alleles_per_hour: 100_000_000,
+            hot_cache_mib: 512.0,
+        }
     }
 }

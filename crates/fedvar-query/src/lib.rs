@@ -36,4 +36,6 @@ pub use engine::{
 };
 pub use error::{ErrorKind, QueryError};
 pub use outages::SiteOutages;
-pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};
+pub use request::{
+    AnnotationRecord, DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_annotation_record, decode_request,
+};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fedvar_api::people::PeopleCondition;
 use fedvar_api::query::{MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, QueryKind, QueryRequest};
 use fedvar_protocol::catalog::Principal;
-use fedvar_protocol::codec;
+use fedvar_protocol::{Digest, codec};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ const MAX_WAITING_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
 pub(crate) const FORMAT_VERSION: u8 = 2;
+/// The first byte of an annotation's audit record: a request without `variants`, and then an [`AnnotationRecord`].
+const ANNOTATION_FORMAT: u8 = 0x82;
 
 /// Checks everything that does not depend on the catalog.
 pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError> {
@@ -185,8 +187,28 @@ pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {
 pub(crate) fn decode_versioned(bytes: &[u8]) -> Result<StoredRequest, QueryError> {
     Ok(match bytes {
         [1, body @ ..] => codec::upgrade::<format_1::StoredRequest, _>(body)?,
+        [ANNOTATION_FORMAT, body @ ..] => codec::decode_prefix(body)?,
         _ => codec::decode_prefix(strip_format_version(bytes)?)?,
     })
+}
+
+/// All that is stored of an annotation's variants, because they identify a patient.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnnotationRecord {
+    pub variant_count: usize,
+    /// The BLAKE3 hash of the request's body.
+    pub digest: Digest,
+}
+
+pub(crate) fn encode_annotation(request: &StoredRequest, record: AnnotationRecord) -> Bytes {
+    assert!(request.request.variants.is_none(), "the variants of an annotation are not stored");
+    codec::encode_after(vec![ANNOTATION_FORMAT], &(request, record)).into()
+}
+
+/// Returns `None` unless the `request` of an audit record is that of an annotation.
+pub fn decode_annotation_record(stored_request: &[u8]) -> Result<Option<AnnotationRecord>, QueryError> {
+    let [ANNOTATION_FORMAT, body @ ..] = stored_request else { return Ok(None) };
+    Ok(Some(codec::decode::<(StoredRequest, _)>(body)?.1))
 }
 
 /// Appends the catalog version of a running query's first plan.

@@ -26,6 +26,8 @@ pub struct DailyAllowance {
     pub byte_ceiling: u64,
     /// `byte_ceiling` will not rise again today.
     pub is_final: bool,
+    /// The ceilings of all readers are within the first half of the day's limit.
+    pub allows_annotation: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

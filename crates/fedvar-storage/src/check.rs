@@ -122,7 +122,7 @@ impl SiteCheck {
         let size = target.get_max_body_size();
         if self.reserved_pool.is_some() {
             let quota = &mut state.permits.lock_schedule().quota;
-            quota.check_request(size)?;
+            quota.check_request(size, context.user)?;
             quota.charge_bytes(size);
         }
         let mut permit =

@@ -60,7 +60,7 @@ impl PermitPool {
         let mut delay = MIN_DEFERRAL_INTERVAL;
         loop {
             let (sender, receiver) = oneshot::channel();
-            let waiter = Waiter { class: context.class, size, request: request.clone(), sender };
+            let waiter = Waiter { class: context.class, user: context.user, size, request: request.clone(), sender };
             self.update_schedule(|schedule, now| schedule.push_waiter(context, waiter, now));
             if let Some(admission) = receiver.await.unwrap_or(Err(ReadError::NoPermits))? {
                 return Ok(admission);
@@ -83,14 +83,14 @@ impl PermitPool {
 
     pub fn try_acquire_hedge_permit(
         self: &Arc<Self>,
-        class: WorkClass,
+        context: ReadContext,
         size: u64,
         request: &ObjectRequest,
     ) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        let can_start = schedule.can_start_hedge(class, size, now);
-        can_start.then(|| self.create_permit(schedule, epoch, class, size, Some(request), now))
+        let can_start = schedule.can_start_hedge(context, size, now);
+        can_start.then(|| self.create_permit(schedule, epoch, context.class, size, Some(request), now))
     }
 
     /// Returns the path to probe now, if any.
@@ -122,7 +122,7 @@ impl PermitPool {
         let (epoch, now) = (self.lease.get_valid_epoch(), Instant::now());
         change(&mut schedule, now);
         let mut admissions = Vec::new();
-        while let Some(Waiter { class, size, request, sender }) = schedule.pop_waiter(epoch.is_some(), now)
+        while let Some(Waiter { class, size, request, sender, .. }) = schedule.pop_waiter(epoch.is_some(), now)
             && let Some(epoch) = epoch
         {
             let permit = self.create_permit(&mut schedule, epoch, class, size, request.as_ref(), now);

@@ -43,11 +43,11 @@ pub struct ReadContext {
 impl ReadContext {
     /// Returns the context of a read that completes or hedges an earlier one. It gets the next permit of its class.
     pub fn for_follow_up(self) -> Self {
-        Self { user: FOLLOW_UP_USER, ..self }
+        Self { user: if self.user.is_annotation() { FOLLOW_UP_USER.for_annotation() } else { FOLLOW_UP_USER }, ..self }
     }
 
     pub fn is_follow_up(self) -> bool {
-        self.user == FOLLOW_UP_USER
+        self.user == self.for_follow_up().user
     }
 }
 

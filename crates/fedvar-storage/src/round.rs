@@ -178,7 +178,7 @@ impl Round {
             && class == WorkClass::Interactive
             && permits.lock_schedule().permit_count >= MIN_WAITING_PERMIT_COUNT;
         if !can_wait {
-            let acquire_permit = || permits.try_acquire_hedge_permit(class, size, &self.request);
+            let acquire_permit = || permits.try_acquire_hedge_permit(self.context, size, &self.request);
             return self.state.hedging.lock().spend_token(is_early, acquire_permit);
         }
         self.state.hedging.lock().spend_token(is_early, || Some(()))?;

@@ -4,6 +4,7 @@ from fedvar.client import Client, QueryOptions
 from fedvar.errors import (
     ApiError,
     FedvarError,
+    PartialAnnotationError,
     PartialResultError,
     QueryFailedError,
     UnavailableError,
@@ -16,6 +17,7 @@ __all__ = [
     "ApiError",
     "Client",
     "FedvarError",
+    "PartialAnnotationError",
     "PartialResultError",
     "Progress",
     "QueryFailedError",

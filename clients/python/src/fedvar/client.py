@@ -7,12 +7,13 @@ import json
 import os
 import uuid
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, TypedDict
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, TypeVar, cast
 from urllib.parse import quote
 
 from fedvar._native import MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, MAX_PART_SIZE, PartSchedule, split_list
+from fedvar.annotation import AnnotationOptions, annotate_frame
 from fedvar.errors import PartialResultError, QueryFailedError
 from fedvar.list_files import ColumnRoles, VariantList, read_list
 from fedvar.results import Answer, Progress, Result, build_query_path
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
 
 # A variant, a region or a gene; or a list of variants, which for `records` is a list of regions.
 Target = str | Iterable[str] | None
+Frame = TypeVar("Frame")
 
 WAIT_S = 5
 PROGRESS_WAIT_S = 0.5
@@ -102,6 +104,24 @@ class Client:
     def records(self, target: Target = None, *, assembly: str, **options: Unpack[QueryOptions]) -> Result:
         """Lists the variants that exist in `target`."""
         return self._run_query("records", target, assembly, dict(options))
+
+    def annotate(
+        self,
+        frame: Frame,
+        *,
+        assembly: str,
+        columns: Mapping[str, str] | None = None,
+        allow_partial: bool = False,
+        **options: Unpack[AnnotationOptions],
+    ) -> Frame:
+        """Returns a copy of a pandas, Polars or Arrow table with the totals of each row's variant. It needs pyarrow.
+
+        The contig, the 1-based position, REF and one ALT are found by their usual names. `columns` gives these roles,
+        or `end` for symbolic alleles, to others, as in `{"Start": "position"}`. No other column is sent, and the
+        service stores no variant.
+        """
+        all_options = {"assembly": assembly, **options}
+        return cast("Frame", annotate_frame(self._transport, frame, columns or {}, allow_partial, all_options))
 
     def get_result(self, query_id: str, *, allow_partial: bool = False) -> Result:
         """Waits for an earlier query and returns its answer."""

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from fedvar.results import Result
@@ -44,6 +44,20 @@ class PartialResultError(FedvarError):
     def __str__(self) -> str:
         reasons = "; ".join(f"{site['id']}: {site['reason']}" for site in self.result.sites if site.get("reason"))
         return f"the answer is partial ({reasons}); pass allow_partial=True to accept it"
+
+
+class PartialAnnotationError(FedvarError):
+    """Some sites could not be read. `frame` holds the totals of the others, and marks the affected rows."""
+
+    def __init__(self, frame: Any, incomplete_reasons: dict[str, str]) -> None:
+        super().__init__(frame, incomplete_reasons)
+        self.frame = frame
+        self.incomplete_reasons = incomplete_reasons
+        self.incomplete_sites = sorted(incomplete_reasons)
+
+    def __str__(self) -> str:
+        reasons = "; ".join(f"{site}: {reason}" for site, reason in self.incomplete_reasons.items())
+        return f"the annotation is partial ({reasons}); pass allow_partial=True to accept it"
 
 
 class UnknownAnswerError(FedvarError, ValueError):

@@ -90,10 +90,13 @@ class Transport:
         read_body: Callable[[Iterator[bytes]], Value],
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
+        read_timeout_s: float | None = None,
     ) -> Value:
         """Repeats an idempotent request, `read_body` included, until it succeeds or is refused."""
         all_headers = {**self._headers, **(headers or {}), **({"Content-Length": str(len(body))} if body else {})}
         send = partial(self._get_pool().urlopen, method, headers=all_headers, preload_content=False)
+        if read_timeout_s:
+            send = partial(send, timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=read_timeout_s))
         deadline: float | None = None
         attempt_count = 0
         busy_jitter_s = MAX_BUSY_JITTER_S / 16

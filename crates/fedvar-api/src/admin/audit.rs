@@ -17,6 +17,9 @@ pub struct AuditEntry {
     /// The length of `variants`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub variant_count: Option<usize>,
+    /// For an annotation, whose `variants` are never stored: the BLAKE3 hash of its body. Only an admin gets it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub variant_digest: Option<String>,
     /// The length of `regions`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region_count: Option<usize>,

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEntry, AuditGap, AuditPage};
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::Name;
-use fedvar_query::decode_request;
+use fedvar_query::{decode_annotation_record, decode_request};
 use fedvar_results::{AuditFilter, AuditPosition, AuditRecord, AuditSubject};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
@@ -121,6 +121,7 @@ impl AuditReader {
     ) -> ApiResult<AuditEntry> {
         let mut query = decode_request(request)?;
         let [variant_count, region_count] = [&query.variants, &query.regions].map(|list| list.as_ref().map(Vec::len));
+        let annotation = decode_annotation_record(request)?;
         if !self.shows_lists {
             (query.variants, query.regions) = (None, None);
         }
@@ -131,7 +132,8 @@ impl AuditReader {
             user: record.owner.to_string(),
             submitted_at: format_time(record.time_unix_ms),
             query,
-            variant_count,
+            variant_count: variant_count.or(annotation.map(|record| record.variant_count)),
+            variant_digest: annotation.filter(|_| self.shows_lists).map(|record| hex::encode(record.digest)),
             region_count,
             sites: self.filter.sites.is_none().then(list_sites),
         })

@@ -10,7 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use super::annotation::{find_assembly, open_annotation};
+use super::genes::{find_assembly, open_annotation};
 use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{Parameters, RawBody};

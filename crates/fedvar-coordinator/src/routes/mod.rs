@@ -1,6 +1,6 @@
 //! The routes of the HTTP API. Each is declared once, for the router and for the OpenAPI document.
 
-mod annotation;
+mod annotations;
 mod assemblies;
 mod audit;
 mod audit_backup;
@@ -8,6 +8,7 @@ mod backup;
 mod beacon;
 mod columns;
 mod datasets;
+mod genes;
 mod health;
 mod lists;
 mod metrics;
@@ -53,6 +54,7 @@ pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
         .merge(watches::build_routes())
+        .merge(annotations::build_routes())
         .merge(lists::build_routes())
         .merge(tables::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(beacon::build_routes(&state.beacon))
@@ -60,7 +62,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(sign_in::build_routes())
         .merge(tokens::build_routes())
         .merge(assemblies::build_routes())
-        .merge(annotation::build_routes())
+        .merge(genes::build_routes())
         .merge(columns::build_routes())
         .merge(sites::build_routes())
         .merge(site_check::build_routes())

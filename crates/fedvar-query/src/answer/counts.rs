@@ -1,13 +1,15 @@
 //! The public count fields and the frequencies of one variant.
 
+use fedvar_api::annotation::Annotation;
 use fedvar_api::query::{
     AlleleFraction, DatasetFrequency, GroupResult, Nullable, QueryResult, Row, SiteResult, ZygosityCounts,
 };
+use fedvar_evaluate::Reason;
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::variant_type::is_tandem_repeat;
 
 use super::filtering_frequency::compute_min_allele_count;
-use crate::merge::{GroupAnswer, VariantTotals};
+use crate::merge::{GroupAnswer, VariantAnswer, VariantTotals};
 
 /// The fields that version 0.1 lacked. All are `None` for an answer that it stored.
 #[derive(Default)]
@@ -118,6 +120,27 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
     }
 }
 
+/// Returns whether the carriers of a variant are known, and its frequencies.
+fn compute_variant_fields(totals: &VariantTotals, has_hit: bool, has_denominator: bool) -> (bool, PeopleFields) {
+    let is_known = totals.carrier_count > 0 || !has_hit;
+    (is_known, totals.compute_people_fields().mask_frequencies(is_known && has_denominator))
+}
+
+/// Returns the fields that an annotation has of the `count` of `variant_text`.
+pub(super) fn build_annotation(variant: &VariantAnswer, variant_text: &str) -> Annotation {
+    let totals = &variant.totals;
+    let (is_known, fields) = compute_variant_fields(totals, variant.has_hit(), !totals.lacks_denominator(variant_text));
+    Annotation {
+        verdict: variant.decision.into(),
+        carrier_count: is_known.then_some(totals.carrier_count as u32),
+        allele_count: is_known.then_some(totals.allele_count as u32),
+        allele_frequency: fields.allele_frequency.flatten(),
+        homozygous_count: totals.homozygous_count as u32,
+        sample_count: variant.sample_count as u32,
+        is_partial: variant.reasons.contains(Reason::IncompleteSites),
+    }
+}
+
 /// Sets the fields of a variant's `count`.
 pub(super) fn add_variant_counts(
     result: &mut QueryResult,
@@ -125,8 +148,7 @@ pub(super) fn add_variant_counts(
     has_hit: bool,
     has_denominator: bool,
 ) {
-    let is_known = totals.carrier_count > 0 || !has_hit;
-    let fields = totals.compute_people_fields().mask_frequencies(is_known && has_denominator);
+    let (is_known, fields) = compute_variant_fields(totals, has_hit, has_denominator);
     result.carrier_count = Some(is_known.then_some(totals.carrier_count));
     result.allele_count = Some(is_known.then_some(totals.allele_count));
     result.homozygous_count = Some(totals.homozygous_count);

@@ -5,6 +5,7 @@
 //! [`StoredDocument::withhold_restricted_variants`]. Earlier formats are converted by field names, so a new field
 //! needs `#[serde(default)]`.
 
+mod annotation;
 mod consequence_columns;
 mod counts;
 mod document_codec;

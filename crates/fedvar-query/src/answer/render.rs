@@ -81,7 +81,7 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
     document
 }
 
-fn list_stale_sites(answer: &Answer) -> Vec<StaleSite> {
+pub(super) fn list_stale_sites(answer: &Answer) -> Vec<StaleSite> {
     let sites = answer.sites.iter().filter(|site| site.is_stale);
     sites.map(|site| StaleSite { id: site.id.to_string(), data_age_s: site.data_age_s }).collect()
 }

@@ -1,5 +1,6 @@
 //! The entry points of the query engine.
 
+mod annotation;
 mod attempts;
 mod documents;
 mod failure;
@@ -32,6 +33,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::annotation::AnnotationLimits;
 use self::attempts::Attempts;
 pub use self::attempts::{
     CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE,
@@ -83,6 +85,7 @@ struct EngineState {
     planning_queues: PlanningQueues,
     variant_budget: Budget,
     row_budget: Arc<Budget>,
+    annotation_limits: AnnotationLimits,
     large_page_permits: Semaphore,
     large_document_permits: Semaphore,
     metrics: QueryMetrics,
@@ -128,6 +131,7 @@ impl QueryEngine {
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
             row_budget: Budget::new("rows", config.user_rows_per_hour).into(),
+            annotation_limits: AnnotationLimits::new(config.user_annotated_alleles_per_hour),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
             large_document_permits: Semaphore::new(MAX_LARGE_DOCUMENT_COUNT),
             metrics: QueryMetrics::new(registry, directory.rerouted_tasks.clone()),

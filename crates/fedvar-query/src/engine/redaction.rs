@@ -7,15 +7,19 @@ use fedvar_protocol::catalog::Role;
 pub(super) fn redact_reasons(mut document: QueryDocument, role: &Role) -> QueryDocument {
     let site_reasons = document.sites.iter_mut().filter_map(|site| Some((&site.id, site.reason.as_mut()?)));
     for (site_id, reason) in site_reasons.chain(&mut document.incomplete_reasons) {
-        let is_manager = match role {
-            Role::Steward { site: id } => id == site_id,
-            role => *role == Role::Admin,
-        };
-        if !is_manager {
-            *reason = redact_quoted_values(reason);
-        }
+        redact_reason(site_id, reason, role);
     }
     document
+}
+
+pub(super) fn redact_reason(site_id: &str, reason: &mut String, role: &Role) {
+    let is_manager = match role {
+        Role::Steward { site: id } => id == site_id,
+        role => *role == Role::Admin,
+    };
+    if !is_manager {
+        *reason = redact_quoted_values(reason);
+    }
 }
 
 /// Every message quotes a path as `{path:?}` does.

@@ -262,15 +262,22 @@ impl QueryEngine {
         Ok(Outcome { document: encoded, chunks: if document.answer.is_ok() { chunks } else { ChunkSet::default() } })
     }
 
+    /// Returns the answer of a query without rows, which is not encoded or stored.
+    pub(super) async fn compute_unstored_answer(&self, query: &RunningQuery) -> Result<Answer, QueryError> {
+        self.compute_answer(query, &mut ResultSink { engine: self, query, writer: None, pending_releases: Vec::new() })
+            .await
+    }
+
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
         let mut progress = query.get_progress();
         let round = query.round.get();
         let timeout = round.map_or(progress.plan.timeout, |round| round.timeout);
         let max_duration = timeout - (timeout / 20).min(MAX_COMMIT_RESERVE);
         let mut earlier_pauses = self.0.directory.pauses.get_total_duration();
+        let user = UserKey(hash_text(&query.stored_request.principal.user));
         let mut context = CallContext {
             query_id: query.id.to_u128(),
-            user: UserKey(hash_text(&query.stored_request.principal.user)),
+            user: if progress.plan.is_annotation { user.for_annotation() } else { user },
             deadline: query.start_time + max_duration,
             task_class: query.permit.task_class,
             max_site_silence: match query.stored_request.request.timeout_s.filter(|_| round.is_none()) {
@@ -316,7 +323,10 @@ impl QueryEngine {
             if catalog.version == progress.plan.catalog_version {
                 sleep(RETRY_DELAY).await;
             }
-            let plan = self.plan_query(&query.stored_request, &catalog).await?;
+            let mut plan = self.plan_query(&query.stored_request, &catalog).await?;
+            if progress.plan.is_annotation {
+                plan.prepare_annotation();
+            }
             Box::pin(self.record_sites(query, &plan)).await?;
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = progress.clone();

@@ -7,6 +7,7 @@ use fedvar_protocol::catalog::{Catalog, Principal};
 use fedvar_results::Submission;
 
 use super::QueryEngine;
+use super::running::RunningQuery;
 use crate::QueryError;
 use crate::answer::{StoredDocument, render_document};
 use crate::plan::TargetForm;
@@ -62,10 +63,16 @@ impl QueryEngine {
             sites,
         });
         let outcome = self.clone().compute_outcome(query.clone()).await?;
+        self.record_unstored_query(&query).await?;
+        Ok(render_document(id.to_string(), StoredDocument::decode(&outcome.document)?, None))
+    }
+
+    /// Stores the audit record of a query that has ended, unless its reads have done so.
+    pub(super) async fn record_unstored_query(&self, query: &RunningQuery) -> Result<(), QueryError> {
         if !query.has_early_record() {
-            let submission = self.build_submission(&query).expect("the submission is set");
+            let submission = self.build_submission(query).expect("the submission is set");
             self.0.results.record_started_query(submission).await?;
         }
-        Ok(render_document(id.to_string(), StoredDocument::decode(&outcome.document)?, None))
+        Ok(())
     }
 }

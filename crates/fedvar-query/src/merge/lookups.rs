@@ -94,7 +94,9 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     // The document takes the datasets of a single variant from its sites.
     let names_datasets = plan.echo.names_datasets() && plan.echo.variants.is_some();
     let max_name_count = if names_datasets { compute_max_name_count(entry_count) } else { 0 };
-    let evidence = Evidence { reasons: merger.list_query_reasons(), ..Evidence::default() };
+    // As for a single query, only the incomplete sites that have an annotated variant's contig affect it.
+    let reasons = if plan.is_annotation { Reasons::empty() } else { merger.list_query_reasons() };
+    let evidence = Evidence { reasons, ..Evidence::default() };
     let create_builder = |_| VariantBuilder { max_name_count, evidence: evidence.clone(), ..VariantBuilder::default() };
     let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
     let get_loci = |task_index: usize| match &plan.tasks[task_index].work {
@@ -110,6 +112,8 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
         }
         for dataset_index in site.datasets.clone() {
             let (mut next_index, locus_count) = (0, builders.len());
+            let mut reasons = if is_complete { Reasons::empty() } else { Reason::IncompleteSites.into() };
+            reasons.extend(plan.datasets[dataset_index].may_hide_target().then_some(Reason::UnverifiedDatasets));
             let queried_loci = plan.datasets[dataset_index].tasks.clone().map(get_loci);
             for loci in queried_loci.chain(std::iter::once(locus_count..locus_count)) {
                 // A dataset to whose assembly the variant does not lift is unconsulted, and not uncovered.
@@ -118,10 +122,8 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
                         uncovered.add_run(index..index + 1, dataset_index);
                     }
                 }
-                if plan.datasets[dataset_index].may_hide_target() {
-                    builders[loci.clone()]
-                        .iter_mut()
-                        .for_each(|builder| builder.evidence.reasons |= Reason::UnverifiedDatasets);
+                if !reasons.is_empty() {
+                    builders[loci.clone()].iter_mut().for_each(|builder| builder.evidence.reasons |= reasons);
                 }
                 next_index = loci.end;
             }

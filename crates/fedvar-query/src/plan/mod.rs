@@ -111,6 +111,8 @@ pub(crate) struct Plan {
     pub value_plan: Option<Arc<Plan>>,
     /// A value of `people` that no consulted dataset has fails the query.
     pub checks_people_values: bool,
+    /// See [`Self::prepare_annotation`].
+    pub is_annotation: bool,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
     /// See [`fedvar_protocol::task::EvaluationOptions::lists_possible_intervals`].
@@ -206,6 +208,7 @@ impl Planner<'_> {
             frequency_plan: None,
             value_plan: None,
             checks_people_values: true,
+            is_annotation: false,
             max_rare_frequency: None,
             lists_possible_intervals: false,
             common_variants: RwLock::default(),
@@ -310,6 +313,14 @@ impl Plan {
         self.echo.names_datasets() || self.echo.include_datasets
     }
 
+    /// Makes the plan that of an annotation. A large one reads as a scan does: after other queries, and past their caches.
+    pub fn prepare_annotation(&mut self) {
+        self.is_annotation = true;
+        if self.class != WorkClass::Interactive {
+            self.class = WorkClass::Scan;
+        }
+    }
+
     /// Returns whether the tasks return row batches.
     pub fn has_row_tasks(&self) -> bool {
         self.echo.kind == QueryKind::Records && matches!(self.target.form, TargetForm::Regions)
@@ -339,6 +350,10 @@ impl Plan {
 
     /// Estimates the coordinator's memory for tasks and lookups.
     pub fn estimate_task_memory(&self) -> u64 {
+        // Annotations wait for their own memory.
+        if self.is_annotation {
+            return 0;
+        }
         let is_regions = matches!(self.target.form, TargetForm::Regions);
         let variant_count = if is_regions { 0 } else { self.target.loci.len() as u64 };
         self.sites.iter().map(PlannedSite::count_tasks).sum::<usize>() as u64 * TASK_MEMORY_SIZE

@@ -17,7 +17,7 @@ use std::time::Duration;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::fair_queue::FairQueue;
 use fedvar_protocol::monitoring::SiteCondition;
-use fedvar_protocol::task::WorkClass;
+use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_protocol::tuning::StorageTuning;
 use http::StatusCode;
 use tokio::sync::oneshot;
@@ -86,6 +86,7 @@ pub(crate) struct ObjectRequest {
 
 pub(crate) struct Waiter {
     pub class: WorkClass,
+    pub user: UserKey,
     pub size: u64,
     /// `None` for a request that the breakers ignore.
     pub request: Option<ObjectRequest>,
@@ -368,7 +369,7 @@ impl Schedule {
             let reserve_count = if is_starving { 0 } else { self.count_reserved_permits(class) };
             while let Some(waiter) = self.queues[class as usize].waiters.peek() {
                 let is_closed = waiter.sender.is_closed();
-                let verdict = self.quota.check_request(waiter.size);
+                let verdict = self.quota.check_request(waiter.size, waiter.user);
                 let decision = match &waiter.request {
                     Some(ObjectRequest { path, read_time: Some(read_time), .. }) => {
                         self.breakers.decide_read(path, *read_time, self.get_state(now))
@@ -403,12 +404,12 @@ impl Schedule {
     }
 
     /// A hedge of a bulk read may use half of the interactive reserve.
-    pub fn can_start_hedge(&mut self, class: WorkClass, size: u64, now: Instant) -> bool {
+    pub fn can_start_hedge(&mut self, ReadContext { class, user }: ReadContext, size: u64, now: Instant) -> bool {
         self.quota.refill_balance(now);
         !self.site.paused
             && self.has_free_permit(self.count_reserved_permits(class) / 2)
             && self.can_get_connection(class, true)
-            && self.quota.check_request(size) == Ok(true)
+            && self.quota.check_request(size, user) == Ok(true)
     }
 
     fn is_usable(&self) -> bool {

@@ -1,6 +1,7 @@
 //! This worker's share of a site's limits on bytes per second and bytes per day.
 
 use fedvar_protocol::catalog::Site;
+use fedvar_protocol::task::UserKey;
 use tokio::time::Instant;
 
 use crate::{Allowance, DailyAllowance, ReadError};
@@ -34,7 +35,7 @@ impl ByteQuota {
         let share = f64::from(allowance.permit_count) / f64::from(total_count);
         self.bytes_per_second = site.max_bytes_per_second.map(|rate| rate as f64 * share.min(1.0));
         self.daily = site.max_bytes_per_day.map(|max_byte_count| {
-            let pending = DailyAllowance { max_byte_count, byte_ceiling: 0, is_final: false };
+            let pending = DailyAllowance { max_byte_count, byte_ceiling: 0, is_final: false, allows_annotation: true };
             allowance.daily.filter(|daily| daily.max_byte_count == max_byte_count).unwrap_or(pending)
         });
     }
@@ -55,8 +56,14 @@ impl ByteQuota {
     }
 
     /// Returns whether a request of `size` bytes may start now, or an error if it cannot start today.
-    pub fn check_request(&self, size: u64) -> Result<bool, ReadError> {
+    pub fn check_request(&self, size: u64, user: UserKey) -> Result<bool, ReadError> {
         match self.daily {
+            Some(daily) if user.is_annotation() && !daily.allows_annotation => {
+                Err(ReadError::SiteUnavailable(format!(
+                    "annotation can read only the first half of the site's max_bytes_per_day of {}, which is used up until 00:00 UTC",
+                    daily.max_byte_count
+                )))
+            }
             Some(daily) if daily.is_final && !self.is_within_daily_allowance(size) => Err(ReadError::SiteUnavailable(
                 format!("the site's max_bytes_per_day of {} is used up until 00:00 UTC", daily.max_byte_count),
             )),

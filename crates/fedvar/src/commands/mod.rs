@@ -1,6 +1,7 @@
 //! The subcommands, one in each file.
 
 mod admin;
+mod annotate;
 mod bench;
 mod carriers;
 mod certificates;
@@ -31,6 +32,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Asks whether a variant exists, how many people carry it, or which records are in a region.
     Query(query::Arguments),
+    /// Copies a VCF or BCF file, and adds the consortium's counts and frequency to each ALT allele.
+    Annotate(annotate::Arguments),
     /// Watches a variant, a list or a gene for new carriers.
     Watch(watch::Arguments),
     /// Registers, lists and removes datasets.
@@ -67,6 +70,7 @@ impl Command {
             Self::Certificates(arguments) => certificates::run(&arguments)?,
             Self::Demo(arguments) => demo::run(arguments).await?,
             Self::Query(arguments) => return query::run(arguments).await,
+            Self::Annotate(arguments) => return annotate::run(arguments).await,
             Self::Watch(arguments) => watch::run(arguments).await?,
             Self::Dataset(arguments) => dataset::run(arguments).await?,
             Self::Column(arguments) => column::run(arguments).await?,

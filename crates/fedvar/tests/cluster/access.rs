@@ -122,6 +122,8 @@ async fn every_route_admits_only_its_roles() {
         ("DELETE /v1/watches/{id}", watch, NO_BODY, [204, 404, 404, 404, 404]),
         ("GET /v1/names", "", NO_BODY, allow_all(200)),
         ("POST /v1/lists?kind=variants", "", json!("chr1:100:A:G"), allow_all(200)),
+        ("POST /v1/annotations?assembly=test", "", json!("chr1:100:A:G"), allow_all(200)),
+        ("POST /v1/annotations/check?assembly=test", "", json!({"allele_count": 1}), allow_all(204)),
         ("DELETE /v1/queries/{id}", query, NO_BODY, ALLOW_OWNER),
         ("GET /v1/identity", "", NO_BODY, allow_all(200)),
         ("POST /v1/tokens", "", json!({"user": "new"}), allow_admin(200)),

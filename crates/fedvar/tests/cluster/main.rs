@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod annotated_files;
 mod audit_events;
 mod backups;
 mod bad_input;

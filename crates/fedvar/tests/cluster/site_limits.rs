@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use fedvar_annotate::fetch_batch;
 use fedvar_api::admin::SiteUpdate;
+use fedvar_api::annotation::AnnotationOptions;
 use fedvar_api::query::{QueryDocument, QueryState};
 use fedvar_cluster::{ClusterOptions, Role};
 use fedvar_site::Behavior;
@@ -50,6 +52,27 @@ async fn daily_limit_holds_across_restarts_and_can_be_raised() {
     assert!((5 * size..=10 * size).contains(&byte_count), "read {byte_count} bytes of a file of {size}");
 
     update_site(&test, SiteUpdate { max_bytes_per_day: Some(Some(100 * size)), ..Default::default() }).await;
+    assert_eq!(run_scan(&test).await.state, QueryState::Complete);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn annotation_leaves_half_of_the_daily_limit_to_queries() {
+    let test = TestCluster::start().await;
+    let (site, size) = start_site(&test).await;
+    update_site(&test, SiteUpdate { max_bytes_per_day: Some(Some(20 * size)), ..Default::default() }).await;
+    site.server.reset_counters();
+    let options = AnnotationOptions { assembly: "test".into(), ..AnnotationOptions::default() };
+    let text = String::from_iter((1..=100).map(|index| format!("chr1-{}-A-C\n", 2000 * index)));
+    wait_until("the annotation is partial", async || {
+        let batch = fetch_batch(&test.client, &options, text.clone()).await.unwrap();
+        let reason = batch.status.incomplete_reasons.get("s1");
+        let expected = if reason.is_some() { (true, Some(0)) } else { (false, Some(1)) };
+        assert!(batch.rows.iter().flatten().map(|row| (row.is_partial, row.carrier_count)).eq([expected; 100]));
+        reason.is_some_and(|reason| reason.contains("first half of the site's max_bytes_per_day"))
+    })
+    .await;
+    let byte_count = site.server.get_counters().byte_count;
+    assert!((5 * size..=10 * size).contains(&byte_count), "read {byte_count} bytes of a file of {size}");
     assert_eq!(run_scan(&test).await.state, QueryState::Complete);
 }
 

@@ -26,7 +26,7 @@ pub use self::request::RequestArguments;
 use crate::output::{Destination, UsageError, parse_api_name};
 
 /// Exit code 1 is an error, and 2 is a usage error.
-const PARTIAL_EXIT_CODE: u8 = 3;
+pub const PARTIAL_EXIT_CODE: u8 = 3;
 const INCONCLUSIVE_EXIT_CODE: u8 = 4;
 const DEFAULT_TABLE_ROW_COUNT: u32 = 1000;
 

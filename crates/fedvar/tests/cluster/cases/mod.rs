@@ -2,6 +2,7 @@
 //!
 //! `FEDVAR_CASES=breakend,missing-shard` selects the cases whose names contain one of these texts.
 
+mod annotations;
 pub mod answers;
 mod inputs;
 mod lists;

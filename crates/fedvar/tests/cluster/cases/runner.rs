@@ -10,6 +10,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
+use super::annotations::check_annotation_step;
 use super::answers::{check_alternatives, check_beacon_step, check_query_step, check_rejection, find_difference};
 use super::inputs::{prepare_dataset_body, write_case_files};
 use super::lists::check_list_step;
@@ -104,7 +105,8 @@ impl Runner {
                     }),
                 }
             } else if step.get("query").is_some() {
-                self.check_query_on_path(assembly, step).await
+                let outcome = self.check_query_on_path(assembly, step).await;
+                outcome.and(check_annotation_step(&self.cluster, assembly, step).await)
             } else if step.get("list").is_some() {
                 check_list_step(self, case, step).await
             } else {

@@ -1,0 +1,209 @@
+"""Adds the consortium's totals to the rows of a data frame, through `/v1/annotations`."""
+
+from __future__ import annotations
+
+import json
+import re
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any, Literal, TypedDict
+from urllib.parse import urlencode
+
+from urllib3.exceptions import ProtocolError
+
+from fedvar.errors import ApiError, PartialAnnotationError
+from fedvar.transport import Transport
+
+if TYPE_CHECKING:
+    import pyarrow  # type: ignore[import-untyped]
+
+BATCH_LENGTH = 16_000
+BATCH_SIZE = 2 << 20
+CONCURRENT_BATCH_COUNT = 6
+# A batch can wait this long for its turn, and by default it can run as long.
+BATCH_TIMEOUT_S = 600
+MAX_VARIANT_LENGTH = 100_000
+# From this many rows on, a REF that mostly contradicts the reference shows another assembly.
+MIN_COMPARED_COUNT = 100
+
+# The names that a column of each role can have, in lower case.
+DEFAULT_COLUMNS = {
+    "contig": ("contig", "chrom", "#chrom", "chr", "chromosome"),
+    "position": ("position", "pos"),
+    "ref": ("ref", "reference"),
+    "alt": ("alt", "alternate"),
+}
+# The added column for each column of the response.
+ADDED_COLUMNS = {
+    "verdict": "fedvar_verdict",
+    "carrier_count": "fedvar_carriers",
+    "allele_count": "fedvar_ac",
+    "allele_frequency": "fedvar_af",
+    "homozygous_count": "fedvar_homozygous",
+    "sample_count": "fedvar_people",
+    "is_partial": "fedvar_partial",
+    "error": "fedvar_error",
+}
+# Only such rows are sent, because any other can hold a name.
+VARIANT_PATTERN = re.compile(
+    r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$)"
+    r"(?:[ACGTNRYSWKMBDHV.]+|[ACGTN]*(?:<[\w:]+>|[][][!-~]+:\d+[][])[ACGTN]*)(?: END=\d+)?",
+    re.IGNORECASE | re.ASCII,
+)
+
+
+class AnnotationOptions(TypedDict, total=False):
+    """They have the meaning of a query's fields."""
+
+    sites: Sequence[str]
+    exclude_sites: Sequence[str]
+    datasets: Sequence[str]
+    pass_only: bool
+    calls: Literal["all", "high_quality"]
+    timeout_s: float
+
+
+def find_columns(names: Sequence[Any], columns: Mapping[str, str]) -> dict[str, Any]:
+    """Returns the column of each role. Only `columns` can give `end`."""
+    if unknown_roles := sorted(set(columns.values()) - {*DEFAULT_COLUMNS, "end"}):
+        raise ValueError(f"columns has the roles {unknown_roles}; expected contig, position, ref, alt or end")
+    names_by_role = {role: name for name, role in columns.items()}
+    for role, default_names in DEFAULT_COLUMNS.items():
+        candidates = [name for name in names if str(name).lower() in default_names]
+        if role in names_by_role:
+            continue
+        if len(candidates) != 1:
+            raise ValueError(f'{len(candidates)} columns are named like "{role}"; pass columns={{"NAME": "{role}"}}')
+        names_by_role[role] = candidates[0]
+    return names_by_role
+
+
+def format_cell(value: object) -> str:
+    """pandas stores the integers of a column with an empty cell as floats."""
+    if isinstance(value, float):
+        return str(int(value)) if value.is_integer() else ""
+    return "" if value is None else str(value)
+
+
+def list_variants(frame: Any, columns: Mapping[str, str]) -> list[tuple[str, int, str, int]]:
+    """Returns the contig, the position, the text and the row index of each row that is a variant, sorted."""
+    names = find_columns(getattr(frame, "column_names", None) or list(frame.columns), columns)
+
+    def read_cells(role: str) -> Iterator[str]:
+        if role not in names:
+            return iter([""] * len(frame))
+        column = frame[names[role]]
+        return map(format_cell, column.to_pylist() if hasattr(column, "to_pylist") else column.to_list())
+
+    variants = []
+    rows = zip(*map(read_cells, (*DEFAULT_COLUMNS, "end")), strict=True)
+    for index, (contig, position, reference, alternate, end) in enumerate(rows):
+        suffix = f" END={end}" if end.isdigit() and alternate.endswith(">") else ""
+        text = f"{contig}-{position}-{reference}-{alternate}{suffix}"
+        if position.isdigit() and len(text) <= MAX_VARIANT_LENGTH and VARIANT_PATTERN.fullmatch(text):
+            variants.append((contig, int(position), text, index))
+    return sorted(variants)
+
+
+def split_batches(texts: Sequence[str]) -> Iterator[bytes]:
+    start, size = 0, 0
+    for index, text in enumerate(texts, 1):
+        size += len(text) + 1
+        if index - start == BATCH_LENGTH or size >= BATCH_SIZE or index == len(texts):
+            yield ("\n".join(texts[start:index]) + "\n").encode()
+            start, size = index, 0
+
+
+def fetch_batches(transport: Transport, texts: Sequence[str], options: Mapping[str, Any]) -> list[pyarrow.Table]:
+    import pyarrow
+
+    def format_option(value: object) -> str:
+        if isinstance(value, Sequence):
+            return value if isinstance(value, str) else ",".join(value)
+        return json.dumps(value)
+
+    def read_table(chunks: Iterator[bytes]) -> pyarrow.Table:
+        try:
+            return pyarrow.ipc.open_file(b"".join(chunks)).read_all()
+        except pyarrow.ArrowInvalid as error:
+            raise ProtocolError(f"the response is not a whole Arrow file: {error}") from error
+
+    values = {name: format_option(value) for name, value in options.items() if value is not None}
+    parameters = urlencode({name: text for name, text in values.items() if text or name != "exclude_sites"})
+    check = json.dumps({"allele_count": len(texts)}).encode()
+    transport.send_request("POST", f"/v1/annotations/check?{parameters}", b"".join, check)
+    timeout_s = BATCH_TIMEOUT_S + (options.get("timeout_s") or BATCH_TIMEOUT_S)
+
+    def fetch_batch(body: bytes) -> pyarrow.Table:
+        path, headers = f"/v1/annotations?{parameters}", {"Content-Type": "text/plain"}
+        return transport.send_request("POST", path, read_table, body, headers, read_timeout_s=timeout_s)
+
+    executor = ThreadPoolExecutor(CONCURRENT_BATCH_COUNT)
+    try:
+        return list(executor.map(fetch_batch, split_batches(texts)))
+    finally:
+        executor.shutdown(wait=False, cancel_futures=True)
+
+
+def join_batches(batches: Sequence[pyarrow.Table], row_indexes: Sequence[int], row_count: int) -> pyarrow.Table:
+    """Returns the added columns in the order of the frame. `row_indexes` has the row of each sent variant."""
+    import pyarrow
+
+    text, count = pyarrow.string(), pyarrow.int64()
+    types = [text, count, count, pyarrow.float64(), count, count, pyarrow.bool_(), text]
+    schema = pyarrow.schema(zip(ADDED_COLUMNS, types, strict=True))
+    unsent_row = pyarrow.Table.from_pylist([{"is_partial": False, "error": "invalid_target"}], schema)
+    table = pyarrow.concat_tables([*(batch.select(schema.names).cast(schema) for batch in batches), unsent_row])
+    indexes = [len(row_indexes)] * row_count
+    for index, row_index in enumerate(row_indexes):
+        indexes[row_index] = index
+    return table.take(pyarrow.array(indexes, count)).rename_columns(list(ADDED_COLUMNS.values()))
+
+
+def check_reference(table: pyarrow.Table, assembly: str) -> None:
+    """The rows of another assembly whose REF fits by chance would be absent."""
+    error_counts = Counter(table["fedvar_error"].to_pylist())
+    mismatch_count = error_counts["reference_mismatch"]
+    compared_count = mismatch_count + error_counts[None]
+    if compared_count >= MIN_COMPARED_COUNT and mismatch_count > compared_count // 2:
+        message = f"REF contradicts the reference of {assembly} in {mismatch_count} of {compared_count} rows"
+        raise ApiError(422, "assembly_mismatch", message)
+
+
+def append_columns(frame: Any, table: pyarrow.Table) -> Any:
+    """Returns a copy of `frame` with the columns of `table`, which replace those of an earlier annotation."""
+    import pyarrow
+
+    if isinstance(frame, pyarrow.Table):
+        frame = frame.drop_columns([name for name in table.column_names if name in frame.column_names])
+        for name in table.column_names:
+            frame = frame.append_column(name, table[name])
+        return frame
+    if hasattr(frame, "with_columns"):
+        import polars
+
+        return frame.with_columns(polars.DataFrame(table))
+    import pandas
+
+    types = {"string": "string", "int64": "Int64", "double": "Float64"}
+    added = table.to_pandas(types_mapper=lambda key: pandas.api.types.pandas_dtype(types.get(str(key), "boolean")))
+    return frame.assign(**{name: added[name].array for name in table.column_names})
+
+
+def annotate_frame(
+    transport: Transport, frame: Any, columns: Mapping[str, str], allow_partial: bool, options: Mapping[str, Any]
+) -> Any:
+    variants = list_variants(frame, columns)
+    batches = fetch_batches(transport, [text for _, _, text, _ in variants], options)
+    table = join_batches(batches, [index for *_, index in variants], len(frame))
+    check_reference(table, options["assembly"])
+    statuses = [json.loads(batch.schema.metadata[b"fedvar.status"]) for batch in batches]
+    reasons = {site: reason for status in statuses for site, reason in status["incomplete_reasons"].items()}
+    annotated = append_columns(frame, table)
+    if hasattr(annotated, "attrs"):
+        stale_sites = {site["id"]: site for status in statuses for site in status["stale_sites"]}
+        annotated.attrs.update(incomplete_sites=sorted(reasons), stale_sites=list(stale_sites.values()))
+    if reasons and not allow_partial:
+        raise PartialAnnotationError(annotated, reasons)
+    return annotated
