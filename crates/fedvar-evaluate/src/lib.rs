@@ -30,6 +30,7 @@ mod row_batch;
 mod row_table;
 pub mod sample_set;
 mod shortcuts;
+mod step_counter;
 mod strata;
 mod track;
 mod track_steps;

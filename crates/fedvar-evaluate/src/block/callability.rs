@@ -7,9 +7,10 @@ use super::{Block, Detail};
 use crate::EvaluateError;
 use crate::callability::Callability;
 use crate::sample_set::{Members, SetDecoder};
-use crate::strata::{Group, NO_STRATUM, Strata};
+use crate::step_counter::StepCounter;
+use crate::strata::{Group, Strata};
 use crate::track::{TrackWriter, Tracks};
-use crate::track_steps::{MAX_COUNTED_BASE_COUNT, StepCounter, TrackStep, merge_steps};
+use crate::track_steps::{MAX_COUNTED_BASE_COUNT, TrackStep, merge_steps};
 
 /// The flags of a change of callability, below the distance from the previous change and above the callability's code.
 pub(crate) const IS_TRANSIENT: u64 = 1 << 2;
@@ -77,20 +78,17 @@ impl Block {
         }
         let interval = interval.intersect(self.interval).expect("the caller selected an overlapping block");
         let mut writers: Vec<_> = (0..groups.map_or(1, <[_]>::len)).map(|_| TrackWriter::new(interval.start)).collect();
-        let (strata_by_person, stratum_count) = (strata.get_strata_by_person(), strata.person_counts().len() as u32);
-        let (mut counter, mut steps) = (StepCounter::new(strata_by_person.len()), Vec::new());
+        let stratum_count = strata.person_counts().len() as u32;
+        let (mut counter, mut steps) =
+            (StepCounter::new(strata.get_strata_by_person(), stratum_count, groups), Vec::new());
         let bases = interval.extend_right(MAX_COUNTED_BASE_COUNT);
-        self.visit_changes(bases, strata.number_count(), |position, person, old, new| {
-            let find_group = |groups: &[Group]| groups.iter().position(|group| group.people.contains(person));
-            let stratum = strata_by_person[person as usize];
-            // Each group has its own range of strata in `steps`.
-            if let Some(group_index) = groups.map_or(Some(0), find_group).filter(|_| stratum != NO_STRATUM) {
-                let stratum = group_index as u32 * stratum_count + stratum;
-                counter.add_change(position, (person, stratum), [old, new], &mut steps);
-            }
+        self.visit_sets(bases, strata.number_count(), |set| {
+            let position = set.position.max(bases.start);
+            counter.add_change(position, set.people, (set.callability, set.is_transient), &mut steps);
+            Some(())
         })?;
         counter.flush_steps(&mut steps);
-        for step in steps {
+        for step in steps.into_iter().take_while(|step| step.position <= bases.end) {
             let group_index = (step.stratum / stratum_count) as usize;
             writers[group_index].add_step(&TrackStep { stratum: step.stratum % stratum_count, ..step });
         }
@@ -144,17 +142,65 @@ impl Block {
         number_count: u32,
         visit: impl FnMut(u64, u32, Callability, Callability),
     ) -> Result<(), EvaluateError> {
-        let (rows, input) = self.split_content()?;
-        if input.is_empty() {
-            return Ok(());
-        }
-        if self.detail < Detail::Calls {
-            return Err(EvaluateError::NeedsDetail(Detail::Calls));
+        if !self.has_tracks() {
+            return self.split_content().map(drop);
         }
         let states = vec![Callability::NONE; number_count as usize];
-        let reader = ChangeReader { interval, states, is_started: false, visit };
-        reader.read_changes(input, rows.input, self.interval.start).ok_or_else(|| self.describe_malformed())
+        let mut reader =
+            ChangeReader { interval, states, position: 0, reversions: Vec::new(), is_started: false, visit };
+        self.visit_sets(interval, number_count, |set| reader.apply_set(set))?;
+        reader.finish();
+        Ok(())
     }
+
+    /// Visits the changes up to the end of `interval` in order, without the transient ones before it.
+    fn visit_sets(
+        &self,
+        interval: Interval,
+        number_count: u32,
+        mut visit: impl FnMut(ChangedSet<'_>) -> Option<()>,
+    ) -> Result<(), EvaluateError> {
+        let (rows, mut input) = self.split_content()?;
+        if !input.is_empty() && self.detail < Detail::Calls {
+            return Err(EvaluateError::NeedsDetail(Detail::Calls));
+        }
+        let (mut decoder, mut position) = (SetDecoder::default(), self.interval.start);
+        let mut read_sets = || {
+            while !input.is_empty() {
+                let code = read_varint(&mut input)?;
+                position = position.checked_add(code >> DISTANCE_SHIFT)?;
+                if position > interval.end {
+                    break;
+                }
+                let (callability, is_transient) =
+                    (Callability::decode(code as u8, &mut input)?, code & IS_TRANSIENT != 0);
+                let (mut set, mut person) = (input, None);
+                if code & IS_ONE_PERSON != 0 {
+                    person = Some(read_varint_u32(&mut input).filter(|&person| person < number_count)?);
+                } else if read_byte_string(&mut input)?.is_empty() {
+                    set = rows.input.get(usize::try_from(read_varint(&mut input)?).ok()?..)?;
+                }
+                if is_transient && position < interval.start {
+                    continue;
+                }
+                let people = match &person {
+                    Some(person) => Members::List(std::slice::from_ref(person)),
+                    None => decoder.decode_set(&mut set, number_count)?,
+                };
+                visit(ChangedSet { position, callability, is_transient, people })?;
+            }
+            Some(())
+        };
+        read_sets().ok_or_else(|| self.describe_malformed())
+    }
+}
+
+struct ChangedSet<'a> {
+    position: u64,
+    callability: Callability,
+    /// The next base has each person's earlier callability again.
+    is_transient: bool,
+    people: Members<'a>,
 }
 
 /// Appends the encoded changes of `input` with a copy of each set that they share with `encoded_rows`.
@@ -180,63 +226,45 @@ pub(super) fn copy_changes(mut input: &[u8], encoded_rows: &[u8], output: &mut V
 struct ChangeReader<F> {
     interval: Interval,
     states: Vec<Callability>,
+    /// That of the last set.
+    position: u64,
+    /// The people whose callability at `position` is transient, with the one that they return to.
+    reversions: Vec<(u32, Callability)>,
     is_started: bool,
     visit: F,
 }
 
 impl<F: FnMut(u64, u32, Callability, Callability)> ChangeReader<F> {
-    fn read_changes(mut self, mut input: &[u8], encoded_rows: &[u8], mut position: u64) -> Option<()> {
-        let (mut decoder, number_count) = (SetDecoder::default(), self.states.len() as u32);
-        // The people whose callability at `position` is transient, with the one that they return to.
-        let mut reversions = Vec::new();
-        while !input.is_empty() {
-            let code = read_varint(&mut input)?;
-            let next_position = position.checked_add(code >> DISTANCE_SHIFT)?;
-            if next_position > self.interval.end {
-                break;
-            }
-            if next_position > position {
-                self.revert_people(position + 1, &mut reversions);
-                position = next_position;
-            }
-            let (callability, person);
-            callability = Callability::decode(code as u8, &mut input)?;
-            let people = if code & IS_ONE_PERSON == 0 {
-                let mut set = input;
-                if read_byte_string(&mut input)?.is_empty() {
-                    set = encoded_rows.get(usize::try_from(read_varint(&mut input)?).ok()?..)?;
-                }
-                if code & IS_TRANSIENT != 0 && position < self.interval.start {
-                    continue;
-                }
-                decoder.decode_set(&mut set, number_count)?
-            } else {
-                person = [read_varint_u32(&mut input).filter(|&person| person < number_count)?];
-                Members::List(&person)
-            };
-            self.start_if_after(position);
-            people.for_each(|person| {
-                if code & IS_TRANSIENT != 0 {
-                    reversions.push((person, self.states[person as usize]));
-                }
-                self.change_person(position, person, callability);
-            });
-            if reversions.len() > self.states.len() {
-                return None;
-            }
+    /// Returns `None` if a person has several transient changes at one position.
+    fn apply_set(&mut self, ChangedSet { position, callability, is_transient, people }: ChangedSet<'_>) -> Option<()> {
+        if position > self.position {
+            self.revert_people();
+            self.position = position;
         }
-        if position < self.interval.end {
-            self.revert_people(position + 1, &mut reversions);
-        }
-        self.start_if_after(u64::MAX);
-        Some(())
+        self.start_if_after(position);
+        people.for_each(|person| {
+            if is_transient {
+                self.reversions.push((person, self.states[person as usize]));
+            }
+            self.change_person(position, person, callability);
+        });
+        (self.reversions.len() <= self.states.len()).then_some(())
     }
 
-    fn revert_people(&mut self, position: u64, reversions: &mut Vec<(u32, Callability)>) {
-        self.start_if_after(position);
-        for (person, callability) in reversions.drain(..) {
-            self.change_person(position, person, callability);
+    fn finish(mut self) {
+        if self.position < self.interval.end {
+            self.revert_people();
         }
+        self.start_if_after(u64::MAX);
+    }
+
+    fn revert_people(&mut self) {
+        self.start_if_after(self.position + 1);
+        let mut reversions = std::mem::take(&mut self.reversions);
+        for (person, callability) in reversions.drain(..) {
+            self.change_person(self.position + 1, person, callability);
+        }
+        self.reversions = reversions;
     }
 
     /// Reports everybody's callability at the interval's start, before the first change after it.

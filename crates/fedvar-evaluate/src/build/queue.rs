@@ -4,7 +4,10 @@ use fedvar_genome::interval::Interval;
 
 use super::changes::{Change, ChangeSweep};
 use super::spans::CallSpans;
-use crate::track_steps::{MAX_COUNTED_BASE_COUNT, StepCounter, TrackStep};
+use crate::sample_set::Members;
+use crate::step_counter::StepCounter;
+use crate::strata::Strata;
+use crate::track_steps::{MAX_COUNTED_BASE_COUNT, TrackStep};
 
 /// Changes and their steps, in ascending order of position.
 #[derive(Clone, Copy, Default)]
@@ -24,10 +27,11 @@ impl Changes<'_> {
 
 pub(super) struct ChangeQueue<'a> {
     sweep: ChangeSweep<'a>,
-    strata_by_person: &'a [u32],
     /// `None` if no block needs steps.
     step_counter: Option<StepCounter>,
     new_changes: Vec<Change>,
+    /// Those of some of `new_changes`.
+    people: Vec<u32>,
     changes: Vec<Change>,
     steps: Vec<TrackStep>,
     /// The numbers of `changes` and of `steps` that were removed from the queue.
@@ -36,12 +40,13 @@ pub(super) struct ChangeQueue<'a> {
 
 impl<'a> ChangeQueue<'a> {
     /// Yields the changes in `interval` and in the bases after it whose callability a block holds.
-    pub fn new(spans: &'a CallSpans, interval: Interval, strata_by_person: &'a [u32], needs_steps: bool) -> Self {
+    pub fn new(spans: &'a CallSpans, interval: Interval, strata: &'a Strata, needs_steps: bool) -> Self {
+        let (strata_by_person, stratum_count) = (strata.get_strata_by_person(), strata.person_counts().len() as u32);
         let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
-        let step_counter =
-            (needs_steps && !sweep.next_changes.is_empty()).then(|| StepCounter::new(strata_by_person.len()));
-        let (new_changes, changes, steps, removed_counts) = Default::default();
-        Self { sweep, strata_by_person, step_counter, new_changes, changes, steps, removed_counts }
+        let step_counter = (needs_steps && !sweep.next_changes.is_empty())
+            .then(|| StepCounter::new(strata_by_person, stratum_count, None));
+        let (new_changes, people, changes, steps, removed_counts) = Default::default();
+        Self { sweep, step_counter, new_changes, people, changes, steps, removed_counts }
     }
 
     #[inline]
@@ -57,9 +62,11 @@ impl<'a> ChangeQueue<'a> {
             self.sweep.take_changes(&mut self.new_changes);
             self.changes.extend_from_slice(&self.new_changes);
             let Some(counter) = &mut self.step_counter else { continue };
-            for &Change { position, person, old, new, .. } in &self.new_changes {
-                let stratum = self.strata_by_person[person as usize];
-                counter.add_change(position, (person, stratum), [old, new], &mut self.steps);
+            for changes in self.new_changes.chunk_by(|left, right| left.new == right.new) {
+                self.people.clear();
+                self.people.extend(changes.iter().map(|change| change.person));
+                let Change { position, new, .. } = changes[0];
+                counter.add_change(position, Members::List(&self.people), (new, false), &mut self.steps);
             }
             counter.flush_steps(&mut self.steps);
         }
