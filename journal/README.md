@@ -57,6 +57,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
+- [page-sign-in](page-sign-in.md): The page signs in with an authorization code and PKCE
 - [parallel-ci](parallel-ci.md): CI in parallel
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target
 - [placement](placement.md): Which reader gets a task
