@@ -144,7 +144,12 @@ fn list_reasons(
 
 fn assert_verdict(result: &Value, has_hit: bool, mut reasons: Vec<&str>) {
     // The scan relates only single variants. `test_true_haplotypes.py` checks composites of several.
-    let lists_composite = result["related_variants"].as_array().is_some_and(|variants| variants.len() > 1);
+    let is_small = |related: &Value| {
+        let fields: Vec<_> = related["variant"].as_str().unwrap().split(':').collect();
+        fields.len() == 4 && !is_structural(&(0, fields[2].into(), fields[3].into(), 0))
+    };
+    let variants = result["related_variants"].as_array();
+    let lists_composite = variants.is_some_and(|variants| variants.len() > 1 && variants.iter().all(is_small));
     reasons.extend((lists_composite && !reasons.contains(&"related_variants")).then_some("related_variants"));
     let expected = match (has_hit, reasons.is_empty()) {
         (true, _) => json!(["present", null]),
@@ -189,19 +194,22 @@ async fn check_contig(
     assert_eq!(rows.len(), existing_variants.len(), "{contig}");
     assert_eq!(document.result.unwrap().variant_count, Some(rows.len() as u64));
 
-    let check_counts = async |field: &str, target: String, is_selected: &dyn Fn(&VariantKey) -> bool, reasons| {
-        println!("{target}");
-        let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
-        let expected = compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
-        assert_eq!(
-            json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]]),
-            expected,
-            "{target}"
-        );
-        // The scan does not locate possible intervals, which have their own tests.
-        let is_possible = coverage.has_possible_intervals && result["verdict_reasons"] == json!(["related_variants"]);
-        assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
-    };
+    let check_counts =
+        async |field: &str, (target, bounds): (String, _), is_selected: &dyn Fn(&VariantKey) -> bool, reasons| {
+            println!("{target}");
+            let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
+            let expected =
+                compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
+            assert_eq!(
+                json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]]),
+                expected,
+                "{target}"
+            );
+            // The scan does not tell who may carry a possible interval, which has its own tests.
+            let is_possible = coverage.has_possible_interval(contig, bounds)
+                && result["verdict_reasons"] == json!(["related_variants"]);
+            assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
+        };
     let list_region_reasons = |first, last| {
         let is_junction = |(key, variant): (&VariantKey, &ScannedVariant)| {
             let mate = key.2.split(['[', ']']).nth(1).and_then(|mate| mate.rsplit_once(':'));
@@ -221,14 +229,14 @@ async fn check_contig(
             || coverage.has_genotypes(contig, (first, last), false);
         Vec::from_iter((!has_genotypes || variants.iter().any(is_uncalled)).then_some("no_genotypes"))
     };
-    check_counts("region", contig.into(), &|_| true, list_region_reasons(1, u64::MAX)).await;
+    check_counts("region", (contig.into(), (1, u64::MAX)), &|_| true, list_region_reasons(1, u64::MAX)).await;
     for key @ (position, reference, alternate, end) in
         variants.keys().step_by(variants.len() / SAMPLED_VARIANT_COUNT + 1)
     {
         let is_same_variant = |key: &VariantKey| (&key.0, &key.1, &key.2) == (position, reference, alternate);
         check_counts(
             "variant",
-            format!("{contig}:{position}:{reference}:{alternate}"),
+            (format!("{contig}:{position}:{reference}:{alternate}"), (position.saturating_sub(100), end + 100)),
             &is_same_variant,
             list_reasons(contig, key, variants, coverage),
         )
@@ -237,7 +245,7 @@ async fn check_contig(
             let (first, last) = (first.max(1), last.max(1));
             check_counts(
                 "region",
-                format!("{contig}:{first}-{last}"),
+                (format!("{contig}:{first}-{last}"), (first, last)),
                 &|key| key.0 <= last && key.3 >= first,
                 list_region_reasons(first, last),
             )

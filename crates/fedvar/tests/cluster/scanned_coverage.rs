@@ -12,14 +12,31 @@ fn is_unspecified(columns: &[&str]) -> bool {
     ["<*>", "<NON_REF>", "<X>"].contains(&columns[4]) && columns.get(8).is_some_and(|keys| keys.starts_with("GT"))
 }
 
-/// Returns whether a line has a breakend, a long spelled insertion, or a call of an unspecified allele.
-fn has_possible_interval(columns: &[&str]) -> bool {
-    (1..).zip(columns[4].split(',')).any(|(allele_index, allele)| {
+/// Returns the contig and the bounds of each interval in which a line shows a variant that has no row there: a breakend's
+/// mate and junction, the bases that a long insertion may copy, a call of an unspecified allele, and CIPOS and CIEND.
+fn list_possible_intervals(columns: &[&str]) -> Vec<(String, u64, u64)> {
+    let (contig, position): (_, u64) = (columns[0], columns[1].parse().unwrap());
+    let offsets = ["CIPOS", "CIEND"].into_iter().flat_map(|key| parse_info(columns[7], key)).flatten();
+    let margin = offsets.map(i64::unsigned_abs).max().unwrap_or(0);
+    let end = Record::parse(columns, false).end;
+    let find_interval = |(allele_index, allele): (_, &str)| {
         let is_called = |index| parse_genotype(columns, index).contains(&allele_index);
-        allele.contains(['[', ']'])
-            || allele.len() >= columns[3].len() + 50
-            || ["<*>", "<NON_REF>"].contains(&allele) && (0..columns.len().saturating_sub(9)).any(is_called)
-    })
+        if let Some((mate_contig, mate)) = allele.split(['[', ']']).nth(1).and_then(|mate| mate.rsplit_once(':')) {
+            let mate: u64 = mate.parse().ok()?;
+            let other_end = if mate_contig == contig { position } else { mate };
+            Some((mate_contig.into(), mate.min(other_end).saturating_sub(margin), mate.max(other_end) + margin))
+        } else if allele.len() >= columns[3].len() + 50 {
+            Some((contig.into(), position.saturating_sub(allele.len() as u64), end + allele.len() as u64))
+        } else {
+            let is_carried =
+                ["<*>", "<NON_REF>"].contains(&allele) && (0..columns.len().saturating_sub(9)).any(is_called);
+            is_carried.then(|| (contig.into(), position, end))
+        }
+    };
+    let breakpoints =
+        [position, end].map(|position| (contig.into(), position.saturating_sub(margin), position + margin));
+    let breakpoints = breakpoints.into_iter().filter(|_| margin > 0);
+    (1..).zip(columns[4].split(',')).filter_map(find_interval).chain(breakpoints).collect()
 }
 
 struct Record {
@@ -71,7 +88,7 @@ impl Record {
 
 pub struct ScannedCoverage {
     pub sample_count: usize,
-    pub has_possible_intervals: bool,
+    possible_intervals: Vec<(String, u64, u64)>,
     records: Vec<Record>,
     /// For small and for structural variants.
     covers_type: [bool; 2],
@@ -97,9 +114,13 @@ impl ScannedCoverage {
             covers_type: [covers_small, !covers_small || records.iter().any(|record| record.shows_structural_caller)],
             requires_call: [false, true].map(|is_structural| has_people && has_blocks(is_structural)),
             sample_count: lines.first().map_or(0, |columns| columns.len().saturating_sub(9)),
-            has_possible_intervals: lines.iter().any(|columns| has_possible_interval(columns)),
+            possible_intervals: lines.iter().flat_map(|columns| list_possible_intervals(columns)).collect(),
             records,
         }
+    }
+
+    pub fn has_possible_interval(&self, contig: &str, (first, last): (u64, u64)) -> bool {
+        self.possible_intervals.iter().any(|(other, start, end)| other == contig && *start <= last && *end >= first)
     }
 
     pub fn covers_small_variants(&self) -> bool {
