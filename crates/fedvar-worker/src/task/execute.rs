@@ -208,7 +208,7 @@ impl Execution<'_> {
         }
         let context = self.create_context(context.contig_number, self.access.get_people(context.contig_number).await?);
         let answer = Box::pin(answer_with_repeats(&context, operation)).await?;
-        let is_final = matches!(&answer.value, TaskAnswer::Region(answer) if answer.evidence.counts.has_carrier || answer.evidence.witnesses.has_witness);
+        let is_final = matches!(&answer.value, TaskAnswer::Region(answer) if answer.evidence.counts.has_carrier || answer.evidence.witnesses.has_witness && !answer.lacks_required_witness);
         Ok(is_final.then_some(answer))
     }
 
