@@ -1,5 +1,6 @@
 //! The manifest of a generated federation, `federation.json`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,9 @@ pub struct Federation {
     pub reference_path: PathBuf,
     /// A GFF3 file.
     pub annotation_path: PathBuf,
+    /// By the name of each column of terms, its OBO file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ontology_paths: BTreeMap<String, PathBuf>,
     pub sites: Vec<FederationSite>,
     /// Bodies for `POST /v1/queries`: an `exists`, a `count` and a `records` query, in this order.
     pub example_queries: Vec<serde_json::Value>,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, anyhow};
 use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteList, SiteRequest};
+use fedvar_api::people::{ColumnDocument, ColumnKind, ColumnRequest};
 use fedvar_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -15,15 +16,16 @@ use crate::{ClusterDescription, Role};
 
 const MAX_CONCURRENT_REGISTRATIONS: usize = 40;
 
+fn build_file_url(directory: &Path, path: &Path) -> Result<String> {
+    let url = Url::from_file_path(directory.join(path));
+    url.map(String::from).map_err(|()| anyhow!("{} is not an absolute path", directory.display()))
+}
+
 /// `directory` is absolute.
 pub fn build_assembly_request(directory: &Path, federation: &Federation) -> Result<AssemblyRequest> {
-    let build_file_url = |path| {
-        let url = Url::from_file_path(directory.join(path));
-        url.map(String::from).map_err(|()| anyhow!("{} is not an absolute path", directory.display()))
-    };
     Ok(AssemblyRequest {
-        reference_url: Some(build_file_url(&federation.reference_path)?),
-        annotation_url: Some(build_file_url(&federation.annotation_path)?),
+        reference_url: Some(build_file_url(directory, &federation.reference_path)?),
+        annotation_url: Some(build_file_url(directory, &federation.annotation_path)?),
         ..AssemblyRequest::default()
     })
 }
@@ -76,6 +78,12 @@ pub async fn register_federation(
     let client = &description.build_client()?;
     let assembly = build_assembly_request(directory, federation)?;
     client.put_assembly(&federation.assembly, &assembly).await.context("cannot register the assembly")?;
+    for (name, path) in &federation.ontology_paths {
+        let ontology_url = Some(build_file_url(directory, path)?);
+        let request = ColumnRequest { kind: ColumnKind::Terms, ontology_url, ..ColumnRequest::default() };
+        let result = client.put_resource::<ColumnDocument>("columns", name, &request).await;
+        result.with_context(|| format!("cannot declare column {name}"))?;
+    }
 
     let datasets = federation.sites.iter().flat_map(|site| &site.datasets);
     progress.set_length(datasets.map(|dataset| dataset.files.len().max(1) as u64).sum());

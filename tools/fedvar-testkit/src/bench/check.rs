@@ -14,7 +14,8 @@ use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::question::is_rare;
+use super::classification;
+use super::question::{find_gene, is_rare};
 use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::{format_site_id, parse_site_id};
@@ -171,7 +172,7 @@ pub(super) fn check_sites_with_hits(query: &Query, document: &QueryDocument, car
 
 /// Returns an error unless `result` is exact over the sites of `oracle`.
 ///
-/// Returns the expected carriers, except for a panel.
+/// Returns the expected carriers, except for a panel and a classification.
 pub fn check_result(
     oracle: &Oracle,
     query: &Query,
@@ -180,6 +181,10 @@ pub fn check_result(
 ) -> Result<Option<FixedBitSet>> {
     if let Origin::Question(question) = query.origin {
         return question.check_result(oracle, &query.target, result, is_complete).map(Some);
+    }
+    if let Origin::Classification(term) = query.origin {
+        return classification::check_result(oracle, find_gene(oracle.model, &query.target), term, result)
+            .map(|()| None);
     }
     match &query.target {
         Target::Variant(target) => check_variant(oracle, query.kind, target, result, is_complete).map(Some),

@@ -19,6 +19,7 @@ use super::connections::Service;
 use super::resources::ProcessList;
 use super::scenario::Scenario;
 use super::traffic::{MAX_FLOODING_USER_COUNT, USER_COUNT};
+use super::watches::QUERYING_GROUP;
 
 const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 64;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,7 +32,8 @@ pub async fn connect_service(description: &ClusterDescription, scenario: &Scenar
         if !scenario.streams.iter().any(|stream| stream.user_indexes.contains(&user_index)) {
             return Ok(String::new());
         }
-        let request = TokenRequest { user: format!("bench-{user_index}"), ..TokenRequest::default() };
+        let groups = scenario.watches.iter().map(|_| QUERYING_GROUP.into()).collect();
+        let request = TokenRequest { user: format!("bench-{user_index}"), groups, ..TokenRequest::default() };
         client.create_token(&request).await.map(|created| created.token)
     };
     let user_tokens = stream::iter(0..USER_COUNT + MAX_FLOODING_USER_COUNT)

@@ -1,6 +1,7 @@
 //! Drives load against a cluster and checks every answer.
 
 pub mod check;
+mod classification;
 mod connections;
 mod consortium_check;
 mod deployment;
@@ -18,4 +19,5 @@ pub mod statistics;
 pub mod traffic;
 mod update;
 mod verify;
+pub mod watches;
 pub mod workload;

@@ -13,7 +13,7 @@ use crate::model::Model;
 use crate::model::genome::Gene;
 use crate::oracle::{Counts, GROUP_COLUMNS, Oracle};
 
-const MAX_CARRIER_FREQUENCY: f64 = 0.01;
+pub(super) const MAX_CARRIER_FREQUENCY: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
@@ -33,7 +33,7 @@ pub fn draw_question(workload: &mut Workload, question_index: usize, is_hot: boo
     Query { kind: QueryKind::Count, target, origin: Origin::Question(question) }
 }
 
-fn find_gene<'a>(model: &'a Model, target: &Target) -> &'a Gene {
+pub(super) fn find_gene<'a>(model: &'a Model, target: &Target) -> &'a Gene {
     let gene = model.genes.iter().find(|gene| {
         matches!(*target, Target::Region { contig_index, interval } if (contig_index, interval) == (gene.contig_index, gene.span))
     });

@@ -14,6 +14,7 @@ use super::read_metrics::ReadMetrics;
 use super::resources::RoleUsage;
 use super::scenario::Scenario;
 use super::statistics::{ClassGroup, PhaseLatency, SecondLatency, Statistics, find_worst, find_worst_p99_ms};
+use super::watches::WatchStatistics;
 use crate::model::cohort::format_site_id;
 
 pub const DRIVER_ROLE: &str = "driver";
@@ -47,6 +48,7 @@ pub struct Report {
     pub roles: BTreeMap<String, RoleUsage>,
     /// By role, before the first query. Empty unless it was measured.
     pub idle_core_counts: BTreeMap<String, f64>,
+    pub watches: Option<WatchStatistics>,
 }
 
 impl Report {
@@ -58,10 +60,17 @@ impl Report {
         self.sum_sites(|counters| counters.over_cap_count)
     }
 
-    /// One wrong answer, one read above a cap or one lost ID fails a run.
+    fn count_wrong_events(&self) -> usize {
+        self.watches.as_ref().map_or(0, |watches| watches.wrong_count)
+    }
+
+    /// One wrong answer or event, one read above a cap or one lost ID fails a run.
     pub fn has_passed(&self) -> bool {
         let answers = &self.statistics.answers;
-        answers.wrong_count == 0 && answers.lost_id_count == 0 && self.count_over_cap_reads() == 0
+        self.count_wrong_events() == 0
+            && answers.wrong_count == 0
+            && answers.lost_id_count == 0
+            && self.count_over_cap_reads() == 0
     }
 
     fn count_queries(&self) -> usize {
@@ -140,6 +149,7 @@ impl Report {
             ("panel_max", find_max(ClassGroup::Panel)),
             ("grouped_p99", find_p99(ClassGroup::GroupedCount)),
             ("burden_p99", find_p99(ClassGroup::Burden)),
+            ("event_max", self.watches.as_ref().map(|watches| 1000.0 * watches.max_delay_s)),
         ];
         let latencies = latencies.iter().filter_map(|(name, value)| Some(format!("{name}={:.0}", (*value)?)));
         let counts = [
@@ -149,7 +159,7 @@ impl Report {
             ("failed", answers.failed_count),
             ("surge_ok/s", self.compute_surge_goodput().unwrap_or(0) as usize),
             ("elections", self.election_count as usize),
-            ("WRONG", answers.wrong_count),
+            ("WRONG", answers.wrong_count + self.count_wrong_events()),
             ("LOST", answers.lost_id_count),
             ("OVER_CAP", self.count_over_cap_reads() as usize),
         ];
@@ -307,6 +317,21 @@ impl Display for Report {
             writeln!(
                 formatter,
                 "Resident: {size_gb:.2} GB, {percent:.0}% of the data, {time_s:.1} s after the last registration"
+            )?;
+        }
+        if let Some(watches) = &self.watches {
+            let WatchStatistics {
+                startup_time_s,
+                registration_count,
+                event_count,
+                wrong_count,
+                p50_delay_s,
+                max_delay_s,
+            } = watches;
+            writeln!(
+                formatter,
+                "Watches: active after {startup_time_s:.0} s; {registration_count} registrations gave {event_count} events, \
+                 {wrong_count} wrong, after {p50_delay_s:.1} s (p50) and at most {max_delay_s:.1} s"
             )?;
         }
         if let Some(goodput) = self.compute_surge_goodput() {

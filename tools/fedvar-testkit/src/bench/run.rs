@@ -26,6 +26,7 @@ use super::statistics::StatisticsBuilder;
 use super::traffic::Stream;
 use super::update::update_labs;
 use super::verify::Verifier;
+use super::watches::WatchRun;
 use crate::model::{Model, Profile};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -71,7 +72,8 @@ impl Benchmark<'_> {
         let mut federation = self.federation.clone();
         scenario.configure_sites(&mut federation, seed);
         if self.is_attached {
-            let is_supported = scenario.faults.is_empty() && federation == *self.federation;
+            let is_supported =
+                scenario.faults.is_empty() && scenario.watches.is_none() && federation == *self.federation;
             ensure!(is_supported, "scenario {} changes nodes, so it cannot use --attach", scenario.name);
             let description = &ClusterDescription::read_file(&self.cluster_options.directory)?;
             let service = connect_service(description, scenario).await?.into();
@@ -158,6 +160,12 @@ impl Benchmark<'_> {
 
     async fn measure_load(&self, deployment: &Deployment<'_>, scenario: &Scenario, seed: u64) -> Result<Report> {
         let Deployment { description, service, injector, .. } = deployment;
+        let mut watches = None;
+        if let Some(load) = scenario.watches {
+            self.progress.set_message("Creating watches");
+            let federation = (self.federation, &*self.model);
+            watches = Some(WatchRun::start(description, federation, load, scenario.duration_s, seed).await?);
+        }
         let idle_core_counts = self.measure_idle_core_counts(deployment).await?;
         self.progress.set_message(format!("Running {}", scenario.name));
         self.progress.set_length(scenario.streams.iter().map(Stream::estimate_query_count).sum());
@@ -190,6 +198,10 @@ impl Benchmark<'_> {
             let client = description.build_client()?;
             update_labs(&client, self.federation_directory, self.federation).await.context("cannot update the labs")
         };
+        let open_datasets = async {
+            let Some(watches) = &watches else { return Ok(Vec::new()) };
+            watches.open_datasets(start_time).await
+        };
         let sample_resources = async {
             let mut interval = interval_at(start_time + RESOURCE_SAMPLE_INTERVAL, RESOURCE_SAMPLE_INTERVAL);
             loop {
@@ -197,8 +209,8 @@ impl Benchmark<'_> {
                 monitor.update_samples(&deployment.list_processes()?);
             }
         };
-        let (outcomes, _, _version_directories) = tokio::select! {
-            result = async { tokio::try_join!(driver.drive_load(), inject_faults, update_datasets) } => result?,
+        let (outcomes, _, _version_directories, registration_times) = tokio::select! {
+            result = async { tokio::try_join!(driver.drive_load(), inject_faults, update_datasets, open_datasets) } => result?,
             error = sample_resources => return error,
         };
         let run_time_s = start_time.elapsed().as_secs_f64();
@@ -212,6 +224,10 @@ impl Benchmark<'_> {
         let election_count = count_leader_changes(description).await?.saturating_sub(earlier_election_count);
         self.progress.set_message("Checking answers");
         self.progress.reset();
+        let watches = match watches {
+            Some(watches) => Some(watches.check_events(&self.model, &registration_times).await?),
+            None => None,
+        };
         let mut statistics = StatisticsBuilder::new(scenario, has_coordinator_fault);
         let verifier = Verifier::new(service.clone(), &self.model, scenario, seed);
         let record_query = |outcome: &_, checked: &_| {
@@ -240,6 +256,7 @@ impl Benchmark<'_> {
             reads,
             roles,
             idle_core_counts,
+            watches,
         })
     }
 }

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use super::fault::{Action, Disturbance, FAULTY_SITE_INDEX, Fault, ONSET_DURATION_S, SITE_ONSET_DURATION_S, Target};
 use super::traffic::{CHR22_INDEX, Content, MAX_FLOODING_USER_COUNT, Stream, Timing, USER_COUNT};
+use super::watches::WatchLoad;
 use super::workload::Mix;
 use crate::model::cohort::parse_site_id;
 use crate::model::random::{self, Random};
@@ -21,6 +22,8 @@ const PANEL_PERIOD_S: u32 = 5;
 const PANEL_VARIANT_COUNT: usize = 500;
 /// One question is added for this many interactive queries.
 const QUERIES_PER_QUESTION: f64 = 8.0;
+const CLASSIFICATION_RATE: f64 = 10.0;
+const WATCHES: WatchLoad = WatchLoad { watch_count: 100_000, user_count: 1000 };
 /// Most faults begin while the second wave of scans is running.
 const FAULT_TIME_S: u32 = 32;
 /// The others begin between the first two waves.
@@ -48,6 +51,10 @@ pub enum ScenarioName {
     Panel,
     /// `peak` on `hospitals`, with 40 grouped variant counts and 10 rare-variant burdens of genes each second
     Questions,
+    /// `peak` on `hospitals`, with 10 counts a second of a gene's rare `lof` carriers with high quality and an HPO term
+    Classification,
+    /// `peak` for 180 s with 100,000 watched variants, while a registration opens a dataset to their owners every 5 s
+    FollowUp,
     /// `peak` with a worker killed after 32 s
     WorkerKilled,
     /// `peak` with a worker paused after 32 s
@@ -141,6 +148,12 @@ pub struct LoadOverrides {
     /// Variants in each list of `panel`; a list of over 10,000 is sent once in 30 s
     #[arg(long)]
     pub panel_variant_count: Option<usize>,
+    /// The watches of `follow-up`, each of one variant [default: 100000]
+    #[arg(long)]
+    pub watch_count: Option<usize>,
+    /// The users who own them [default: 1000]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub watch_user_count: Option<u16>,
     /// The rate of a surge or a flood, as a multiple of --rate [default: 3 and 10]
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub surge_factor: Option<u32>,
@@ -171,6 +184,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub surge_times_s: Option<Range<u32>>,
     pub small_caps: Vec<u32>,
+    pub watches: Option<WatchLoad>,
     pub site_detail: Option<SiteDetail>,
     pub is_resident: bool,
     pub retries_busy: bool,
@@ -190,6 +204,8 @@ impl ScenarioName {
         use ScenarioName::*;
         let (rate, duration_s, hot_percent, scan_count) = match self {
             Peak | NoCache | Uneven | Questions => (PEAK_RATE, 120, 70, 200),
+            Classification => (PEAK_RATE, 45, 70, 200),
+            FollowUp => (PEAK_RATE, 180, 70, 200),
             Panel | SlowSite => (PEAK_RATE, 60, 70, 200),
             SitePaused | PowerLoss => (PEAK_RATE, 65, 70, 200),
             WorkerKilled | WorkerPaused | WorkerRestarted | WorkerAdded | WorkerCut | WorkersLost | LeaderKilled
@@ -304,6 +320,10 @@ impl Scenario {
                 let timing = Timing::Random { rate: f64::from(rate) / QUERIES_PER_QUESTION };
                 streams.push(Stream::new(0..duration_s, timing, Content::Question { hot_percent }));
             }
+            Classification => {
+                let timing = Timing::Random { rate: CLASSIFICATION_RATE };
+                streams.push(Stream::new(0..duration_s, timing, Content::Classification { hot_percent }));
+            }
             Flood | FloodOfFive => {
                 let times_s = surge_times_s.insert(surge_start_s..duration_s);
                 let user_count = if name == Flood { 1 } else { MAX_FLOODING_USER_COUNT };
@@ -337,6 +357,10 @@ impl Scenario {
                 faults => faults.to_vec(),
             },
             surge_times_s,
+            watches: (name == FollowUp).then(|| WatchLoad {
+                watch_count: overrides.watch_count.unwrap_or(WATCHES.watch_count),
+                user_count: overrides.watch_user_count.map_or(WATCHES.user_count, usize::from),
+            }),
             small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
             site_detail: (overrides.only_hits || matches!(name, Consortium | ConsortiumOutages))
                 .then_some(SiteDetail::Hits),

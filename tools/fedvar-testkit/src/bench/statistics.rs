@@ -260,6 +260,7 @@ impl<'a> StatisticsBuilder<'a> {
             Origin::Question(Question::GroupedCount) => ("", (GroupedCount, "grouped count")),
             Origin::Question(Question::Burden(GeneFeature::Cds)) => ("", (Burden, "burden of a CDS")),
             Origin::Question(Question::Burden(_)) => ("", (Burden, "burden of a gene")),
+            Origin::Classification(_) => ("", (Burden, "lof by phenotype")),
         };
         let mut classes = vec![Class { group, name: [prefix, name] }];
         if query.is_interactive() {

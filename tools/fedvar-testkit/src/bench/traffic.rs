@@ -11,6 +11,7 @@ use super::question::draw_question;
 use super::workload::{Mix, Origin, Query, Target, Workload};
 use crate::model::Model;
 use crate::model::random::{self, Random};
+use crate::synth::phenotypes::Term;
 
 pub const USER_COUNT: usize = 2000;
 /// The flooding users follow the [`USER_COUNT`] others.
@@ -36,6 +37,9 @@ pub enum Content {
         hot_percent: u32,
     },
     Question {
+        hot_percent: u32,
+    },
+    Classification {
         hot_percent: u32,
     },
     Scan,
@@ -136,6 +140,11 @@ impl<'a> Traffic<'a> {
             Content::Question { hot_percent } => {
                 draw_question(&mut workload, query_index, random.draw_bool(f64::from(hot_percent) / 100.0))
             }
+            Content::Classification { hot_percent } => Query {
+                kind: QueryKind::Count,
+                target: workload.draw_gene(random.draw_bool(f64::from(hot_percent) / 100.0)),
+                origin: Origin::Classification(Term::draw_term(&mut random)),
+            },
             Content::Scan => workload.draw_scan(query_index),
             Content::ContigScan { kind, contig_index, is_whole_contig } => {
                 workload.draw_contig_scan(kind, contig_index, is_whole_contig)

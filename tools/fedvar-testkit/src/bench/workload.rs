@@ -7,17 +7,20 @@ use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
-use super::question::Question;
+use super::classification;
+use super::question::{Question, find_gene};
 use crate::consortium::genome::{Allele, SLOT_COUNT, align_to_cells};
 use crate::model::genome::{Contig, Gene};
 use crate::model::loci::SYMBOLIC_DELETION;
 use crate::model::random::{Random, Stream};
 use crate::model::{ASSEMBLY, Model};
+use crate::synth::phenotypes::Term;
 
 const HOT_GENE_COUNT: usize = 10;
 /// In `consortium`, one hot gene is replaced in each period.
 const HOT_GENE_PERIOD_S: u64 = 30;
 const ABSENT_VARIANT_FRACTION: f64 = 0.55;
+const WATCHED_PRESENT_FRACTION: f64 = 0.1;
 
 #[derive(Clone, Debug)]
 pub struct VariantTarget {
@@ -42,6 +45,8 @@ pub enum Origin {
     Scan,
     Panel,
     Question(Question),
+    /// The rare loss-of-function carriers of the gene that is the target, among the people with the term.
+    Classification(Term),
 }
 
 #[derive(Clone, Debug)]
@@ -70,8 +75,12 @@ impl Query {
                 });
             }
         }
-        if let Origin::Question(question) = self.origin {
-            question.extend_request(&mut request, model, &self.target);
+        match self.origin {
+            Origin::Question(question) => question.extend_request(&mut request, model, &self.target),
+            Origin::Classification(term) => {
+                classification::extend_request(&mut request, find_gene(model, &self.target), term)
+            }
+            _ => {}
         }
         request
     }
@@ -208,6 +217,17 @@ impl<'a> Workload<'a> {
         Query { kind: QueryKind::Count, target, origin: Origin::Panel }
     }
 
+    /// Returns a variant that is uniform over the genome. About one in ten is a variant of the model.
+    pub fn draw_watched_variant(&mut self) -> VariantTarget {
+        let (contig, position) = self.draw_uniform_position();
+        if self.random.draw_bool(WATCHED_PRESENT_FRACTION / (1.0 - ABSENT_VARIANT_FRACTION)) {
+            return self.draw_variant(contig, position);
+        }
+        let variant = self.draw_substitution(contig, position);
+        let text = format!("{}:{position}:{}:{}", contig.name, variant.reference, variant.alternate);
+        VariantTarget { contig_index: contig.index, variant, text }
+    }
+
     /// Returns the span of a hot gene, or of any gene.
     pub fn draw_gene(&mut self, is_hot: bool) -> Target {
         let gene = self.select_gene(is_hot);
@@ -279,13 +299,12 @@ impl<'a> Workload<'a> {
                 let spelling = locus.shift_right(&variant).filter(|_| self.random.draw_bool(0.5));
                 (variant, spelling)
             }
-            None => {
-                let alternate = CompactString::from_iter([contig.get_other_base(position, self.random.draw_below(3))]);
-                (
-                    Variant { position, reference: contig.iter_bases(position, 1).collect(), alternate, end: position },
-                    None,
-                )
-            }
+            None => (self.draw_substitution(contig, position), None),
         }
+    }
+
+    fn draw_substitution(&mut self, contig: &Contig, position: u64) -> Variant {
+        let alternate = CompactString::from_iter([contig.get_other_base(position, self.random.draw_below(3))]);
+        Variant { position, reference: contig.iter_bases(position, 1).collect(), alternate, end: position }
     }
 }

@@ -7,6 +7,7 @@ mod counts;
 mod coverage;
 mod groups;
 mod periodic;
+mod quality;
 mod sites;
 
 use std::ops::AddAssign;

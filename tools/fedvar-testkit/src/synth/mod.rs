@@ -5,11 +5,13 @@ pub(crate) mod data_file;
 pub mod hospitals;
 pub(crate) mod line;
 pub(crate) mod patient_file;
-mod reference;
-mod sample_fields;
+pub mod phenotypes;
+pub(crate) mod reference;
+pub(crate) mod sample_fields;
 pub mod sheet;
 pub(crate) mod vcf;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -66,7 +68,13 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
         write_sites(model, directory, cohort_sites, progress)?;
         hospitals::write_sites(model, directory, hospital_sites, progress)?;
     }
+    let mut ontology_paths = BTreeMap::new();
+    if matches!(model.options.profile, Profile::Demo | Profile::Hospitals) {
+        phenotypes::write_ontology(&directory.join(phenotypes::ONTOLOGY_PATH))?;
+        ontology_paths.insert(phenotypes::PHENOTYPE_COLUMN.into(), phenotypes::ONTOLOGY_PATH.into());
+    }
     Ok(Federation {
+        ontology_paths,
         version: MANIFEST_VERSION,
         assembly: ASSEMBLY.to_owned(),
         reference_path: REFERENCE_PATH.into(),

@@ -20,6 +20,7 @@ use crate::model::callability::{DROPOUT_SLOT_LENGTH, visit_dropouts};
 use crate::model::calls::{Call, Genotype, Record};
 use crate::model::cohort::Dataset;
 use crate::model::genome::Contig;
+use crate::model::loci::Locus;
 use crate::model::random::{Random, Stream};
 
 /// A caller ends a reference block where the quality changes, after up to this many bases.
@@ -119,7 +120,7 @@ fn encode_file(
             text.clear();
             write!(text, "{name}\t{}\t.\t", span.start)?;
             match record {
-                PatientRecord::Variant(line) => write_variant(*line, dataset, &mut random, &mut text)?,
+                PatientRecord::Variant(line) => write_variant(*line, &mut random, &mut text)?,
                 PatientRecord::Block { is_called } => {
                     write!(
                         text,
@@ -153,12 +154,10 @@ fn list_records(
     lab: &LabContig,
     sample_index: u32,
 ) -> Vec<(Interval, PatientRecord)> {
-    let (patient, mut record, mut records) = (&lab.patients[sample_index as usize], Record::default(), Vec::new());
+    let (patient, mut records) = (&lab.patients[sample_index as usize], Vec::new());
     for &PatientCall { position, genotype, fails_filter } in &patient.calls {
         let locus = model.get_loci(lab.contig.index).find_locus(position.into()).expect("a call has a locus");
-        record.calls.splice(.., [Call { sample_index: 0, genotype }]);
-        (record.is_listed, record.fails_filter) = ([1, 2].map(|code| genotype.count_copies(code) > 0), fails_filter);
-        let line = Line { allele_number: genotype.count_called_alleles(), ..Line::new(&locus, dataset, &record) };
+        let line = build_line(&locus, dataset, Call { sample_index, genotype }, fails_filter);
         records.push((line.span, PatientRecord::Variant(line.into())));
     }
     let blocks =
@@ -193,16 +192,27 @@ pub(crate) fn subtract_intervals(intervals: &[Interval], mut removed: &[Interval
     remainders
 }
 
-fn write_variant(mut line: Line, dataset: &Dataset, random: &mut Random, text: &mut Vec<u8>) -> Result<()> {
+/// Returns the line of one patient's `call`.
+pub(crate) fn build_line(locus: &Locus, dataset: &Dataset, call: Call, fails_filter: bool) -> Line {
+    let Call { sample_index, genotype } = call;
+    let mut record = Record::default();
+    record.calls.push(Call { sample_index: 0, genotype });
+    (record.is_listed, record.fails_filter) = ([1, 2].map(|code| genotype.count_copies(code) > 0), fails_filter);
+    let mut line = Line { allele_number: genotype.count_called_alleles(), ..Line::new(locus, dataset, &record) };
     // The tables of sample fields have at most two ALTs.
     if dataset.has_reference_blocks && line.alternates.len() == 1 {
         line.alternates.push("<NON_REF>".into());
         line.allele_counts.push(0);
     }
+    line.field_random = line.field_random.derive(sample_index.into());
+    line
+}
+
+fn write_variant(mut line: Line, random: &mut Random, text: &mut Vec<u8>) -> Result<()> {
     line.quality = random.draw_between(30, 3000) as u32;
     write_allele_columns(&line, text)?;
     text.extend_from_slice(MULTI_FIELD_FORMAT);
-    encode_multi_field_samples(&[line.calls[0].genotype], random.derive(0), line.alternates.len(), false, text);
+    encode_multi_field_samples(&[line.calls[0].genotype], line.field_random, line.alternates.len(), false, text);
     Ok(())
 }
 

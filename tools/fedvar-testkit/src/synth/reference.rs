@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use crate::model::Model;
 use crate::model::cohort::Dataset;
-use crate::model::genome::Contig;
+use crate::model::genome::{Contig, Gene};
 
 const LINE_LENGTH: u64 = 60;
 
@@ -53,11 +53,7 @@ pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
     let mut text = "##gff-version 3\n".to_owned();
     for (gene, number) in model.genes.iter().zip(1..) {
         let (name, contig, coding_exons) = (&gene.name, &model.contigs[gene.contig_index], gene.get_coding_exons());
-        let last_index = coding_exons.len() - 1;
-        let find_frame = |(index, &exon)| find_reading_frame(contig, exon, index == 0, index == last_index);
-        let frames: Vec<_> = coding_exons.iter().enumerate().map(find_frame).collect();
-        let mut main_exons = [&frames[..], &gene.exons[last_index + 1..]].concat();
-        (main_exons[0].start, main_exons[last_index].end) = (gene.span.start, coding_exons[last_index].end);
+        let (main_exons, frames) = build_main_transcript(contig, gene);
         let mut features = vec![("gene", gene.span, format!("ID=gene:{name};Name={name}"))];
         for (prefix, tag, exons, coding_parts) in
             [("NM", "MANE_Select", &main_exons, &frames[..]), ("XM", "cds_start_NF", &gene.exons, coding_exons)]
@@ -74,6 +70,17 @@ pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
         }
     }
     Ok(fs::write(path, text)?)
+}
+
+/// Returns the exons of the main transcript of `gene`, and their coding parts.
+pub fn build_main_transcript(contig: &Contig, gene: &Gene) -> (Vec<Interval>, Vec<Interval>) {
+    let coding_exons = gene.get_coding_exons();
+    let last_index = coding_exons.len() - 1;
+    let find_frame = |(index, &exon)| find_reading_frame(contig, exon, index == 0, index == last_index);
+    let frames: Vec<_> = coding_exons.iter().enumerate().map(find_frame).collect();
+    let mut main_exons = [&frames[..], &gene.exons[last_index + 1..]].concat();
+    (main_exons[0].start, main_exons[last_index].end) = (gene.span.start, coding_exons[last_index].end);
+    (main_exons, frames)
 }
 
 /// Returns the longest run of codons without an internal stop that leaves room for both splice sites in `exon`.

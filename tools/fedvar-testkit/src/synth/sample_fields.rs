@@ -24,6 +24,14 @@ pub struct SampleFields {
     pub text: String,
 }
 
+impl SampleFields {
+    /// Applies gnomAD's rule to a called `genotype`. Every depth passes it.
+    pub fn is_high_quality(&self, genotype: Genotype) -> bool {
+        let has_reads = |code: u8| 5 * u32::from(self.allele_depths[usize::from(code)]) >= self.depth.into();
+        self.quality >= 20 && (1..=2).all(|code| genotype.count_copies(code) == 0 || has_reads(code))
+    }
+}
+
 /// Indexed by the record's ALT count minus 1, then by the two allele codes.
 static TABLES: LazyLock<Vec<Vec<SampleFields>>> = LazyLock::new(|| {
     let mut random = Random::new(0, Stream::SampleFields);

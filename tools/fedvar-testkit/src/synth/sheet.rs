@@ -6,16 +6,18 @@ use std::path::Path;
 
 use anyhow::Result;
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 
+use super::phenotypes::{PHENOTYPE_COLUMN, Term, list_terms};
 use crate::model::Model;
 use crate::model::cohort::Dataset;
 use crate::model::random::{Random, Stream};
 
-pub const QUERYABLE_COLUMNS: [&str; 3] = ["sex", "ancestry", "status"];
+pub const QUERYABLE_COLUMNS: [&str; 4] = ["sex", "ancestry", "status", PHENOTYPE_COLUMN];
 const ANCESTRIES: [&str; 6] = ["european", "european", "european", "african", "east_asian", "south_asian"];
 const AFFECTED_FRACTION: f64 = 0.3;
 
-/// Returns the value of each of [`QUERYABLE_COLUMNS`] for one of the people of `dataset`.
+/// Returns the value of each category among [`QUERYABLE_COLUMNS`] for one of the people of `dataset`.
 pub fn compute_sheet_values(model: &Model, dataset: &Dataset, person: u32) -> [&'static str; 3] {
     let mut random = Random::new(model.options.seed, Stream::Sheet).derive(person.into());
     [
@@ -25,6 +27,12 @@ pub fn compute_sheet_values(model: &Model, dataset: &Dataset, person: u32) -> [&
     ]
 }
 
+/// Returns the terms of one of the people of `dataset`. An unaffected person has none.
+pub fn list_phenotypes(model: &Model, dataset: &Dataset, person: u32) -> Vec<Term> {
+    let [.., status] = compute_sheet_values(model, dataset, person);
+    if status == "affected" { list_terms(model, person) } else { Vec::new() }
+}
+
 /// Writes one sheet for the people of all `batches`.
 pub fn write_sheet(model: &Model, batches: &[Dataset], withdrawn_people: &FixedBitSet, path: &Path) -> Result<()> {
     let mut text = format!("sample\twithdrawn\t{}\n", QUERYABLE_COLUMNS.join("\t"));
@@ -32,8 +40,9 @@ pub fn write_sheet(model: &Model, batches: &[Dataset], withdrawn_people: &FixedB
         let is_withdrawn = withdrawn_people.contains(person as usize);
         writeln!(
             text,
-            "PERSON{person:07}\t{is_withdrawn}\t{}",
-            compute_sheet_values(model, dataset, person).join("\t")
+            "PERSON{person:07}\t{is_withdrawn}\t{}\t{}",
+            compute_sheet_values(model, dataset, person).join("\t"),
+            list_phenotypes(model, dataset, person).into_iter().map(Term::get_id).format(";")
         )?;
     }
     Ok(fs::write(path, text)?)
