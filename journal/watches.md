@@ -28,8 +28,16 @@ evaluation, so the two now expect different records.
 | One global mark for each site | Rejected. One owner without access, or with a failing watch, would hold it back for ever. |
 | A fingerprint of each site for each owner, stored every 10 minutes | Chosen. A registration that changes no count writes nothing. A new leader repeats up to 10 minutes of evaluations, which is harmless. |
 
-An owner's single variants with equal options are one list query for all due sites. A list has only totals for its entries, so if several sites have a hit,
-each of those is asked again by itself. The unit of change is the site and not the dataset, because events are by site.
+An owner's single variants with equal options are one list query for all due datasets.
+
+The unit of change was first the site, because events are by site. A site of `consortium` has up to hundreds of datasets, so one registration read all of them.
+Counts are now stored by dataset, and an event compares their sums.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How does an owner know which datasets changed? | In memory, the site's version at its last evaluation, shared among owners. A new leader reads a changed site whole once. | A stored version for each dataset: about 60 kB for each owner with 3,000 datasets. Comparing with one stored catalog version: a restore numbers versions again. |
+| A list has only totals for its entries. How are they divided? | If several datasets have a hit, either those datasets or the entries with a carrier are asked again, whichever are fewer. | One query for each dataset: most watched variants have no carrier. |
+| Which watches does a declaration affect? | Those with `people`, in the datasets that have the column | Only those that name it: a column's type changes how the others are generalized. |
 
 Evaluations bypass the budget, the quota and the list of recent queries, but not admission or the audit log. Submitting and releasing ordinary queries was
 the simpler option, but costs two more commits each, and a user with 10,000 watched variants would use up the hourly budget without sending a request.
@@ -47,4 +55,7 @@ which ends a paging loop one request later.
 ## Second reading
 
 A list with `people` failed for good if one site lacked one of its values, because the query for that site alone was refused as a misspelling. An event from true
-values was also readable without the trusted group. Both are fixed. The target of 100,000 watched variants has not been measured.
+values was also readable without the trusted group. Both are fixed.
+
+A test that compares events with plain counts after random registrations found another fault. A query is refused if no consulted dataset has its contig, so a change
+of a panel, or of a dataset that the owner cannot query, gave every watch an `error`. Evaluations now accept such a contig.

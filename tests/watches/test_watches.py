@@ -2,6 +2,7 @@
 
 import json
 import queue
+import random
 import threading
 from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -287,3 +288,94 @@ def test_event_from_true_values_needs_the_trusted_group(members):
     register_with_values(members, "a", values, 1)
     assert members.wait_for_events(1, client=trusted_client) == [("a", None, 0, 1)]
     assert other_client.list_watch_events() == []
+
+
+def test_changed_declaration_evaluates_the_watches_that_select_people(members):
+    register_with_values(members, "a", ["G40.1"] * 2 + ["G40"] * 7, 4, min_cohort_size=1)
+    members.create_watch(FIRST)
+    watch_id = members.create_watch(FIRST, people={"clinic": ["G40"]})
+    record_count = len(list_audited_requests(members))
+    members.service.register_resource("columns/clinic", {"type": "terms", "hierarchy": "prefix"})
+    assert members.wait_for_events(1, watch_id) == [("a", None, 2, 4)]
+    assert len(list_audited_requests(members)) == record_count + 1
+
+
+def list_audited_requests(members):
+    entries = members.service.administer("GET", "/v1/sites/a/audit", None)["entries"]
+    return [entry for entry in entries if entry["user"] == "researcher"]
+
+
+def test_evaluation_reads_only_the_changed_dataset(members):
+    members.register_carriers(2, 2, dataset="other")
+    members.create_watch([FIRST, SECOND])
+    # A read of the other dataset would now fail, and leave the site without an answer.
+    (members.federation.directory / f"file{members.file_count}.vcf.gz").unlink()
+    members.register_carriers(3, 1)
+    assert members.wait_for_events(2) == [("a", FIRST, 3, 5), ("a", SECOND, 2, 3)]
+
+
+def test_dataset_without_a_watched_contig_gives_its_other_events(members):
+    def register_contig(site, contig):
+        path = members.federation.write_vcf(f"{site}-{contig}", f"{site}{contig}", [format_snv(100, contig=contig)])
+        members.federation.add_dataset(path, dataset_id=f"{site}-{contig}", site_id=site)
+
+    register_contig("a", "chr2")
+    members.create_watch(FIRST)
+    members.create_watch([FIRST, "chr2:100:A:G"], combine="any")
+    register_contig("b", "chr2")
+    assert members.wait_for_events(1) == [("b", None, 1, 2)]
+    assert not any(watch.get("error") for watch in members.client.list_watches())
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_events_equal_the_rises_of_plain_counts(members, seed):
+    """Datasets are replaced, restricted and removed at random. Another user counts each target after each step."""
+    generator, counter = random.Random(seed), members.create_client("counter")[0]
+    people = {"people": {"clinic": ["north"]}}
+    watches = [(FIRST, {}), (SECOND, {}), ([SECOND, "chr1:300:A:G", FIRST], {}), ("chr1", {}), (FIRST, people)]
+    watches += [([FIRST, SECOND], people), ("chr1", {"min_dosage": 2}), (SECOND, {"datasets": ["a", "b"]})]
+    watches += [([FIRST, SECOND], {"combine": "all"}), (FIRST, {"exclude_sites": ["b"]})]
+
+    def register_dataset(dataset, groups):
+        values = generator.choices(["north", "south"], k=7)
+        rows = (f"{dataset}{index} {value}" for index, value in enumerate(["north", "south", *values]))
+        path = members.federation.write_table(f"sheet{members.file_count}.tsv", "sample clinic", *rows).name
+        fields = {"samples_path": path, "queryable_columns": ["clinic"], "min_cohort_size": 1, "groups": groups}
+        members.register_carriers(*generator.choices(range(5), k=2), site=dataset[0], dataset=dataset, **fields)
+
+    def count_carriers():
+        counts = {}
+        for index, (target, options) in enumerate(watches):
+            has_entries = isinstance(target, list) and "combine" not in options
+            for entry in target if has_entries else [target]:
+                request = {"variants": entry} if isinstance(entry, list) else {"target": entry}
+                for site in counter.count(**request, assembly="GRCh38", **options).sites:
+                    counts[index, site["id"], entry if has_entries else None] = site.get("carrier_count") or 0
+        return counts
+
+    def list_events():
+        events = members.client.list_watch_events()
+        fields = ("site", "variant", "previous_carrier_count", "carrier_count")
+        return sorted(str((watch_ids.index(event["watch_id"]), *map(event.get, fields))) for event in events)
+
+    datasets, expected = {"a", "b", "a2", "a3", "b2"}, []
+    for dataset in sorted(datasets):
+        register_dataset(dataset, [])
+    watch_ids = [members.create_watch(target, **options) for target, options in watches]
+    counts = count_carriers()
+    for _ in range(10):
+        dataset = generator.choice(["a", "a2", "a3", "b", "b2"])
+        if dataset in datasets - {"a", "b"} and generator.random() < 0.3:
+            members.delete_resource(f"datasets/{dataset}")
+            datasets.remove(dataset)
+        else:
+            register_dataset(dataset, generator.choice([[], [], [], ["closed"]]) if len(dataset) > 1 else [])
+            datasets.add(dataset)
+        # An evaluation that activates a new watch has a catalog with the change.
+        members.client.delete_watch(members.create_watch("chr1:1-10"))
+        previous_counts, counts = counts, count_carriers()
+        rises = [(*key, previous_counts.get(key, 0), count) for key, count in counts.items()]
+        expected += [str(rise) for rise in rises if rise[-1] > rise[-2]]
+        assert list_events() == sorted(expected)
+        assert not any(watch.get("error") for watch in members.client.list_watches())
+    assert len(expected) > 10

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::query::{QueryFailure, QueryRequest};
+use fedvar_api::query::QueryFailure;
 use fedvar_api::watch::WatchEvent;
 use fedvar_ledger::{Record, RecordSnapshot, RecordTransaction, RecordVersion};
 use fedvar_protocol::Name;
@@ -13,18 +14,17 @@ use fedvar_query::{ErrorKind, QueryError, SiteOutages};
 use tokio::time::Instant;
 
 use crate::Watches;
+use crate::batches::{Batch, DueSite, Extent, plan_batches};
+use crate::counts::{Rise, SiteCounts};
 use crate::events::format_event_id;
 use crate::format::{
-    Definition, EntryCounts, EvaluationCounters, Kind, Notification, Owner, SiteKey, SiteProgress, Status, StoredEvent,
-    format_time,
+    Definition, EvaluationCounters, Kind, Notification, Owner, SiteKey, SiteProgress, Status, StoredEvent, format_time,
 };
 use crate::rights::{CurrentRights, is_after_removal};
-use crate::site_counts::{CountError, SiteCounter, SiteCounts};
+use crate::site_counts::{CountError, CountedSites, SiteCounter};
 use crate::sites::{SiteVersion, SiteVersions, list_erased_sites};
 use crate::store::{MAX_REMOVAL_COUNT, remove_event};
 
-/// The single variants that share one query.
-const MAX_BATCH_LENGTH: usize = 1000;
 const MAX_TRANSACTION_SIZE: usize = 256 << 10;
 /// Progress only saves work, so it is stored this rarely. A new leader repeats the evaluations since then.
 const PROGRESS_STORE_INTERVAL: Duration = Duration::from_secs(600);
@@ -41,24 +41,11 @@ struct Watch {
 pub struct Progress {
     counters_version: RecordVersion,
     sites: Vec<SiteProgress>,
+    /// By site number, a version with the fingerprint in `sites`. Without it, a changed site is read whole.
+    evaluated_versions: BTreeMap<u32, Arc<SiteVersion>>,
     store_time: Instant,
     /// The sites that a watch has yet to be evaluated at.
     pub pending_sites: BTreeSet<Name>,
-}
-
-/// A site at which some watches are due.
-struct DueSite<'a> {
-    version: &'a SiteVersion,
-    number: u32,
-    fingerprint: u64,
-    has_changed: bool,
-}
-
-/// Watches that one query evaluates, at the same sites.
-struct Batch {
-    query: QueryRequest,
-    watch_indexes: Vec<usize>,
-    site_indexes: Vec<usize>,
 }
 
 struct Evaluation<'a> {
@@ -91,58 +78,6 @@ fn read_watches(records: &RecordSnapshot, owner: &str) -> io::Result<Vec<Watch>>
     definitions.zip(statuses).map(join_records).collect()
 }
 
-/// Returns each entry whose count is higher in `current`, with both counts.
-fn find_rises(previous: &EntryCounts, current: &EntryCounts) -> Vec<(u32, u64, u64)> {
-    let find_previous =
-        |index| previous.binary_search_by_key(&index, |entry| entry.0).map_or(0, |found| previous[found].1);
-    let changes = current.iter().map(|&(index, count)| (index, find_previous(index), count));
-    changes.filter(|(_, previous_count, count)| count > previous_count).collect()
-}
-
-/// Joins the single variants that have the same options and the same due sites into lists.
-fn plan_batches(watches: &[Watch], sites: &[DueSite]) -> Vec<Batch> {
-    let (mut batches, mut open_lists) = (Vec::<Batch>::new(), BTreeMap::new());
-    for (watch_index, Watch { definition, status, .. }) in watches.iter().enumerate() {
-        let is_due = |&index: &usize| {
-            let site = &sites[index];
-            if status.answered_sites.contains(site.number) {
-                site.has_changed || status.error.is_some()
-            } else {
-                site.version.has_datasets()
-            }
-        };
-        let site_indexes: Vec<_> = (0..sites.len()).filter(is_due).collect();
-        if site_indexes.is_empty() && status.is_active {
-            continue;
-        }
-        let mut query = definition.query.clone();
-        // One entry's error would stop the evaluation of the others.
-        let is_joinable = definition.is_single_variant && query.filter.is_none() && status.error.is_none();
-        let Some(variant) = query.variant.take_if(|_| is_joinable) else {
-            batches.push(Batch { query, watch_indexes: vec![watch_index], site_indexes });
-            continue;
-        };
-        let key = (serde_json::json!(query).to_string(), site_indexes.clone());
-        let open_index = open_lists
-            .get(&key)
-            .copied()
-            .filter(|&index: &usize| batches[index].watch_indexes.len() < MAX_BATCH_LENGTH);
-        let batch_index = open_index.unwrap_or_else(|| {
-            open_lists.insert(key, batches.len());
-            batches.push(Batch { query, watch_indexes: Vec::new(), site_indexes });
-            batches.len() - 1
-        });
-        let batch = &mut batches[batch_index];
-        batch.query.variants.get_or_insert_default().push(variant);
-        batch.watch_indexes.push(watch_index);
-    }
-    // A single target gives the counts of all sites at once.
-    for batch in batches.iter_mut().filter(|batch| batch.watch_indexes.len() == 1) {
-        batch.query = watches[batch.watch_indexes[0]].definition.query.clone();
-    }
-    batches
-}
-
 impl Watches {
     /// Returns `None` if `owner` has no access. After an error, the stored records are consistent.
     pub(crate) async fn evaluate_owner(
@@ -159,6 +94,7 @@ impl Watches {
                 None => Progress {
                     counters_version,
                     sites: records.get_record(&Kind::Progress.for_owner(&name).build())?.0.unwrap_or_default(),
+                    evaluated_versions: BTreeMap::new(),
                     store_time: Instant::now(),
                     pending_sites: BTreeSet::new(),
                 },
@@ -174,7 +110,7 @@ impl Watches {
         {
             self.remove_watch(&owner.name, watch.definition.id).await?;
         }
-        let versions = SiteVersions::new(&catalog, list_erased_sites(&self.ledger));
+        let versions = self.versions.get_versions(&catalog, list_erased_sites(&self.ledger));
         let groups = self.find_groups(&owner, &catalog);
         let mut evaluation = Evaluation {
             service: self,
@@ -236,7 +172,7 @@ impl Evaluation<'_> {
     }
 
     /// Returns the sites that have changed or that a watch has no answer from, and numbers new ones.
-    fn list_due_sites<'v>(&mut self, versions: &'v SiteVersions) -> Vec<DueSite<'v>> {
+    fn list_due_sites(&mut self, versions: &SiteVersions) -> Vec<DueSite> {
         let numbers: BTreeMap<_, _> = self.progress.sites.iter().map(|site| site.0.clone()).zip(0..).collect();
         let mut due_sites = Vec::new();
         for version in &versions.sites {
@@ -246,11 +182,20 @@ impl Evaluation<'_> {
                 self.progress.sites.len() as u32 - 1
             });
             let fingerprint = version.compute_fingerprint(&self.groups);
-            let has_changed = self.progress.sites[number as usize].1 != Some(fingerprint);
+            let evaluated_fingerprint = self.progress.sites[number as usize].1;
+            let has_changed = evaluated_fingerprint != Some(fingerprint);
+            if !has_changed {
+                self.progress.evaluated_versions.insert(number, version.clone());
+            }
             let lacks_answer =
                 |watch: &Watch| !watch.status.answered_sites.contains(number) || watch.status.error.is_some();
             if has_changed || (version.has_datasets() && self.watches.iter().any(lacks_answer)) {
-                due_sites.push(DueSite { version, number, fingerprint, has_changed });
+                // With other groups, the earlier version has another fingerprint.
+                let earlier = self.progress.evaluated_versions.get(&number);
+                let earlier =
+                    earlier.filter(|earlier| Some(earlier.compute_fingerprint(&self.groups)) == evaluated_fingerprint);
+                let changes = earlier.and_then(|earlier| version.list_changes(earlier));
+                due_sites.push(DueSite { version: version.clone(), number, fingerprint, changes });
             }
         }
         due_sites
@@ -272,15 +217,14 @@ impl Evaluation<'_> {
             Principal { user: self.owner.name.clone(), role: Role::Researcher, groups: self.groups.clone() };
         let counter = SiteCounter { engine: &self.service.engine, principal, catalog };
         let mut failed_sites = BTreeSet::new();
-        for batch in plan_batches(&self.watches, &sites) {
-            let batch_sites = || batch.site_indexes.iter().map(|&index| &sites[index]);
+        for batch in plan_batches(self.watches.iter().map(|watch| (&watch.definition, &watch.status)), &sites) {
             // One failure can be that of a file, so the site is asked until it counts as down.
             let is_askable = |id: &Name| !failed_sites.contains(id) || outages.can_ask(id);
-            let ids: Vec<_> = batch_sites().map(|site| site.version.key.0.clone()).filter(is_askable).collect();
+            let scope = batch.build_scope(&sites, is_askable);
             let is_first = batch.watch_indexes.iter().all(|&index| !self.watches[index].status.is_active);
-            let (mut answers, error) = match counter.count_carriers(&batch.query, &ids, is_first).await {
+            let (mut answers, error) = match counter.count_carriers(&batch.query, &scope, is_first).await {
                 Ok(answers) => (answers, None),
-                Err(CountError::Failed(failure)) => (BTreeMap::new(), Some(failure)),
+                Err(CountError::Failed(failure)) => (CountedSites::default(), Some(failure)),
                 Err(CountError::Transient) => {
                     self.progress.pending_sites.extend(sites.iter().map(|site| site.version.key.0.clone()));
                     break;
@@ -289,15 +233,15 @@ impl Evaluation<'_> {
             // A watch that has failed twice by itself waits for the next change of any site.
             let is_final_error = error.is_some() && self.watches[batch.watch_indexes[0]].status.error.is_some();
 
-            for site in batch_sites().filter(|_| !is_final_error) {
-                let id = &site.version.key.0;
-                if let Some(answer) = answers.remove(id) {
+            for &(index, extent) in batch.extents.iter().filter(|_| !is_final_error) {
+                let (site, id) = (&sites[index], &sites[index].version.key.0);
+                if let Some(answer) = answers.counts.remove(id) {
                     outages.record_answer(id);
-                    self.record_counts(&batch, site, answer).await?;
+                    self.record_counts(&batch, (site, extent), answer, answers.catalog_version).await?;
                     continue;
                 }
                 self.progress.pending_sites.insert(id.clone());
-                if error.is_none() && ids.contains(id) {
+                if error.is_none() && scope.site_ids.contains(id) {
                     outages.record_failure(id);
                     failed_sites.insert(id.clone());
                 }
@@ -306,6 +250,7 @@ impl Evaluation<'_> {
         }
         for site in sites.iter().filter(|site| !self.progress.pending_sites.contains(&site.version.key.0)) {
             self.progress.sites[site.number as usize].1 = Some(site.fingerprint);
+            self.progress.evaluated_versions.insert(site.number, site.version.clone());
         }
         self.commit_changes().await
     }
@@ -319,13 +264,19 @@ impl Evaluation<'_> {
         }
     }
 
-    /// Compares one site's answer with its previous one, for each watch of `batch`.
-    async fn record_counts(&mut self, batch: &Batch, site: &DueSite<'_>, answer: SiteCounts) -> Result<(), QueryError> {
+    /// Compares one site's `answer` for `extent` with its previous counts, for each watch of `batch`.
+    async fn record_counts(
+        &mut self,
+        batch: &Batch,
+        (site, extent): (&DueSite, Extent),
+        answer: SiteCounts,
+        catalog_version: u64,
+    ) -> Result<(), QueryError> {
         let build_key = |watch: &Watch| Kind::Counts.for_watch(watch.definition.id).with_number(site.number).build();
         let watches = batch.watch_indexes.iter().map(|&index| &self.watches[index]);
         let keys: Vec<_> =
             watches.map(|watch| watch.status.answered_sites.contains(site.number).then(|| build_key(watch))).collect();
-        let previous_counts: Vec<Option<EntryCounts>> = match keys.iter().any(Option::is_some) {
+        let previous_counts: Vec<Option<SiteCounts>> = match keys.iter().any(Option::is_some) {
             true => {
                 let read = move |records: &RecordSnapshot| {
                     let read_counts = |key: bytes::Bytes| Ok(records.get_record(&key)?.0.unwrap_or_default());
@@ -335,22 +286,19 @@ impl Evaluation<'_> {
             }
             false => vec![None; keys.len()],
         };
+        let read_ids = BTreeSet::from_iter(site.list_datasets(extent, &batch.query));
+        let is_current = |id: &Name| site.version.has_dataset(id) && !read_ids.contains(id);
         for ((entry_index, &watch_index), previous) in (0..).zip(&batch.watch_indexes).zip(previous_counts) {
-            let counts = match batch.watch_indexes.len() {
-                1 => answer.counts.clone(),
-                _ => Vec::from_iter(
-                    answer
-                        .counts
-                        .binary_search_by_key(&entry_index, |entry| entry.0)
-                        .ok()
-                        .map(|found| (0, answer.counts[found].1)),
-                ),
-            };
-            if previous.as_ref() == Some(&counts) {
-                continue;
-            }
-            for rise in previous.iter().flat_map(|previous| find_rises(previous, &counts)) {
-                self.add_event(watch_index, site.version, rise, answer.catalog_version);
+            let mut counts =
+                if batch.watch_indexes.len() == 1 { answer.clone() } else { answer.select_entry(entry_index) };
+            if let Some(previous) = &previous {
+                counts = counts.with_unchanged(previous, is_current);
+                if counts == *previous {
+                    continue;
+                }
+                for rise in counts.find_rises(previous) {
+                    self.add_event(watch_index, &site.version, rise, catalog_version);
+                }
             }
             let watch = &mut self.watches[watch_index];
             if !counts.is_empty() {
@@ -367,8 +315,8 @@ impl Evaluation<'_> {
         Ok(())
     }
 
-    fn add_event(&mut self, watch_index: usize, site: &SiteVersion, rise: (u32, u64, u64), catalog_version: u64) {
-        let (entry_index, previous_carrier_count, carrier_count) = rise;
+    fn add_event(&mut self, watch_index: usize, site: &SiteVersion, rise: Rise, catalog_version: u64) {
+        let Rise { entry_index, previous_carrier_count, carrier_count } = rise;
         let Definition { id: watch_id, ref query, .. } = self.watches[watch_index].definition;
         let (owner, number) = (&self.owner.name, self.counters.event_count);
         self.counters.event_count += 1;
@@ -427,16 +375,5 @@ impl Evaluation<'_> {
         transaction.expect_version(key.clone(), self.progress.counters_version);
         self.progress.counters_version = transaction.put_record(key, &self.counters);
         if ledger.commit_records(transaction).await? { Ok(()) } else { Err(report_conflict()) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_higher_counts_are_rises() {
-        let (previous, current) = (vec![(0, 2), (1, 2), (2, 2), (5, 1)], vec![(0, 1), (1, 2), (2, 3), (4, 1)]);
-        assert_eq!(find_rises(&previous, &current), [(2, 2, 3), (4, 0, 1)]);
     }
 }

@@ -66,7 +66,7 @@ pub enum Kind {
     Status = 6,
     /// Watch: its owner.
     WatchOwner = 7,
-    /// Watch and site number: [`EntryCounts`], unless they are empty.
+    /// Watch and site number: [`crate::counts::SiteCounts`], unless they are empty.
     Counts = 8,
     /// Owner and event number: [`StoredEvent`].
     Event = 9,
@@ -108,7 +108,7 @@ pub struct EvaluationCounters {
 /// A site's ID and incarnation.
 pub type SiteKey = (Name, u64);
 
-/// The site, and the fingerprint of its datasets and the owner's groups at which all watches were last evaluated.
+/// The site, and the fingerprint of its version and the owner's groups at which all watches were last evaluated.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SiteProgress(pub SiteKey, pub Option<u64>);
 
@@ -139,9 +139,6 @@ pub struct Status {
     pub is_active: bool,
     pub error: Option<QueryFailure>,
 }
-
-/// The index and the carriers of each entry that has any, in order. A single target has index 0.
-pub type EntryCounts = Vec<(u32, u64)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct StoredEvent {

@@ -6,6 +6,8 @@
 
 #![forbid(unsafe_code)]
 
+mod batches;
+mod counts;
 mod evaluation;
 mod events;
 mod format;
@@ -16,23 +18,27 @@ mod sites;
 mod store;
 mod webhook;
 
+use std::sync::Arc;
+
 use fedvar_ledger::Ledger;
 use fedvar_query::QueryEngine;
 use url::Url;
 
 pub use self::format::KEY_PREFIX;
 pub use self::rights::{Credential, WatchUser};
+use self::sites::VersionCache;
 
 #[derive(Clone)]
 pub struct Watches {
     ledger: Ledger,
     engine: QueryEngine,
     webhook_url: Option<Url>,
+    versions: Arc<VersionCache>,
 }
 
 impl Watches {
     pub fn new(ledger: Ledger, engine: QueryEngine, webhook_url: Option<Url>) -> Self {
-        Self { ledger, engine, webhook_url }
+        Self { ledger, engine, webhook_url, versions: Arc::default() }
     }
 
     /// Evaluates the watches and delivers their events whenever this node is the leader. It never returns.

@@ -62,7 +62,7 @@ struct Schedule {
     generation: RecordVersion,
     owners: BTreeMap<Name, OwnerState>,
     catalog: Arc<Catalog>,
-    versions: SiteVersions,
+    versions: Arc<SiteVersions>,
     site_change_count: u64,
     /// The due owners, of whom the last has waited for the longest.
     queue: Vec<(Name, Inputs)>,
@@ -118,7 +118,7 @@ impl Schedule {
         }
         let erased_sites = list_erased_sites(ledger);
         if catalog.version != self.catalog.version || erased_sites != self.versions.erased_sites {
-            let versions = SiteVersions::new(&catalog, erased_sites);
+            let versions = service.versions.get_versions(&catalog, erased_sites);
             self.site_change_count += u64::from(versions != self.versions);
             (self.catalog, self.versions) = (catalog, versions);
         }

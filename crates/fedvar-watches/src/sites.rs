@@ -1,10 +1,14 @@
 //! What has changed at each site.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use fedvar_ledger::Ledger;
 use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::{Name, codec};
+use parking_lot::Mutex;
+use serde::Serialize;
 
 use crate::format::SiteKey;
 
@@ -18,14 +22,52 @@ pub fn list_erased_sites(ledger: &Ledger) -> BTreeSet<SiteKey> {
         .collect()
 }
 
+fn compute_fingerprint(value: &impl Serialize) -> u64 {
+    let digest = blake3::hash(&codec::encode(value));
+    u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+}
+
+#[derive(PartialEq, Eq, Serialize)]
+struct DatasetState {
+    id: Name,
+    /// Every registration changes it, also one that only changes the groups.
+    version: u64,
+    /// Of the declarations of all its queryable columns, because each can change how the others are generalized.
+    columns_fingerprint: u64,
+}
+
 #[derive(PartialEq, Eq)]
 pub struct SiteVersion {
     pub key: SiteKey,
     pub is_paused: bool,
-    /// Each dataset's version and access groups.
-    datasets: Vec<(u64, Vec<Name>)>,
+    /// Sorted by ID.
+    datasets: Vec<DatasetState>,
+    /// An annotation or a chain decides what a target is in every dataset.
+    assemblies_fingerprint: u64,
+    /// Of the two fields above.
+    fingerprint: u64,
     /// Those of all datasets.
+    access_groups: BTreeSet<Name>,
     trusted_groups: BTreeSet<Name>,
+}
+
+/// The datasets of a site whose counts can differ from those of an earlier version.
+#[derive(Default)]
+pub struct DatasetChanges {
+    registered_ids: Vec<Name>,
+    /// These have only another declaration of a column.
+    redeclared_ids: Vec<Name>,
+    has_removal: bool,
+}
+
+impl DatasetChanges {
+    pub fn list_datasets(&self, selects_people: bool) -> impl Iterator<Item = &Name> {
+        self.registered_ids.iter().chain(self.redeclared_ids.iter().filter(move |_| selects_people))
+    }
+
+    pub fn affects_query(&self, selects_people: bool) -> bool {
+        self.has_removal || self.list_datasets(selects_people).next().is_some()
+    }
 }
 
 impl SiteVersion {
@@ -33,42 +75,102 @@ impl SiteVersion {
         !self.datasets.is_empty()
     }
 
+    fn find_dataset(&self, id: &Name) -> Option<&DatasetState> {
+        self.datasets.binary_search_by_key(&id, |dataset| &dataset.id).ok().map(|index| &self.datasets[index])
+    }
+
+    pub fn has_dataset(&self, id: &Name) -> bool {
+        self.find_dataset(id).is_some()
+    }
+
+    pub fn list_datasets(&self) -> impl Iterator<Item = &Name> {
+        self.datasets.iter().map(|dataset| &dataset.id)
+    }
+
     /// Returns those of `groups` that open a dataset, or its true values to a query that `selects_people`.
     pub fn select_groups(&self, groups: &[Name], selects_people: bool) -> Vec<Name> {
-        let opens_dataset = |group: &&Name| self.datasets.iter().any(|(_, groups)| groups.contains(group));
-        let opens_values = |group: &&Name| selects_people && self.trusted_groups.contains(*group);
-        groups.iter().filter(|group| opens_dataset(group) || opens_values(group)).cloned().collect()
+        let opens_values = |group: &Name| selects_people && self.trusted_groups.contains(group);
+        groups.iter().filter(|group| self.access_groups.contains(*group) || opens_values(group)).cloned().collect()
     }
 
     /// Returns a value that changes whenever a count can change for a user in `groups`.
     pub fn compute_fingerprint(&self, groups: &[Name]) -> u64 {
-        let digest = blake3::hash(&codec::encode(&(&self.datasets, groups)));
-        u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+        compute_fingerprint(&(self.fingerprint, groups))
+    }
+
+    /// Returns `None` if the counts of every dataset can differ from those in `earlier`.
+    pub fn list_changes(&self, earlier: &Self) -> Option<DatasetChanges> {
+        if self.assemblies_fingerprint != earlier.assemblies_fingerprint {
+            return None;
+        }
+        let has_removal = !earlier.list_datasets().all(|id| self.has_dataset(id));
+        let mut changes = DatasetChanges { has_removal, ..DatasetChanges::default() };
+        for dataset in &self.datasets {
+            match earlier.find_dataset(&dataset.id) {
+                Some(other) if other == dataset => {}
+                Some(other) if other.version == dataset.version => changes.redeclared_ids.push(dataset.id.clone()),
+                _ => changes.registered_ids.push(dataset.id.clone()),
+            }
+        }
+        Some(changes)
     }
 }
 
 /// Everything of a catalog, besides tokens, that can make an evaluation due.
 #[derive(Default, PartialEq, Eq)]
 pub struct SiteVersions {
-    pub sites: Vec<SiteVersion>,
+    /// Sorted by key.
+    pub sites: Vec<Arc<SiteVersion>>,
     pub erased_sites: BTreeSet<SiteKey>,
 }
 
 impl SiteVersions {
-    pub fn new(catalog: &Catalog, erased_sites: BTreeSet<SiteKey>) -> Self {
+    /// It shares the sites that are equal in `earlier`, so that the owners' progress holds few copies of each.
+    fn new(catalog: &Catalog, erased_sites: BTreeSet<SiteKey>, earlier: &Self) -> Self {
         let mut datasets = BTreeMap::<_, Vec<_>>::new();
         for dataset in catalog.datasets.values() {
             datasets.entry(&dataset.site).or_default().push(dataset);
         }
+        let assemblies_fingerprint = compute_fingerprint(&catalog.assemblies);
+        let column_fingerprints: BTreeMap<_, _> =
+            catalog.columns.iter().map(|(name, declaration)| (name, compute_fingerprint(declaration))).collect();
+        let describe_dataset = |dataset: &&Arc<Dataset>| {
+            let columns = Vec::from_iter(dataset.queryable_columns.iter().map(|name| column_fingerprints.get(name)));
+            let columns_fingerprint = compute_fingerprint(&columns);
+            DatasetState { id: dataset.id.clone(), version: dataset.version, columns_fingerprint }
+        };
         let sites = catalog.sites.values().map(|site| {
             let datasets = datasets.remove(&site.id).unwrap_or_default();
-            SiteVersion {
+            let states = Vec::from_iter(datasets.iter().map(describe_dataset));
+            let version = SiteVersion {
                 key: (site.id.clone(), site.incarnation),
                 is_paused: site.paused,
-                datasets: datasets.iter().map(|dataset| (dataset.version, dataset.groups.clone())).collect(),
+                fingerprint: compute_fingerprint(&(&states, assemblies_fingerprint)),
+                datasets: states,
+                assemblies_fingerprint,
+                access_groups: datasets.iter().flat_map(|dataset| dataset.groups.clone()).collect(),
                 trusted_groups: datasets.iter().flat_map(|dataset| dataset.trusted_groups.clone()).collect(),
+            };
+            match earlier.sites.binary_search_by_key(&&version.key, |other| &other.key) {
+                Ok(index) if *earlier.sites[index] == version => earlier.sites[index].clone(),
+                _ => version.into(),
             }
         });
         Self { sites: sites.collect(), erased_sites }
+    }
+}
+
+/// The [`SiteVersions`] of the catalog version that was last asked for, which all owners share.
+#[derive(Default)]
+pub struct VersionCache(Mutex<(Option<u64>, Arc<SiteVersions>)>);
+
+impl VersionCache {
+    pub fn get_versions(&self, catalog: &Catalog, erased_sites: BTreeSet<SiteKey>) -> Arc<SiteVersions> {
+        let (catalog_version, versions) = &mut *self.0.lock();
+        if *catalog_version != Some(catalog.version) || versions.erased_sites != erased_sites {
+            *versions = SiteVersions::new(catalog, erased_sites, versions).into();
+            *catalog_version = Some(catalog.version);
+        }
+        versions.clone()
     }
 }

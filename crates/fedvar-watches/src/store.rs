@@ -12,6 +12,7 @@ use fedvar_query::{ErrorKind, QueryError};
 use crate::Watches;
 use crate::format::{Definition, Key, Kind, Owner, Status, WatchId, format_time};
 use crate::rights::{Credential, WatchUser, is_after_removal};
+use crate::site_counts::depends_on_all_sites;
 
 const MAX_TARGET_COUNT: usize = 10_000;
 const MAX_LABEL_SIZE: usize = 256;
@@ -38,12 +39,14 @@ fn check_target_count(target_count: usize) -> Result<(), QueryError> {
 }
 
 fn validate_request(WatchRequest { query, label }: &WatchRequest) -> Result<(), QueryError> {
-    let has_frequency_filter = query.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some());
     let refusals = [
         (query.kind != QueryKind::Count, "a watch needs kind \"count\""),
         (query.group_by.is_some(), "a watch cannot have group_by; watch each group with people"),
         (query.skipped_sites.is_some(), "a watch cannot have skipped_sites"),
-        (has_frequency_filter && !query.has_single_verdict(), "a watched list cannot have max_carrier_frequency"),
+        (
+            depends_on_all_sites(query) && !query.has_single_verdict(),
+            "a watched list cannot have max_carrier_frequency",
+        ),
     ];
     if let Some((_, message)) = refusals.iter().find(|(is_refused, _)| *is_refused) {
         return Err(refuse_request(message));

@@ -23,7 +23,7 @@ use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, probe_outline};
 use crate::fallback::execute_with_fallback;
-use crate::plan::{Plan, Planner};
+use crate::plan::{Plan, Planner, UncoveredContigs};
 use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, encode_versioned, validate_request};
 use crate::round::{AWAITED_SITES_CODE, Round};
@@ -179,6 +179,15 @@ impl QueryEngine {
     }
 
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
+        self.plan_request(stored, catalog, UncoveredContigs::Refuse).await
+    }
+
+    pub(super) async fn plan_request(
+        &self,
+        stored: &StoredRequest,
+        catalog: &Catalog,
+        uncovered: UncoveredContigs,
+    ) -> Result<Plan, QueryError> {
         validate_request(&stored.request)?;
         let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog)?;
         let decode_thread_count = self.0.directory.count_decode_threads();
@@ -188,6 +197,7 @@ impl QueryEngine {
             tuning: &self.0.tuning,
             decode_thread_count,
             long_range_lock: &self.0.planning_queues.long_range_lock,
+            uncovered,
         };
         planner.build_plan(&stored.request, &scope).await
     }

@@ -10,7 +10,7 @@ use super::QueryEngine;
 use super::running::RunningQuery;
 use crate::QueryError;
 use crate::answer::{StoredDocument, render_document};
-use crate::plan::TargetForm;
+use crate::plan::{TargetForm, UncoveredContigs};
 use crate::request::{StoredRequest, encode_redacted};
 
 pub struct ResolvedRequest {
@@ -47,7 +47,7 @@ impl QueryEngine {
     ) -> Result<QueryDocument, QueryError> {
         let (owner, stored_request) = (principal.user.clone(), StoredRequest { principal, request });
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
-        let mut plan = self.plan_query(&stored_request, catalog).await?;
+        let mut plan = self.plan_request(&stored_request, catalog, UncoveredContigs::Accept).await?;
         plan.checks_people_values = checks_people_values;
         drop(planning_permit);
         let request = encode_redacted(&stored_request, &plan.target.redacted_entries);

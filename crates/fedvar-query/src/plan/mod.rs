@@ -128,6 +128,15 @@ pub(crate) struct Planner<'a> {
     pub tuning: &'a QueryTuning,
     pub decode_thread_count: Option<u32>,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
+    pub uncovered: UncoveredContigs,
+}
+
+/// What happens to a target on a contig on which no consulted dataset has a record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum UncoveredContigs {
+    Refuse,
+    /// For a query that counts only a part of its user's datasets.
+    Accept,
 }
 
 impl Planner<'_> {
@@ -144,6 +153,7 @@ impl Planner<'_> {
             reference: reference.as_ref(),
             references: self.references,
             long_range_lock: self.long_range_lock,
+            uncovered: self.uncovered,
             read_base_count: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);

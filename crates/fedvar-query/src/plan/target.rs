@@ -148,6 +148,7 @@ pub(crate) struct TargetResolver<'a> {
     pub reference: Option<&'a Arc<Reference>>,
     pub references: &'a ReferenceStore,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
+    pub uncovered: super::UncoveredContigs,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
 }
@@ -342,7 +343,8 @@ impl TargetResolver<'_> {
     }
 
     fn check_coverage(&self, contig: &TargetContig) -> Result<(), QueryError> {
-        if self.scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records) {
+        let has_records = self.scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records);
+        if has_records || self.uncovered == super::UncoveredContigs::Accept {
             return Ok(());
         }
         let message = format!(
