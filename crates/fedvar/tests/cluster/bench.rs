@@ -108,3 +108,20 @@ fn groups_and_burdens_on_patient_files_are_exact() {
 fn rows_of_patient_files_are_exact() {
     check_hospitals_scenario("peak");
 }
+
+#[test]
+fn classifications_on_patient_files_are_exact() {
+    check_hospitals_scenario("classification");
+}
+
+#[test]
+fn events_of_watches_equal_the_model() {
+    let directory = tempfile::tempdir().unwrap();
+    let bench = "bench --seed 1 --rate 10 --duration-s 10 --scan-count 0 --output report.json";
+    let scenario = "--scenario follow-up --watch-count 400 --watch-user-count 20";
+    let script = format!("$0 synth --sites 3 --directory data && $0 {bench} {scenario} --federation data");
+    run_script(directory.path(), &script, EXECUTABLE);
+    let watches = &read_json(&directory.path().join("report.json"))["watches"];
+    assert_eq!((&watches["wrong_count"], &watches["registration_count"]), (&0.into(), &2.into()), "{watches}");
+    assert!(watches["event_count"].as_u64() > Some(0), "{watches}");
+}

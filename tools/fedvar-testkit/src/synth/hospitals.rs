@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use super::sheet::{QUERYABLE_COLUMNS, write_sheet};
+use super::sheet::{list_queryable_columns, write_sheet};
 use super::{REFERENCE_PATH, data_file, patient_file, reference};
 use crate::model::Model;
 use crate::model::cohort::{Dataset, FileLayout};
@@ -57,7 +57,7 @@ fn write_dataset(
         samples_path: Some(SHEET_PATH.into()),
         // The oracle groups people by their true values.
         min_cohort_size: Some(1),
-        queryable_columns: QUERYABLE_COLUMNS.map(String::from).into(),
+        queryable_columns: list_queryable_columns(model),
         ..FederationDataset::default()
     };
     let mut manifest = "path\ttargets_path\n".to_owned();

@@ -69,7 +69,7 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
         hospitals::write_sites(model, directory, hospital_sites, progress)?;
     }
     let mut ontology_paths = BTreeMap::new();
-    if matches!(model.options.profile, Profile::Demo | Profile::Hospitals) {
+    if sheet::has_phenotypes(model) {
         phenotypes::write_ontology(&directory.join(phenotypes::ONTOLOGY_PATH))?;
         ontology_paths.insert(phenotypes::PHENOTYPE_COLUMN.into(), phenotypes::ONTOLOGY_PATH.into());
     }
@@ -112,7 +112,7 @@ fn write_sites(model: &Model, directory: &Path, sites: &mut [FederationSite], pr
             contact: Some(format!("genetics@{}.example.org", site.id)),
             // The oracle groups people by their true values.
             min_cohort_size: Some(1),
-            queryable_columns: samples_path.iter().flat_map(|_| sheet::QUERYABLE_COLUMNS.map(String::from)).collect(),
+            queryable_columns: samples_path.iter().flat_map(|_| sheet::list_queryable_columns(model)).collect(),
             samples_path,
             sample_count: dataset.sample_count(),
             files,

@@ -9,15 +9,23 @@ use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 
 use super::phenotypes::{PHENOTYPE_COLUMN, Term, list_terms};
-use crate::model::Model;
 use crate::model::cohort::Dataset;
 use crate::model::random::{Random, Stream};
+use crate::model::{Model, Profile};
 
-pub const QUERYABLE_COLUMNS: [&str; 4] = ["sex", "ancestry", "status", PHENOTYPE_COLUMN];
+const CATEGORY_COLUMNS: [&str; 3] = ["sex", "ancestry", "status"];
 const ANCESTRIES: [&str; 6] = ["european", "european", "european", "african", "east_asian", "south_asian"];
 const AFFECTED_FRACTION: f64 = 0.3;
 
-/// Returns the value of each category among [`QUERYABLE_COLUMNS`] for one of the people of `dataset`.
+pub fn has_phenotypes(model: &Model) -> bool {
+    model.options.profile == Profile::Hospitals
+}
+
+pub fn list_queryable_columns(model: &Model) -> Vec<String> {
+    CATEGORY_COLUMNS.into_iter().chain(has_phenotypes(model).then_some(PHENOTYPE_COLUMN)).map(String::from).collect()
+}
+
+/// Returns the value of each of [`CATEGORY_COLUMNS`] for one of the people of `dataset`.
 pub fn compute_sheet_values(model: &Model, dataset: &Dataset, person: u32) -> [&'static str; 3] {
     let mut random = Random::new(model.options.seed, Stream::Sheet).derive(person.into());
     [
@@ -35,15 +43,14 @@ pub fn list_phenotypes(model: &Model, dataset: &Dataset, person: u32) -> Vec<Ter
 
 /// Writes one sheet for the people of all `batches`.
 pub fn write_sheet(model: &Model, batches: &[Dataset], withdrawn_people: &FixedBitSet, path: &Path) -> Result<()> {
-    let mut text = format!("sample\twithdrawn\t{}\n", QUERYABLE_COLUMNS.join("\t"));
+    let mut text = format!("sample\twithdrawn\t{}\n", list_queryable_columns(model).join("\t"));
     for (dataset, person) in batches.iter().flat_map(|batch| batch.people.clone().map(move |person| (batch, person))) {
         let is_withdrawn = withdrawn_people.contains(person as usize);
-        writeln!(
-            text,
-            "PERSON{person:07}\t{is_withdrawn}\t{}\t{}",
-            compute_sheet_values(model, dataset, person).join("\t"),
-            list_phenotypes(model, dataset, person).into_iter().map(Term::get_id).format(";")
-        )?;
+        write!(text, "PERSON{person:07}\t{is_withdrawn}\t{}", compute_sheet_values(model, dataset, person).join("\t"))?;
+        if has_phenotypes(model) {
+            write!(text, "\t{}", list_phenotypes(model, dataset, person).into_iter().map(Term::get_id).format(";"))?;
+        }
+        text.push('\n');
     }
     Ok(fs::write(path, text)?)
 }
