@@ -21,18 +21,24 @@ the write quorum size W: a majority of all voters, or all holders but one if tha
 A holder is *intact* while the listed incarnation runs. Only an intact holder accepts records, and it keeps them in memory and in a
 file, so its "I lack this record" is true whatever its disk does. Without an open epoch, every query takes today's path.
 
-**Barrier.** After a submission arrives, its coordinator asks a majority of the voters (of its applied membership) for the index of
-their newest log entry, committed or not, other than a clock update or a change of the manifest. Only a voter that has caught up since
-its start replies. If this node has applied all those indexes, the barrier is passed. Otherwise, or if this node is not ready or its
-ledger time lags, it passes the Raft barrier. The request also lists the idempotency keys, and a voter that knows one causes a
-survey and a Raft barrier, so that a repeated submission does not run again. That is only an optimization.
+**Barrier.** A submission starts on the local catalog. After it has arrived, its coordinator reads its applied index, and a majority of the
+voters (of its applied membership) confirms that their logs have no later entry, committed or not, other than a clock update or a change of the
+manifest. Only a voter that has caught up since its start confirms. If one does not, or this node is not ready or its ledger time lags, it passes the Raft
+barrier. If the catalog has then changed, the query starts again. So does one whose idempotency key a holder knows, after a survey, so that
+a repeated submission reads no site. That is only an optimization.
 
-**Append.** A record is a finished query with a small result, or an audit record. A finished query is appended only after its barrier.
+**Provisional records.** The query's first append carries that index, and is its barrier. A holder that cannot confirm it refuses the
+provisional records. An audit record counts as confirmed once the replies are a majority. A result is accepted only by a holder that is a
+majority together with the writer, because a survey can commit what one holder has. So with more than three voters, and at a non-voter, a
+separate barrier precedes a result. Errors, running queries and large results take that barrier too. A result whose append failed
+may have been accepted, so the run on a later catalog draws another ID.
+
+**Append.** A record is a finished query with a small result, or an audit record.
 The writer picks W holders, itself first, and sends each the batch with the epoch, the set of those holders and a sequence number.
 A record with a key needs the writer in that set, so a non-voter commits such queries through Raft. The writer claims the keys first and
 accepts last: until the others have synced the batch, no survey finds its copy. A holder refuses the batch if it is not intact or knows of a fence. It refuses a record whose key is locked, is in its
 manifest, or belongs to another of its records. A record is acknowledged once all W have synced it.
-After a failure the writer tries another set. After a refusal the query takes today's path.
+After a failure the writer tries another set, and after a fence it waits up to 1 s for the next epoch. After a refusal the query takes today's path.
 
 **Checkpoint.** Twice a second, a writer commits its acknowledged records through today's path, in which the first ID wins, and then
 raises its sequence number in the manifest. A holder drops a record when its own manifest has that number, and then deletes the file.
@@ -62,7 +68,7 @@ with its former incarnation is closed.
    A holder that lost its disk during an append cannot hide it, because that holder is not intact, and the others are fenced.
 4. Of the queries with one key, at most one is acknowledged or committed. Two write quorums share a holder, which takes only the first.
    A proposal follows a lock at a read quorum, so no other record can become acknowledged in that epoch, and it cannot commit in a later one.
-5. Every record was planned on a catalog that passed a barrier after its request arrived. So committing an unacknowledged one is
+5. Every result that a holder lists was planned on a catalog that a majority confirmed after its request arrived. So committing an unacknowledged one is
    as harmless as a commit after a timeout is today.
 6. The barrier sees each acknowledged change. The first such entry that this node has not applied was committed under this node's
    membership or the next one, whose quorums intersect, and the restart rule has restored it to a voter that lost it.
@@ -170,5 +176,3 @@ would be most of the cost. That was not investigated, and no profile was taken. 
 
 Not measured: 50,000 queries/s, the p99 after the leader's death, the barrier and the append apart, and other pauses than 10 ms
 between barriers and 6 ms between appends. In simulated time, no query at a follower took 50 ms during an election.
-
-Untried: with three voters, the other holder could check the catalog itself, which would make the barrier and the append one call.

@@ -38,6 +38,9 @@ pub enum LedgerError {
          ask the operator to add space or to lower --audit-retention-days"
     )]
     AuditShareExceeded { owned_byte_count: u64 },
+    /// The holder has fenced the epoch, or has an earlier or a later one.
+    #[error("epoch {0:016x} of the write-ahead log is not open at a holder")]
+    EpochNotOpen(u64),
 }
 
 pub type LedgerResult<T> = Result<T, LedgerError>;

@@ -44,7 +44,7 @@ pub use config::LedgerConfig;
 pub use disaster::MAX_COMMIT_DELAY_MS;
 pub use error::{LedgerError, LedgerResult};
 pub use handle::{ExecutorId, LeaderTerm, Ledger};
-pub use log_position::LogPosition;
+pub use log_position::{AppliedPosition, Confirmation};
 pub use membership::{MemberRole, MemberStatus};
 pub use query_id::QueryId;
 pub use records::{Record, RecordSnapshot, RecordTransaction, RecordVersion};

@@ -31,8 +31,8 @@ mod round;
 
 pub use config::QueryConfig;
 pub use engine::{
-    CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, ProvisionalSubmission,
-    QueryEngine, QuerySubmission, ResolvedRequest, TOO_MANY_ATTEMPTS_CODE,
+    CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, QueryEngine, QuerySubmission,
+    ResolvedRequest, TOO_MANY_ATTEMPTS_CODE,
 };
 pub use error::{ErrorKind, QueryError};
 pub use outages::SiteOutages;

@@ -24,3 +24,4 @@ pub use queries::{
     Submission,
 };
 pub use store::ResultStore;
+pub use wal::CatalogCheck;

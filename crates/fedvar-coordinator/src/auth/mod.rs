@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{Context, ensure};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
@@ -47,8 +47,11 @@ fn report_expiry() -> ApiError {
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
-    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match value.and_then(|value| value.split_once(' ')) {
+    parse_bearer_token(headers.get(header::AUTHORIZATION))
+}
+
+fn parse_bearer_token(authorization: Option<&HeaderValue>) -> ApiResult<&str> {
+    match authorization.and_then(|value| value.to_str().ok()?.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => Ok(token.trim()),
         _ => Err(refuse_token("missing_token", "the request needs the header `Authorization: Bearer TOKEN`")),
     }
@@ -129,7 +132,9 @@ impl Authenticator {
                 revocation::set_request_token(digest);
                 token.clone()
             }
-            (None, Some(provider)) if secret.contains('.') => provider.verify_token(secret, digest, now_s).await?,
+            (None, Some(provider)) if secret.contains('.') => {
+                Box::pin(provider.verify_token(secret, digest, now_s)).await?
+            }
             (None, _) => return Err(report_unknown_token()),
         };
         (now_s < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
@@ -157,7 +162,8 @@ impl FromRequestParts<SharedState> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
-        let caller = Self::authenticate(state, secret, state.ledger.read_catalog().await?).await?;
+        let catalog = state.ledger.read_catalog().await?;
+        let caller = Self::authenticate(state, secret, catalog, state.get_unix_time_s()).await?;
         parts.extensions.insert(Authenticated::Confirmed);
         Ok(caller)
     }
@@ -175,8 +181,8 @@ impl Caller {
         Self { principal, catalog, arrival }
     }
 
-    async fn authenticate(state: &SharedState, secret: &str, catalog: Arc<Catalog>) -> ApiResult<Self> {
-        let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
+    async fn authenticate(state: &SharedState, secret: &str, catalog: Arc<Catalog>, now_s: u64) -> ApiResult<Self> {
+        let principal = state.authenticator.authenticate_token(secret, &catalog, now_s).await?;
         if principal.role == Role::Monitor {
             return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
         }

@@ -12,7 +12,7 @@ mod planning;
 mod retry;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -152,8 +152,6 @@ pub(crate) struct Admission {
     result_memory: Semaphore,
     merge_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
-    /// The last checks of the delay that failed, one bit each.
-    refusal_history: AtomicU32,
 }
 
 /// Returns its units on drop.
@@ -236,7 +234,6 @@ impl Admission {
             usage: Mutex::new(Usage { unit_counts: [0; 3], load, commit_delay, users: Default::default() }),
             pacer: Pacer::new(),
             delay_gauge,
-            refusal_history: AtomicU32::new(0),
             row_buffers: RowBuffers::new(ROW_BUFFER_UNITS),
             result_memory: Semaphore::new(RESULT_UNITS),
             merge_memory: Semaphore::new(MERGE_UNITS as usize),
@@ -251,13 +248,7 @@ impl Admission {
         let delay = usage.commit_delay.get_delay() + QUEUES_PER_QUERY * thread_delay + link_delay;
         self.delay_gauge.set(delay.as_secs_f64());
         let result = self.pacer.check_user(user, delay).map_err(create_busy_error);
-        let result = result.and_then(|()| usage.load.check_delay(own_load, delay, thread_delay));
-        self.refusal_history.store(self.refusal_history.load(Relaxed) << 1 | u32::from(result.is_err()), Relaxed);
-        result
-    }
-
-    pub fn has_refused_recently(&self) -> bool {
-        self.refusal_history.load(Relaxed) != 0
+        result.and_then(|()| usage.load.check_delay(own_load, delay, thread_delay))
     }
 
     /// A `commit` passes the threads, links and disks of a majority, so its duration shows a queue at any of them.

@@ -43,7 +43,6 @@ use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
-pub use self::submit::ProvisionalSubmission;
 use self::takeover::AdoptQueries;
 pub use self::unstored::ResolvedRequest;
 use self::waiting::Schedule;
@@ -66,7 +65,7 @@ const MAX_LARGE_DOCUMENT_COUNT: usize = 1;
 pub struct QuerySubmission {
     pub request: QueryRequest,
     pub principal: Principal,
-    /// From [`QueryEngine::confirm_catalog`] or [`Ledger::read_catalog`], called after the request arrived.
+    /// Unless the query is provisional, it is from [`Ledger::read_catalog`], called after the request arrived.
     pub catalog: Arc<Catalog>,
     pub idempotency_key: Option<String>,
     /// How long to wait for a terminal state.
@@ -188,31 +187,6 @@ impl QueryEngine {
 
     pub fn get_outages(&self) -> &SiteOutages {
         &self.0.outages
-    }
-
-    /// Returns a document whose ID is committed.
-    pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
-        self.answer_submission(submission, None).await
-    }
-
-    /// As [`Self::submit_query`], on a catalog that is not yet known to be current. Nothing is committed until
-    /// `provisional` is confirmed, and the caller must not use an earlier result either.
-    pub async fn submit_provisional_query(
-        &self,
-        submission: QuerySubmission,
-        provisional: &ProvisionalSubmission,
-    ) -> Result<QueryDocument, QueryError> {
-        self.answer_submission(submission, Some(provisional)).await
-    }
-
-    async fn answer_submission(
-        &self,
-        submission: QuerySubmission,
-        provisional: Option<&ProvisionalSubmission>,
-    ) -> Result<QueryDocument, QueryError> {
-        let role = submission.principal.role.clone();
-        let outcome = self.start_query(submission, provisional).await;
-        Ok(redact_reasons(outcome.inspect_err(|error| self.0.metrics.record_refusal(error))?, &role))
     }
 
     pub async fn get_query(

@@ -9,7 +9,7 @@ use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
-use fedvar_results::{ChunkSet, ChunkWriter, LeasedRows, Outcome, QueryState, RowLease, Submission};
+use fedvar_results::{AuditPosition, ChunkSet, ChunkWriter, LeasedRows, Outcome, QueryState, RowLease, Submission};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::QueryEngine;
 use super::failure::encode_within_limit;
+use super::submit::SubmissionRun;
 use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
@@ -45,6 +46,8 @@ pub(super) struct RunningQuery {
     sites: Mutex<BitSet>,
     /// Without sites. Set unless the query was committed before this run.
     pub submission: OnceLock<Submission>,
+    /// Set if a client's request waits for this run.
+    pub run: OnceLock<Arc<SubmissionRun>>,
     /// The sites of the audit record that precedes its commit.
     recorded_sites: Mutex<BitSet>,
     /// All audit records of the query have one time, by which readers merge them.
@@ -147,6 +150,8 @@ impl QueryEngine {
     async fn write_early_record(&self, query: &RunningQuery) -> Result<(), QueryError> {
         let Some(submission) = self.build_submission(query) else { return Ok(()) };
         let (results, sites) = (&self.0.results, submission.sites.clone());
+        let position = AuditPosition { time_unix_ms: submission.submitted_at_unix_ms, id: submission.id };
+        let check = query.run.get().inspect(|run| _ = run.audit_position.set(position)).map(|run| &run.check);
         let wait_until_running = async {
             while results.find_running_query(query.id).is_none() {
                 sleep(RETRY_DELAY).await;
@@ -156,7 +161,7 @@ impl QueryEngine {
             biased;
             // `record_sites` adds those of a later plan.
             () = wait_until_running => {}
-            result = self.0.ledger.require_contact(results.record_started_query(submission)) => {
+            result = self.0.ledger.require_contact(results.record_provisional_query(submission, check)) => {
                 result?;
                 *query.recorded_sites.lock() = sites;
             }
@@ -220,6 +225,7 @@ impl QueryEngine {
             progress,
             sites,
             submission: OnceLock::new(),
+            run: OnceLock::new(),
             recorded_sites: Mutex::default(),
             recorded_time_unix_ms: OnceLock::new(),
             start_time: Instant::now(),

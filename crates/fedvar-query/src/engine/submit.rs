@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
 use fedvar_protocol::catalog::{Catalog, Principal};
-use fedvar_results::{AuditPosition, IdempotencyKey, Submission};
+use fedvar_results::{AuditPosition, CatalogCheck, IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
-use tokio_util::sync::CancellationToken;
 
+use super::redaction::redact_reasons;
 use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
 use crate::request::{
@@ -30,16 +30,21 @@ const MAX_UNCOMMITTED_DURATION: Duration = Duration::from_secs(10);
 const MAX_RECORD_DELAY_MS: u64 = fedvar_ledger::MAX_COMMIT_DELAY_MS - COMMIT_MARGIN_MS;
 const COMMIT_MARGIN_MS: u64 = 1000;
 
-/// What the runs of one submission share, if the first starts before its catalog is known to be current.
-#[derive(Default)]
-pub struct ProvisionalSubmission {
-    /// Nothing is committed until it is cancelled.
-    pub confirmation: CancellationToken,
-    /// A run on a later catalog keeps the ID and the time, so that the two have one audit record.
-    audit_position: OnceLock<AuditPosition>,
+/// One run of a submission.
+pub(super) struct SubmissionRun {
+    pub check: CatalogCheck,
+    /// Set once its audit record is sent. A run on a later catalog keeps the ID and the time, so that the two have one.
+    pub audit_position: OnceLock<AuditPosition>,
 }
 
-/// An admitted query. Dropping it before its commit stores its audit record, unless it has one.
+impl SubmissionRun {
+    /// `catalog` has passed a barrier.
+    pub fn new_confirmed(catalog: &Catalog, audit_position: OnceLock<AuditPosition>) -> Arc<Self> {
+        Arc::new(Self { check: CatalogCheck::new_confirmed(catalog), audit_position })
+    }
+}
+
+/// An admitted query. Dropping it before its commit stores its audit record, unless it has one or is provisional.
 struct UncommittedQuery {
     engine: QueryEngine,
     query: Arc<RunningQuery>,
@@ -58,29 +63,72 @@ impl UncommittedQuery {
 
 impl Drop for UncommittedQuery {
     fn drop(&mut self) {
-        if !self.is_committed && !self.query.has_early_record() {
+        let is_confirmed = || self.query.run.get().is_some_and(|run| run.check.is_confirmed());
+        if !self.is_committed && is_confirmed() && !self.query.has_early_record() {
             self.engine.0.results.record_abandoned_query(self.build_submission());
         }
     }
 }
 
-fn hash_idempotency_key(key: &str, principal: &Principal, catalog: &Catalog) -> IdempotencyKey {
-    match catalog.user_removal_times_ms.get(&principal.user) {
+fn hash_idempotency_key(submission: &QuerySubmission) -> Option<IdempotencyKey> {
+    let (key, user) = (submission.idempotency_key.as_ref()?, &submission.principal.user);
+    Some(match submission.catalog.user_removal_times_ms.get(user) {
         // A header has no line break, so no former holder of the name has used this key.
-        Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
-        None => IdempotencyKey::new(&principal.user, key),
-    }
+        Some(time_ms) => IdempotencyKey::new(user, &format!("{time_ms}\n{key}")),
+        None => IdempotencyKey::new(user, key),
+    })
 }
 
 impl QueryEngine {
-    /// The read barrier of a submission: returns a catalog with every change that was acknowledged before the call.
-    pub async fn confirm_catalog(
+    /// Returns a document whose ID is committed.
+    pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
+        let (key, run) =
+            (hash_idempotency_key(&submission), SubmissionRun::new_confirmed(&submission.catalog, OnceLock::new()));
+        self.answer_submission(submission, key, &run).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+    }
+
+    /// As [`Self::submit_query`], on a local catalog that has passed no barrier. The query's first append confirms it.
+    ///
+    /// If it is outdated, the query starts again, for the caller that `authenticate` finds in the current catalog.
+    pub async fn submit_provisional_query<E: From<QueryError>, F: Future<Output = Result<Principal, E>>>(
         &self,
-        principal: &Principal,
-        idempotency_key: Option<&str>,
-    ) -> Result<Arc<Catalog>, QueryError> {
-        let key = idempotency_key.map(|key| hash_idempotency_key(key, principal, &self.0.ledger.get_local_catalog()));
-        Ok(self.0.results.confirm_catalog(key.as_ref()).await?)
+        submission: QuerySubmission,
+        authenticate: impl FnOnce(Arc<Catalog>) -> F,
+    ) -> Result<QueryDocument, E> {
+        let key = hash_idempotency_key(&submission);
+        let check = CatalogCheck::new(&submission.catalog, key.as_ref());
+        let run = Arc::new(SubmissionRun { check, audit_position: OnceLock::new() });
+        let mut error = match self.answer_submission(submission.clone(), key, &run).await {
+            Ok(document) => return Ok(document),
+            Err(error) => error,
+        };
+        // These two show nothing of the catalog, and the barrier would be slow.
+        if !matches!(error.code, "busy" | "no_quorum") {
+            error = self.0.results.confirm_catalog(&run.check).await.map_or_else(Into::into, |()| error);
+        }
+        if !run.check.is_outdated() {
+            self.0.metrics.record_refusal(&error);
+            return Err(error.into());
+        }
+        let run_again = async {
+            let catalog = self.0.ledger.get_local_catalog();
+            let run = SubmissionRun::new_confirmed(&catalog, run.audit_position.clone());
+            let submission = QuerySubmission { principal: authenticate(catalog.clone()).await?, catalog, ..submission };
+            let key = hash_idempotency_key(&submission);
+            let result = self.answer_submission(submission, key, &run).await;
+            Ok(result.inspect_err(|error| self.0.metrics.record_refusal(error))?)
+        };
+        Box::pin(run_again).await
+    }
+
+    async fn answer_submission(
+        &self,
+        submission: QuerySubmission,
+        idempotency_key: Option<IdempotencyKey>,
+        run: &Arc<SubmissionRun>,
+    ) -> Result<QueryDocument, QueryError> {
+        let role = submission.principal.role.clone();
+        Ok(redact_reasons(self.start_query(submission, idempotency_key, run).await?, &role))
     }
 
     /// Returns `None` for a query that was taken over.
@@ -99,34 +147,25 @@ impl QueryEngine {
         }
     }
 
-    /// Returns whether a submission is likely to get a busy response before it is planned.
-    pub fn is_refusing_queries(&self) -> bool {
-        self.0.admission.has_refused_recently()
-    }
-
-    pub(super) async fn start_query(
+    async fn start_query(
         &self,
         submission: QuerySubmission,
-        provisional: Option<&ProvisionalSubmission>,
+        mut idempotency_key: Option<IdempotencyKey>,
+        run: &Arc<SubmissionRun>,
     ) -> Result<QueryDocument, QueryError> {
-        let confirmation = provisional.map(|provisional| &provisional.confirmation);
-        let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
+        let QuerySubmission { request, principal, catalog, wait, .. } = submission;
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
+        let check = &run.check;
         // The ID holds this replica's ledger time, by which the owner's queries are listed.
-        if let Some(confirmation) =
-            confirmation.filter(|token| !token.is_cancelled() && !self.0.ledger.has_current_clock())
-        {
-            confirmation.cancelled().await;
+        if !check.is_confirmed() && (!self.0.ledger.has_current_clock() || results.knows_key(check)) {
+            results.confirm_catalog(check).await?;
         }
-        let mut idempotency_key = idempotency_key.map(|key| hash_idempotency_key(&key, &principal, &catalog));
         if let Some(key) = &mut idempotency_key {
             let mut lookup = results.find_query_by_key(key).await;
             // The manifest can lack an ending or a release. The commit checks an unused key again.
             if !matches!(lookup, Ok(None)) {
-                if let Some(confirmation) = confirmation {
-                    confirmation.cancelled().await;
-                }
+                results.confirm_catalog(check).await?;
                 Box::pin(self.0.ledger.read_catalog()).await?;
                 lookup = results.find_query_by_key(key).await;
             }
@@ -154,7 +193,7 @@ impl QueryEngine {
             self.0.row_budget.check_amount(&user, 1)?;
         }
         // An ID from after the user's removal would belong to the name's next holder.
-        let earlier_position = provisional.and_then(|provisional| provisional.audit_position.get().copied());
+        let earlier_position = run.audit_position.get().copied();
         let position = earlier_position
             .filter(|position| self.is_after_removal(&stored_request.principal, position.id))
             .unwrap_or_else(|| AuditPosition {
@@ -175,9 +214,7 @@ impl QueryEngine {
             let sites = self.0.ledger.number_sites(plan.list_queried_sites());
             let submission =
                 Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request: encoded_request, sites };
-            if let Some(confirmation) = confirmation {
-                confirmation.cancelled().await;
-            }
+            results.confirm_catalog(check).await?;
             let record = Box::pin(self.commit_waiting_query(submission, plan)).await?;
             self.0.variant_budget.charge_amount(&record.owner, locus_count);
             check_repeated_request(&record.request, &stored_request.request)?;
@@ -185,9 +222,7 @@ impl QueryEngine {
         }
         let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
-        if let Some(provisional) = provisional {
-            provisional.audit_position.get_or_init(|| position);
-        }
+        query.run.get_or_init(|| run.clone());
         let (request, sites) = (encoded_request, Default::default());
         let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };
         query.submission.get_or_init(|| submission);
@@ -201,8 +236,9 @@ impl QueryEngine {
             () = self.0.draining.cancelled() => None,
             () = self.wait_until_isolated() => None,
         };
-        if let Some(confirmation) = confirmation {
-            confirmation.cancelled().await;
+        // A provisional result can be committed although its append fails, so it must not have an ID that a later run keeps.
+        if early_outcome.is_none() || query.size_error.get().is_some() || run.audit_position.get().is_some() {
+            results.confirm_catalog(check).await?;
         }
         if let Some(error) = query.size_error.get() {
             // The query has read sites, so it needs an audit record. As a refused query, it keeps no ID and no key.
@@ -213,7 +249,8 @@ impl QueryEngine {
             return Err(error.clone());
         }
         let record = if let Some(outcome) = early_outcome {
-            let commit = self.0.admission.observe_commit(results.log_query(uncommitted.build_submission(), outcome));
+            let commit = results.log_query(uncommitted.build_submission(), outcome, check);
+            let commit = self.0.admission.observe_commit(commit);
             self.0.ledger.require_contact(commit).await.inspect(|_| uncommitted.confirm_commit())?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;

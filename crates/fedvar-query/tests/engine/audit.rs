@@ -5,7 +5,7 @@ use std::time::Duration;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::catalog::CatalogChange;
 use fedvar_protocol::task::TaskError;
-use fedvar_query::ProvisionalSubmission;
+use fedvar_query::QueryError;
 use fedvar_results::AuditRecord;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -137,24 +137,24 @@ async fn query_whose_client_disconnects_has_a_record() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs() {
-    let cluster = Cluster::start(vec![create_dataset("s1"), create_dataset("s2")]).await;
-    // The first update of the ledger clock lets a query start before its confirmation.
-    sleep(Duration::from_secs(2)).await;
-    let (provisional, mut request) = (ProvisionalSubmission::default(), build_request());
-    let first_run =
-        cluster.engine.submit_provisional_query(cluster.build_submission(request.clone()).await, &provisional);
-    timeout(Duration::from_secs(1), first_run).await.unwrap_err();
-    provisional.confirmation.cancel();
-    request["sites"] = json!(["s2"]);
-    let submission = cluster.build_submission(request).await;
-    let id = cluster.engine.submit_provisional_query(submission, &provisional).await.unwrap().id;
-    sleep(Duration::from_secs(1)).await;
-    let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
-    assert_eq!(
-        Vec::from_iter(records.iter().map(|record| (record.id.to_string(), record.sites.iter().count()))),
-        [(id, 2)]
-    );
+async fn query_on_an_outdated_catalog_has_only_the_record_of_its_second_run() {
+    for is_revoked in [false, true] {
+        let cluster = Cluster::start(vec![create_dataset("s1"), create_dataset("s2")]).await;
+        // The first update of the ledger clock lets a query start before its confirmation.
+        sleep(Duration::from_secs(2)).await;
+        let submission = cluster.build_submission(build_request()).await;
+        cluster.change_catalog(CatalogChange::DeleteDataset(create_dataset("s1").dataset.id)).await;
+        let principal =
+            if is_revoked { Err(QueryError::from(fedvar_ledger::LedgerError::Busy)) } else { Ok(create_user("alice")) };
+        let result = cluster.engine.submit_provisional_query(submission, |_| std::future::ready(principal)).await;
+        sleep(Duration::from_secs(1)).await;
+        let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+        assert_eq!(result.is_err(), is_revoked);
+        assert_eq!(
+            Vec::from_iter(records.into_iter().map(|record| (record.id.to_string(), record.sites))),
+            Vec::from_iter(result.map(|document| (document.id, number_site(&cluster, "s2"))))
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use super::AuditRecord;
 use crate::Submission;
 use crate::queries::QueryHeader;
 use crate::store::ResultStore;
-use crate::wal::Record;
+use crate::wal::{CatalogCheck, Record};
 
 /// Bounds the memory of the records that wait for a quorum.
 pub const MAX_ABANDONED_RECORDS_SIZE: usize = 256 << 20;
@@ -24,8 +24,17 @@ fn build_record(submission: Submission) -> AuditRecord {
 impl ResultStore {
     /// Returns when a majority has the audit record of `submission`. Readers merge it with any other record of its ID.
     pub async fn record_started_query(&self, submission: Submission) -> LedgerResult<()> {
+        self.record_provisional_query(submission, None).await
+    }
+
+    /// As [`Self::record_started_query`], and confirms `check`.
+    pub async fn record_provisional_query(
+        &self,
+        submission: Submission,
+        check: Option<&CatalogCheck>,
+    ) -> LedgerResult<()> {
         let (header, request) = (QueryHeader::from(&submission), submission.request.clone());
-        if self.store.append_to_wal(Record { header, request, result: None }).await {
+        if self.store.append_to_wal(Record { header, request, result: None }, check).await? {
             return Ok(());
         }
         Box::pin(self.store.write_records(&[build_record(submission)])).await

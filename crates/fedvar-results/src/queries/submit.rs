@@ -18,7 +18,7 @@ use crate::segment::frame::FrameKind;
 use crate::segment::placement::estimate_transfer_time;
 use crate::segment::writer::WRITE_TIMEOUT;
 use crate::store::{ResultStore, Store};
-use crate::wal::{LoggedResult, Record};
+use crate::wal::{CatalogCheck, LoggedResult, Record};
 
 /// The most bytes of a request and its document together, because a batch must fit into one message.
 pub const MAX_QUERY_SIZE: usize = 56 << 20;
@@ -268,7 +268,14 @@ impl ResultStore {
     }
 
     /// As [`Self::submit_query`], but acknowledges a small result from the write-ahead log, before the manifest has it.
-    pub async fn log_query(&self, submission: Submission, outcome: Outcome) -> LedgerResult<QueryRecord> {
+    ///
+    /// It confirms `check`. After an error, `submission.id` can have this outcome, so a new run needs another ID.
+    pub async fn log_query(
+        &self,
+        submission: Submission,
+        outcome: Outcome,
+        check: &CatalogCheck,
+    ) -> LedgerResult<QueryRecord> {
         let (store, query) = (&self.store, self.build_new_query(submission, Some(outcome.clone())));
         let NewQuery { header, request, key, checked_batch_count, .. } = &query;
         store.ledger.check_disks()?;
@@ -280,13 +287,12 @@ impl ResultStore {
                 document: outcome.document,
                 chunks: outcome.chunks,
             };
-            if store
-                .append_to_wal(Record { header: header.clone(), request: request.clone(), result: Some(result) })
-                .await
-            {
+            let record = Record { header: header.clone(), request: request.clone(), result: Some(result) };
+            if store.append_to_wal(record, Some(check)).await? {
                 return Ok(query.header.into_record(query.request, query.state));
             }
         }
+        self.confirm_catalog(check).await?;
         Box::pin(store.commit_query(query)).await
     }
 

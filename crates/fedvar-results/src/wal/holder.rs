@@ -1,6 +1,6 @@
 //! The records that this process has accepted. It answers surveys from memory, so no state of its disk can hide one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use fedvar_ledger::manifest::{KeyHash, Manifest, WalEpoch, WalEpochId, WalState};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, QueryId};
 use fedvar_rpc::Method;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -71,7 +72,7 @@ impl State {
         self.epoch.is_fenced |= epoch.state != WalState::Open;
         match epoch.id == epoch_id && epoch.state != WalState::Closed {
             true => Ok(&mut self.epoch),
-            false => Err(LedgerError::Unavailable(format!("epoch {epoch_id:016x} is not the holder's current one"))),
+            false => Err(LedgerError::EpochNotOpen(epoch_id)),
         }
     }
 }
@@ -99,7 +100,7 @@ impl HeldEpoch {
 
     fn check_not_fenced(&self) -> LedgerResult<()> {
         match self.is_fenced {
-            true => Err(LedgerError::Unavailable(format!("epoch {:016x} of the write-ahead log is fenced", self.id))),
+            true => Err(LedgerError::EpochNotOpen(self.id)),
             false => Ok(()),
         }
     }
@@ -218,40 +219,11 @@ impl Store {
         Ok(batches.filter_map(|(_, held)| held.listed.clone()).collect())
     }
 
-    fn check_incarnation(&self, incarnation: ExecutorId) -> LedgerResult<()> {
+    pub(super) fn check_incarnation(&self, incarnation: ExecutorId) -> LedgerResult<()> {
         match incarnation == self.ledger.get_executor_id() {
             true => Ok(()),
             false => Err(LedgerError::Unavailable("the holder of the write-ahead log has restarted".into())),
         }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct AppendBatch {
-    /// The process that the epoch counts on.
-    pub incarnation: ExecutorId,
-    pub batch: Arc<Batch>,
-    /// The receiver is the writer, and every other holder has accepted `batch`.
-    #[serde(skip)]
-    pub is_own: bool,
-}
-
-impl Method for AppendBatch {
-    const NAME: &str = "results.append_wal_batch";
-    /// The IDs of the queries that were refused for their keys.
-    type Response = LedgerResult<Vec<QueryId>>;
-}
-
-impl HolderMethod for AppendBatch {
-    type Output = Vec<QueryId>;
-
-    async fn handle(self, store: &Store) -> LedgerResult<Vec<QueryId>> {
-        store.check_incarnation(self.incarnation)?;
-        let accepted =
-            if self.is_own { store.list_own_batch(&self.batch)? } else { store.accept_batch(&self.batch, false)? };
-        let refused_ids = self.batch.list_omitted_ids(&accepted);
-        store.wal.files.sync_batch(accepted).await?;
-        Ok(refused_ids)
     }
 }
 

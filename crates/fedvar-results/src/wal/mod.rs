@@ -3,6 +3,7 @@
 //! A coordinator syncs a batch of records on a write quorum of the epoch's holders, and commits them to segments at its
 //! next checkpoint. Whoever needs all queries surveys the holders first. `journal/write-ahead-log.md` has the invariants.
 
+mod append;
 mod barrier;
 mod checkpoint;
 mod epochs;
@@ -20,9 +21,11 @@ use std::sync::Arc;
 
 use fedvar_rpc::Router;
 
-use self::barrier::{Barrier, ReadPosition};
+use self::append::AppendBatch;
+pub use self::barrier::CatalogCheck;
+use self::barrier::{Barrier, ConfirmPosition};
 use self::files::WalFiles;
-use self::holder::{AppendBatch, Holder, ListRecords};
+use self::holder::{Holder, ListRecords};
 use self::quorums::HolderOrder;
 pub(crate) use self::record::{LoggedResult, Record, Selector};
 use self::writer::WalWriter;
@@ -55,6 +58,6 @@ pub(crate) fn start_tasks(store: &Arc<Store>) {
 }
 
 pub(crate) fn add_methods(router: Router, store: &Arc<Store>) -> Router {
-    let router = add_holder_method::<ReadPosition>(router, store);
+    let router = add_holder_method::<ConfirmPosition>(router, store);
     add_holder_method::<ListRecords>(add_holder_method::<AppendBatch>(router, store), store)
 }

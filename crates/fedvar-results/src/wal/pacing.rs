@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 /// The pause after a batch of several items grows by this much for each.
 const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
+/// A batch costs as much CPU as several cached answers (`journal/write-ahead-log.md`).
+const MAX_PAUSE: Duration = Duration::from_millis(10);
+/// This many items end a pause, because a larger batch saves little and delays its first item.
+const FULL_ITEM_COUNT: usize = 64;
 
 struct State<T> {
     items: Vec<T>,
@@ -18,12 +22,13 @@ struct State<T> {
 /// It needs no bound of its own, because each item belongs to a request that waits for it.
 pub(super) struct PacedQueue<T> {
     state: Mutex<State<T>>,
-    first_item: Notify,
+    /// Notified by the first item, and by the one that fills a batch.
+    change: Notify,
 }
 
 impl<T> Default for PacedQueue<T> {
     fn default() -> Self {
-        Self { state: Mutex::new(State { items: Vec::new(), pause_end_time: None }), first_item: Notify::new() }
+        Self { state: Mutex::new(State { items: Vec::new(), pause_end_time: None }), change: Notify::new() }
     }
 }
 
@@ -31,31 +36,30 @@ impl<T> PacedQueue<T> {
     pub fn push_item(&self, item: T) {
         let mut state = self.state.lock();
         state.items.push(item);
-        let is_first = state.items.len() == 1;
+        let item_count = state.items.len();
         drop(state);
-        if is_first {
-            self.first_item.notify_one();
+        if item_count == 1 || item_count == FULL_ITEM_COUNT {
+            self.change.notify_one();
         }
     }
 
-    /// Returns the time until the next batch can be taken.
-    pub fn get_remaining_pause(&self) -> Duration {
-        self.state.lock().pause_end_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()))
-    }
-
-    /// Under load, also waits for `burst_duration` after the first item, because the next ones are about to arrive.
-    pub async fn take_batch(&self, max_pause: Duration, burst_duration: Duration) -> Vec<T> {
-        self.first_item.notified().await;
-        let (pause_end_time, now) = (self.state.lock().pause_end_time, Instant::now());
-        if let Some(end_time) = pause_end_time.filter(|time| now < *time + max_pause)
-            && now < end_time.max(now + burst_duration)
-        {
-            sleep_until(end_time.max(now + burst_duration)).await;
+    pub async fn take_batch(&self) -> Vec<T> {
+        loop {
+            let pause_end_time = {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                let pause_end_time = state.pause_end_time.filter(|time| now < *time);
+                let item_count = state.items.len();
+                if item_count >= pause_end_time.map_or(1, |_| FULL_ITEM_COUNT) {
+                    let pause = MAX_PAUSE.min(PAUSE_PER_ITEM * item_count as u32);
+                    state.pause_end_time = (item_count > 1).then(|| now + pause);
+                    return std::mem::replace(&mut state.items, Vec::with_capacity(item_count));
+                }
+                pause_end_time
+            };
+            match pause_end_time {
+                Some(time) => drop(timeout_at(time, self.change.notified()).await),
+                None => self.change.notified().await,
+            }
         }
-        let mut state = self.state.lock();
-        let items = std::mem::take(&mut state.items);
-        let pause = max_pause.min(PAUSE_PER_ITEM * items.len() as u32);
-        state.pause_end_time = (items.len() > 1).then(|| Instant::now() + pause);
-        items
     }
 }

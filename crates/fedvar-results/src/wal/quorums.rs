@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::LedgerResult;
 use fedvar_ledger::manifest::{BitSet, WalEpoch, WalEpochId, WalState};
+use fedvar_ledger::{LedgerError, LedgerResult};
 use fedvar_rpc::Lane;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -61,7 +61,7 @@ impl Store {
     ) -> LedgerResult<M::Output> {
         let timeout = self.latencies.compute_timeout(address, byte_count, false);
         let result = self.call_holder(address, Lane::Interactive, timeout, request).await;
-        if result.is_err() {
+        if result.as_ref().is_err_and(|error| !matches!(error, LedgerError::EpochNotOpen(_))) {
             self.latencies.record_append(address, byte_count, timeout.min(MAX_FAILURE_PENALTY));
             self.wal.holder_order.0.lock().take();
         }

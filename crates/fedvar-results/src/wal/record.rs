@@ -1,5 +1,6 @@
 //! The content of the write-ahead log. Its files hold each [`Batch`] in postcard, so a change needs a new kind of frame.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,10 +37,6 @@ impl Record {
         self.result.as_ref()?.key_hash
     }
 
-    pub fn is_result_of(&self, query_ids: &[QueryId]) -> bool {
-        self.result.is_some() && query_ids.contains(&self.header.id)
-    }
-
     pub fn estimate_size(&self) -> usize {
         let measure_result = |result: &LoggedResult| result.document.len() + result.chunks.measure_inline_chunks();
         FIXED_RECORD_SIZE + self.request.len() + self.result.as_ref().map_or(0, measure_result)
@@ -68,6 +65,14 @@ impl Batch {
 
     pub fn filter_records(&self, mut is_kept: impl FnMut(&Record) -> bool) -> Self {
         self.with_records(self.records.iter().filter(|record| is_kept(record)).cloned().collect())
+    }
+
+    pub fn without_queries(self: Arc<Self>, query_ids: &[QueryId]) -> Arc<Self> {
+        if query_ids.is_empty() {
+            return self;
+        }
+        let query_ids = BTreeSet::from_iter(query_ids);
+        Arc::new(self.filter_records(|record| !query_ids.contains(&record.header.id)))
     }
 
     /// Returns the IDs of the records that [`Self::filter_records`] has left out of `filtered`.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{WalEpoch, WalState};
+use fedvar_ledger::manifest::{ManifestCommand, WalCommand, WalEpoch, WalState};
 use fedvar_ledger::{LedgerConfig, LedgerError};
 use fedvar_results::directory::Directory;
-use fedvar_results::{IdempotencyKey, Outcome, QueryRecord};
+use fedvar_results::{CatalogCheck, IdempotencyKey, Outcome, QueryRecord};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -24,12 +24,16 @@ async fn start_cluster(node_count: usize) -> Cluster {
     cluster
 }
 
+fn create_check(member: &Member, key: Option<&str>) -> CatalogCheck {
+    CatalogCheck::new(&member.get_local_catalog(), key.map(|key| IdempotencyKey::new("alice", key)).as_ref())
+}
+
 async fn log_query(member: &Member, key: Option<&str>) -> QueryRecord {
     let submission = create_submission(member, key);
     let mut writer = member.results.create_chunk_writer("alice", submission.sites.clone(), Bytes::clone);
     writer.append_chunk(create_chunk(0)).await.unwrap();
     let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("logged document") };
-    member.results.log_query(submission, outcome).await.unwrap()
+    member.results.log_query(submission, outcome, &create_check(member, None)).await.unwrap()
 }
 
 /// Logs a query at node `writer_index`, and checks that the ledger lacks it.
@@ -54,8 +58,8 @@ async fn uncommitted_query_is_found_by_id_key_owner_and_audit_at_each_node() {
         reader.assert_records(&[log_uncommitted_query(&cluster, 0, None).await]).await;
 
         let record = log_uncommitted_query(&cluster, 0, Some(&key)).await;
-        let mut key = IdempotencyKey::new("alice", &key);
-        reader.results.confirm_catalog(Some(&key)).await.unwrap();
+        let (check, mut key) = (create_check(reader, Some(&key)), IdempotencyKey::new("alice", &key));
+        assert!(reader.results.confirm_catalog(&check).await.is_err() && check.is_outdated());
         assert_eq!(reader.results.find_query_by_key(&mut key).await, Ok(Some(record)));
 
         let record = log_uncommitted_query(&cluster, 0, Some(&format!("listed {reader_index}"))).await;
@@ -144,7 +148,7 @@ async fn queries_do_not_wait_for_an_election() {
     cluster.isolate_node(leader_index);
     for index in 0..100 {
         let start_time = Instant::now();
-        member.results.confirm_catalog(None).await.unwrap();
+        member.results.confirm_catalog(&create_check(member, None)).await.unwrap();
         records.push(log_query(member, Some(&index.to_string())).await);
         assert!(start_time.elapsed() < Duration::from_millis(50), "query {index} took {:?}", start_time.elapsed());
         sleep(Duration::from_millis(20)).await;
@@ -153,21 +157,59 @@ async fn queries_do_not_wait_for_an_election() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn barrier_sees_a_change_that_only_another_follower_has() {
+async fn barrier_and_appends_see_a_change_that_only_other_voters_have() {
+    for (node_count, operation) in
+        [3, 5].into_iter().flat_map(|count| ["barrier", "audit", "result"].map(|name| (count, name)))
+    {
+        let cluster = start_cluster(node_count).await;
+        let leader_index = cluster.find_leader().await;
+        let lagging_index = (leader_index + 1) % node_count;
+        cluster.link_faults.lock().blocked_address = Some(get_address(lagging_index));
+        cluster.isolate_node(lagging_index);
+        cluster.connect_node(lagging_index);
+        let version = cluster[leader_index].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+        let member = &cluster[lagging_index];
+        assert!(member.get_local_catalog().version < version);
+        let (check, submission) = (create_check(member, Some("key")), create_submission(member, Some("key")));
+        let run_operation = async {
+            match operation {
+                "barrier" => member.results.confirm_catalog(&check).await,
+                "audit" => member.results.record_provisional_query(submission, Some(&check)).await,
+                _ => member.results.log_query(submission, create_outcome("stale"), &check).await.map(drop),
+            }
+        };
+        let reconnect = async {
+            sleep(Duration::from_millis(300)).await;
+            cluster.link_faults.lock().blocked_address = None;
+        };
+        assert!(tokio::join!(run_operation, reconnect).0.is_err() && check.is_outdated(), "{operation}");
+        assert_eq!(member.get_local_catalog().version, version);
+        assert_eq!(list_audited_ids(member, &Default::default(), 10).await, [], "{operation}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_submission_gets_no_audit_record_at_any_node() {
     let cluster = start_cluster(3).await;
-    let leader_index = cluster.find_leader().await;
-    let lagging_index = (leader_index + 1) % 3;
-    cluster.link_faults.lock().blocked_address = Some(get_address(lagging_index));
-    cluster.isolate_node(lagging_index);
-    cluster.connect_node(lagging_index);
-    let version = cluster[leader_index].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
-    assert!(cluster[lagging_index].get_local_catalog().version < version);
-    let reconnect = async {
-        sleep(Duration::from_millis(300)).await;
-        cluster.link_faults.lock().blocked_address = None;
-    };
-    let (catalog, ()) = tokio::join!(cluster[lagging_index].results.confirm_catalog(None), reconnect);
-    assert_eq!(catalog.unwrap().version, version);
+    for index in 0..3 {
+        let (member, key) = (&cluster[index], &index.to_string());
+        let record = log_uncommitted_query(&cluster, 0, Some(key)).await;
+        let (check, submission) = (create_check(member, Some(key)), create_submission(member, Some(key)));
+        if !member.results.knows_key(&check) {
+            assert!(member.results.record_provisional_query(submission, Some(&check)).await.is_err());
+            assert!(check.is_outdated());
+        }
+        assert_eq!(list_audited_ids(member, &Default::default(), 10).await[0], record.id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_waits_for_the_next_epoch() {
+    let cluster = start_cluster(3).await;
+    let epoch_id = get_epoch(&cluster[0]).id;
+    cluster[0].change_manifest(ManifestCommand::ChangeWalEpoch(epoch_id, WalCommand::Fence)).await.unwrap();
+    log_uncommitted_query(&cluster, 0, Some("key")).await;
+    assert_ne!(get_epoch(&cluster[0]).id, epoch_id);
 }
 
 #[tokio::test(start_paused = true)]

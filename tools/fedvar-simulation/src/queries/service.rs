@@ -103,7 +103,7 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
     let ledger = results.get_ledger();
     let principal = Principal { user: "researcher".into(), role: Role::Researcher, groups: Vec::new() };
     let catalog = match &call {
-        Call::Submit { idempotency_key, .. } => engine.confirm_catalog(&principal, Some(idempotency_key)).await?,
+        Call::Submit { .. } if ledger.is_ready() => ledger.get_local_catalog(),
         _ => ledger.read_catalog().await?,
     };
     assert_eq!(ledger.get_unix_time_ms() / DAY_MS, TRUE_DAY, "one clock has changed the cluster's time");
@@ -138,9 +138,9 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
         }
         Call::Submit { request_json, idempotency_key, wait } => {
             let request = serde_json::from_str(&request_json).expect("the client sends valid requests");
-            let submission =
-                QuerySubmission { request, principal, catalog, idempotency_key: Some(idempotency_key), wait };
-            json!(engine.submit_query(submission).await?)
+            let (idempotency_key, authenticated) = (Some(idempotency_key), Ok::<_, QueryError>(principal.clone()));
+            let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
+            json!(engine.submit_provisional_query(submission, |_| std::future::ready(authenticated)).await?)
         }
         Call::Get { id, wait } => json!(engine.get_query(&id, &principal, wait).await?),
         Call::GetRecords { id, cursor } => {

@@ -1,7 +1,8 @@
 //! The result store without the query engine, so that a run has many short queries and costs little.
 
 use fedvar_ledger::{LedgerResult, QueryId};
-use fedvar_results::{IdempotencyKey, Outcome, QueryRecord, ResultStore, Submission};
+use fedvar_protocol::catalog::Catalog;
+use fedvar_results::{CatalogCheck, IdempotencyKey, Outcome, QueryRecord, ResultStore, Submission};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -49,13 +50,16 @@ fn create_submission(results: &ResultStore, owner: &str, idempotency_key: Option
     }
 }
 
-async fn submit_query(
+async fn run_query(
     results: &ResultStore,
     owner: &str,
     mut key: Option<IdempotencyKey>,
     is_running: bool,
+    (catalog, check): (&Catalog, &CatalogCheck),
 ) -> LedgerResult<QueryRecord> {
-    let catalog = results.confirm_catalog(key.as_ref()).await?;
+    if !results.get_ledger().has_current_clock() {
+        results.confirm_catalog(check).await?;
+    }
     if let Some(key) = &mut key
         && !matches!(results.find_query_by_key(key).await, Ok(None))
     {
@@ -64,14 +68,34 @@ async fn submit_query(
             return Ok(record);
         }
     }
-    // As a site read would, this lets other queries with the key pass their barriers.
+    let submission = create_submission(results, owner, key);
+    // As a site read would, this lets other queries with the key start.
     if rand::random_bool(0.3) {
+        results.record_provisional_query(submission.clone(), Some(check)).await?;
         super::sleep_up_to(60).await;
     }
-    let submission = create_submission(results, owner, key);
+    if is_running {
+        results.confirm_catalog(check).await?;
+        return results.submit_query(submission, None).await;
+    }
     let document = json!((catalog.version, rand::random::<u32>())).to_string().into();
-    let outcome = Outcome { document, chunks: Default::default() };
-    if is_running { results.submit_query(submission, None).await } else { results.log_query(submission, outcome).await }
+    results.log_query(submission, Outcome { document, chunks: Default::default() }, check).await
+}
+
+async fn submit_query(
+    results: &ResultStore,
+    owner: &str,
+    key: Option<IdempotencyKey>,
+    is_running: bool,
+) -> LedgerResult<QueryRecord> {
+    let catalog = results.get_ledger().get_local_catalog();
+    let check = CatalogCheck::new(&catalog, key.as_ref());
+    let result = run_query(results, owner, key, is_running, (&catalog, &check)).await;
+    if !check.is_outdated() {
+        return result;
+    }
+    let catalog = results.get_ledger().get_local_catalog();
+    run_query(results, owner, key, is_running, (&catalog, &CatalogCheck::new_confirmed(&catalog))).await
 }
 
 pub async fn handle_store_call(results: &ResultStore, call: StoreCall) -> LedgerResult<Value> {
