@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    PagePlan, PageSource, PagedContig, PagedSummary, PlanOutcome, Precision, Section, TRAILER_SIZE, find_keys,
+    PagePlan, PageSource, PagedContig, PagedSummary, PlanOutcome, Precision, Section, TRAILER_SIZE,
 };
 use fedvar_fuzz::evaluation::Query;
 use fedvar_fuzz::{WHOLE_CONTIG, list_operations};
@@ -68,9 +68,11 @@ fn run_paged_summary(mut bytes: Vec<u8>) -> Option<()> {
     bytes[size - TRAILER_SIZE..][..4].copy_from_slice(&checksum.to_le_bytes());
     let (summary, bytes) = (PagedSummary::parse(&bytes, size as u64).ok()?, Bytes::from(bytes));
     for contig in summary.contigs.values().filter(|contig| contig.strata.number_count() <= MAX_PERSON_COUNT).take(2) {
-        for page in contig.index.iter_pages(Section::Keys, 0) {
-            let content = &bytes[page.location.range.start as usize..page.location.range.end as usize];
-            find_keys(page.interval, content, WHOLE_CONTIG, &mut Vec::new());
+        for pages in contig.index.iter_pages(Section::Keys, 0).zip(contig.index.iter_pages(Section::KeyCounts, 0)) {
+            let [keys, counts] = [&pages.0, &pages.1].map(|page| &page.location.range);
+            let [keys, counts] = [keys, counts].map(|range| &bytes[range.start as usize..range.end as usize]);
+            let page = fedvar_evaluate::KeyPage { interval: pages.0.interval, keys, counts: Some(counts) };
+            fedvar_evaluate::unpack_block(page, page.interval, contig.strata.person_counts().len());
         }
         run_operations(contig.strata.clone(), &[PageSource { contig, file: None }], &bytes);
         let mut profile = FileProfile::COHORT;

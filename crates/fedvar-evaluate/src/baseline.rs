@@ -90,7 +90,7 @@ impl BaselineView<'_> {
     /// Returns the counts of each stratum for a variant with `span` and `types`. `people` has the stratum, the
     /// callability and the number of people of each track.
     #[inline]
-    fn count_strata(
+    pub fn count_strata(
         &self,
         people: impl Iterator<Item = (u32, Callability, i32)>,
         span: Interval,

@@ -103,6 +103,24 @@ impl Callability {
         small.max(structural)
     }
 
+    /// Returns the usual callability, beside a variant, of the people who have this one at it, if that differs.
+    #[inline]
+    pub(crate) fn predict_surrounding(self) -> Option<Self> {
+        match self.0 {
+            [LINE_LEVEL, 0] => Some(Self::from_reference_call(2)),
+            [NO_CALL_LEVEL, 0] => Some(Self::NONE),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn from_levels(levels: [u8; 2]) -> Self {
+        Self(levels)
+    }
+
+    pub(crate) fn to_levels(self) -> [u8; 2] {
+        self.0
+    }
+
     #[inline]
     pub(crate) fn get_code(self) -> u8 {
         Self::FREQUENT.iter().position(|&value| value == self).unwrap_or(Self::FREQUENT.len()) as u8

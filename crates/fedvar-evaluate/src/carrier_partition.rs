@@ -1,13 +1,10 @@
 //! Relates the carriers of nearby rows, in time that is linear in their number.
 
-use fedvar_genome::haplotype::{CarriedAllele, MAX_CLUSTER_GAP};
-use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
-use std::ops::ControlFlow;
+use fedvar_genome::haplotype::CarriedAllele;
 
-use crate::block::{Block, Row};
+use crate::EvaluateError;
+use crate::block::Row;
 use crate::sample_set::{Members, SampleSet, SetDecoder};
-use crate::{EvaluateError, Selection, visit_rows};
 
 /// The people who have `allele`, and the alleles of the parent.
 struct Node {
@@ -75,34 +72,4 @@ impl CarrierPartition {
             (std::iter::successors(Some(node), get_parent).map(|node| node.allele).collect(), node.person_count)
         })
     }
-}
-
-/// Returns, for each row of `blocks` that overlaps `interval`, false if nobody carries it in a cluster.
-pub fn mark_clustered_rows(
-    blocks: &[Block],
-    interval: Interval,
-    number_count: u32,
-) -> Result<Vec<bool>, EvaluateError> {
-    // By person, the index of the last carried row, and the first position that is too far from all carried rows.
-    let mut last_rows = vec![(0, 0); number_count as usize];
-    let (mut marks, mut decoder) = (Vec::new(), SetDecoder::default());
-    visit_rows(blocks, Selection::overlapping(interval), |row| {
-        let (row_index, Interval { start, end }) = (marks.len(), row.key.get_certain_interval());
-        let distant_position = end + MAX_CLUSTER_GAP + 2;
-        // The rest of a cluster can be outside `interval`.
-        marks.push(start <= interval.start + MAX_CLUSTER_GAP || distant_position > interval.end);
-        if TypeSet::SMALL.contains(row.key.classify()) {
-            row.visit_carriers(number_count, &mut decoder, |_, carriers| {
-                carriers.for_each(|person| {
-                    let (last_index, last_distant_position) = last_rows[person as usize];
-                    if start < last_distant_position {
-                        (marks[last_index], marks[row_index]) = (true, true);
-                    }
-                    last_rows[person as usize] = (row_index, distant_position.max(last_distant_position));
-                });
-            })?;
-        }
-        Ok(ControlFlow::Continue(()))
-    })?;
-    Ok(marks)
 }

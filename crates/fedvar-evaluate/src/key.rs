@@ -99,12 +99,17 @@ impl<'a> RowKey<'a> {
         bases.intersect(self.get_certain_interval()).unwrap_or(self.span)
     }
 
-    /// Returns whether it is a deletion of all of `bases`.
-    pub(crate) fn deletes_bases(&self, bases: Interval) -> bool {
+    /// Returns the bases that it removes, if it is a deletion.
+    pub(crate) fn get_deleted_bases(&self) -> Option<Interval> {
         use VariantClass::*;
         let class = VariantClass::from_alleles(self.reference, self.alternate, self.attributes);
         matches!(class, ShortDeletion | LongDeletion | SymbolicDeletion)
-            && select_affected_bases(self.span, self.reference, self.alternate).contains(bases)
+            .then(|| select_affected_bases(self.span, self.reference, self.alternate))
+    }
+
+    /// Returns whether it is a deletion of all of `bases`.
+    pub(crate) fn deletes_bases(&self, bases: Interval) -> bool {
+        self.get_deleted_bases().is_some_and(|deleted_bases| deleted_bases.contains(bases))
     }
 
     /// Returns whether the row is no variant, but a [`PossibleInterval`].

@@ -84,6 +84,9 @@ pub struct Lookup {
     pub breakend_contig: Option<ContigKey>,
     /// Set if the lookup only searches for the composites that are related to this part of a region, and not for `variant`.
     pub composite_region: Option<Interval>,
+    /// The keys of the evaluated dataset have shown that nobody carries a related cluster.
+    #[serde(skip)]
+    pub has_no_composite: bool,
 }
 
 impl Lookup {
@@ -104,6 +107,7 @@ impl Lookup {
             neighborhood: None,
             breakend_contig: None,
             composite_region: None,
+            has_no_composite: false,
         }
     }
 

@@ -43,7 +43,7 @@ impl EvaluationOptions {
         Ok(TotalsKey { pass_only: *pass_only })
     }
 
-    /// Checks that [`crate::KeyBits`] describe the calls that the query counts.
+    /// Checks that the bits of keys describe the calls that the query counts.
     pub fn check_keys(&self) -> Result<(), Unsupported> {
         // The bits exist for both values of `pass_only`, and a key has its whole variant for the conditions on it.
         // Keys answer a count only if nobody is listed, so there are no carriers to return.
@@ -64,6 +64,16 @@ impl EvaluationOptions {
 }
 
 impl Evaluator<'_> {
+    /// Checks that the counts beside the keys, which are those of everybody in the stored strata, are the query's.
+    pub(crate) fn check_key_counts(&self) -> Result<(), Unsupported> {
+        let Self { contig: _, sequence: _, strata, coverage: _, groups, options } = self;
+        if groups.is_some() || strata.is_refined || options.returns_carriers {
+            Err(Unsupported)
+        } else {
+            options.check_keys()
+        }
+    }
+
     /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
     pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
         let Self { contig: _, sequence: _, strata: _, coverage, groups, options } = self;

@@ -158,14 +158,22 @@ impl Tracks {
         Some(())
     }
 
-    /// Appends the steps and the corrections that start in `interval`, as those of `stratum`. The steps end after it.
-    pub(crate) fn list_steps(&self, interval: Interval, stratum: u32, steps: &mut Vec<TrackStep>) -> Option<()> {
+    /// Appends the steps and the corrections that start in `interval`, as those of `stratum` if it is given. The steps
+    /// end after it.
+    pub(crate) fn list_steps(
+        &self,
+        interval: Interval,
+        stratum: Option<u32>,
+        steps: &mut Vec<TrackStep>,
+    ) -> Option<()> {
         self.visit_runs(interval, |cursor, run| {
             let (callability, person_count) = (cursor.callability, cursor.person_count.into());
+            let stratum = stratum.unwrap_or(cursor.stratum);
             let step = TrackStep { position: run.start, stratum, callability, distance: 0, person_count };
             steps.extend([step, TrackStep { position: run.end + 1, person_count: -person_count, ..step }]);
         })?;
-        for TrackCursor { callability, mut corrections, .. } in self.create_cursors()? {
+        for TrackCursor { stratum: own_stratum, callability, mut corrections, .. } in self.create_cursors()? {
+            let stratum = stratum.unwrap_or(own_stratum);
             while !corrections.unread_range.is_empty() {
                 let (position, distance, person_count) = corrections.read_correction(self)?;
                 if (interval.start..=interval.end).contains(&position.checked_sub(distance.into())?) {

@@ -4,6 +4,8 @@
 //! does not give that, because it does not tell whether the same people are missing at two bases. *Corrections* do:
 //! each is a change of the number that applies to the intervals that contain two given bases.
 
+use fedvar_genome::interval::Interval;
+
 use crate::callability::Callability;
 
 /// Counts use at most this many affected bases of a variant, so a block holds the callability of as many after it.
@@ -22,6 +24,15 @@ pub(crate) struct TrackStep {
 }
 
 impl TrackStep {
+    /// Returns whether it changes the number of people whose lowest callability over `bases` is that of its track.
+    #[inline]
+    pub fn applies_to(&self, bases: Interval) -> bool {
+        match u64::from(self.distance) {
+            0 => self.position <= bases.start,
+            distance => (bases.start + distance..=bases.end).contains(&self.position),
+        }
+    }
+
     #[inline]
     fn get_key(&self) -> (u64, u32, Callability, u8) {
         (self.position, self.stratum, self.callability, self.distance)

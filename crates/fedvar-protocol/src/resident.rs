@@ -1,7 +1,5 @@
 //! Resident data as workers copy it from each other, and as they report it.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -14,47 +12,34 @@ pub enum ResidentSection {
     Counts,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SegmentId {
+/// A page of a dataset's summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PageId {
     pub section: ResidentSection,
-    /// That of its first page in the summary.
-    pub offset: u64,
+    /// An index into the dataset's contigs.
+    pub contig_number: u32,
+    pub page_index: u32,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct SegmentPage {
-    /// With `size`, its range in the summary.
-    pub offset: u64,
-    pub size: u32,
-    /// The end of its part of [`Segment::content`].
-    pub content_end: u32,
-}
-
-/// Consecutive pages of one section. It has no `Debug` implementation, which keeps its content out of logs.
-#[derive(Serialize, Deserialize)]
-pub struct Segment {
-    pub pages: Box<[SegmentPage]>,
-    pub content: Bytes,
-}
-
-/// Copies segments from the memory of another reader of their site. Unary; served by workers.
+/// Copies pages from the memory of another reader of their site. Unary; served by workers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FetchSegments {
+pub struct FetchPages {
     pub version: DatasetVersion,
-    pub ids: Vec<SegmentId>,
+    pub ids: Vec<PageId>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct FetchedSegments {
-    /// One for each ID.
-    pub segments: Vec<Option<Arc<Segment>>>,
+/// It has no `Debug` implementation, which keeps the pages out of logs.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FetchedPages {
+    /// One for each ID, unless the worker lacks the dataset.
+    pub pages: Vec<Option<Bytes>>,
     /// The worker will load no further first copy of the dataset by itself.
     pub has_ended_load: bool,
 }
 
-impl Method for FetchSegments {
-    const NAME: &'static str = "fetch_segments";
-    type Response = FetchedSegments;
+impl Method for FetchPages {
+    const NAME: &'static str = "fetch_pages";
+    type Response = FetchedPages;
 }
 
 /// One worker's resident data of one site.

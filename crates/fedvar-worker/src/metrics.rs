@@ -77,7 +77,11 @@ impl WorkerMetrics {
         registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
         registry.register("key_bytes", "The part of the cache that resident keys hold", key_bytes.clone());
         let (resident_page_hits, resident_count_bytes) = (Counter::default(), Gauge::default());
-        registry.register("resident_page_hits", "Pages taken from resident counts", resident_page_hits.clone());
+        registry.register(
+            "resident_page_hits",
+            "Pages and listed variants taken from resident counts",
+            resident_page_hits.clone(),
+        );
         registry.register(
             "resident_count_bytes",
             "The part of the cache that resident counts hold",

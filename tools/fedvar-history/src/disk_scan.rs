@@ -83,8 +83,9 @@ impl Fragments {
     fn add_summary(&mut self, path: &Path) -> Result<()> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         for contig in PagedSummary::parse(&bytes, bytes.len() as u64)?.contigs.values() {
-            for page in
-                [Section::Keys, Section::Counts].into_iter().flat_map(|section| contig.index.iter_pages(section, 0))
+            for page in [Section::Keys, Section::KeyCounts, Section::Counts]
+                .into_iter()
+                .flat_map(|section| contig.index.iter_pages(section, 0))
             {
                 self.add_data(
                     &bytes[page.location.range.start as usize..page.location.range.end as usize],

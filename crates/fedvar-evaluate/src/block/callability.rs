@@ -54,7 +54,7 @@ impl Block {
         let (mut steps, mut writer) = (Vec::new(), TrackWriter::new(self.interval.start));
         for (stratum, blocks) in files {
             for (block, part) in Self::divide_interval(blocks, self.interval.extend_right(MAX_COUNTED_BASE_COUNT)) {
-                let outcome = block.get_stored_tracks()?.list_steps(part, stratum, &mut steps);
+                let outcome = block.get_stored_tracks()?.list_steps(part, Some(stratum), &mut steps);
                 outcome.ok_or_else(|| block.describe_malformed())?;
             }
         }

@@ -33,6 +33,7 @@ impl Evaluator<'_> {
     /// withdrawn evidence.
     pub(super) fn relate_composites(
         &self,
+        lookup: &Lookup,
         matcher: &VariantMatcher<'_>,
         rows: &[Row<'_>],
         related_variants: &mut Vec<RelatedVariant>,
@@ -55,6 +56,9 @@ impl Evaluator<'_> {
             counted_rows.push(rows.remove(index));
         }
         related_variants.retain(|related| !emptied_variants.contains(&related.variant));
+        if lookup.has_no_composite {
+            return Ok(false);
+        }
         let Some(query) = CompositeQuery::from_variant(matcher, self.sequence) else { return Ok(false) };
         let mut composites = self.find_composites(query, &rows, &counted_rows)?;
         composites.variants.retain(|part| related_variants.iter().all(|related| related.variant != part.variant));

@@ -2,22 +2,28 @@
 
 use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use smallvec::SmallVec;
 
 use super::Evaluator;
 use crate::answer::{LookupDetails, LookupResult};
+use crate::baseline::BaselineView;
 use crate::block::Row;
+use crate::call::Call;
+use crate::callability::Callability;
 use crate::composite_query::CompositeQuery;
+use crate::counts::VariantCounts;
 use crate::key::RowKey;
+use crate::keys::{BaseState, Cluster};
 use crate::operation::Lookup;
+use crate::sample_set::SetDecoder;
 use crate::{EvaluateError, SitesOnlyEvidence};
 
 /// What the lines of a variant show about all people of the strata.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct KeyBits(pub u8);
+pub(crate) struct KeyBits(pub u8);
 
 const HAS_CARRIER: u8 = 1;
 const HAS_UNCOUNTED_EVIDENCE: u8 = 2;
@@ -38,9 +44,6 @@ impl KeyBits {
         Self::from_passing(IS_LISTED | HAS_CALL),
         Self::from_passing(HAS_UNCOUNTED_EVIDENCE),
     ];
-
-    /// Those of a key that [`RowKey::is_invariant`]. It spans bases with tracks outside the small variants with people.
-    pub const TRACKS: Self = Self::FREQUENT[2];
 
     const fn from_passing(bits: u8) -> Self {
         Self(bits | bits << PASSING_SHIFT)
@@ -68,25 +71,31 @@ impl KeyBits {
         Ok(Self(bits))
     }
 
-    /// Returns whether somebody can have a callability in the span of `key`, in a dataset without blocks.
-    pub fn may_have_tracks(self, key: &RowKey<'_>) -> bool {
-        self.0 & (IS_LISTED | WITHDRAWN_EVIDENCE_BITS) != 0 && TypeSet::SMALL.contains(key.classify())
-    }
-
     fn select_bits(self, pass_only: bool) -> u8 {
         if pass_only { self.0 >> PASSING_SHIFT } else { self.0 & ((1 << PASSING_SHIFT) - 1) }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListedKey {
+pub(crate) struct ListedKey {
     pub variant: Variant,
     pub attributes: VariantAttributes,
     pub bits: KeyBits,
-    /// See [`crate::mark_clustered_rows`].
-    pub may_be_clustered: bool,
-    /// If false, another key spans each of its bases at which somebody has a callability.
+    /// Somebody can have a callability in its span, even without [`BaseState::has_unmarked_tracks`].
     pub may_have_tracks: bool,
+}
+
+/// What the Keys pages hold about one lookup.
+#[derive(Default)]
+pub(crate) struct KeyWindow {
+    /// At least those that can match, overlap or be related, and the members of `clusters`.
+    pub keys: SmallVec<[ListedKey; 4]>,
+    /// At least those that can be related.
+    pub clusters: SmallVec<[Cluster; 2]>,
+    /// Of the bases whose callability counts.
+    pub bases: BaseState,
+    /// The result of [`Evaluator::may_have_composite`].
+    pub may_have_composite: bool,
 }
 
 fn is_composite(variant: &Variant) -> bool {
@@ -115,42 +124,49 @@ impl Evaluator<'_> {
         lookups.iter().take_while(is_equal).count().max(1)
     }
 
-    fn may_have_composite(&self, matcher: &VariantMatcher<'_>, lookup: &Lookup, keys: &[ListedKey]) -> bool {
-        let keys = self.select_composite_keys(keys, is_composite(&lookup.variant));
-        keys.len() > 1
-            && CompositeQuery::from_variant(matcher, self.sequence).is_some_and(|query| query.needs_carriers(keys))
-    }
-
-    /// Returns the `keys` that can be in a composite. For a query that `ignores_gaps`, all variants are one cluster.
-    fn select_composite_keys<'k>(&self, keys: &'k [ListedKey], ignores_gaps: bool) -> Vec<RowKey<'k>> {
-        let get_bits = |key: &ListedKey| key.bits.select_bits(self.options.pass_only);
-        let possible_keys = keys.iter().filter(|key| ![0, IS_LISTED | HAS_CALL].contains(&get_bits(key)));
-        // The marks are those of carriers, and other evidence can be anybody's.
-        let has_only_carriers = |key| get_bits(key) & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == HAS_CARRIER;
-        let uses_marks = !ignores_gaps && possible_keys.clone().all(has_only_carriers);
-        let keys = possible_keys.filter(|key| !uses_marks || key.may_be_clustered || is_composite(&key.variant));
-        keys.map(|key| RowKey::new(&key.variant, key.attributes)).collect()
-    }
-
-    /// `keys` are all variants that overlap the lookup's interval. Returns `None` if the answer needs blocks.
-    ///
-    /// For [`crate::EvaluationOptions::is_existence_test`], the counts of a listed variant are at most 1.
-    pub fn look_up_in_keys(&self, lookup: &Lookup, keys: &[ListedKey]) -> Option<LookupResult> {
-        // The keys of summaries 3 and 4 are not converted.
-        let needs_conversion =
-            self.strata.has_version_4_blocks && classify_allele(&lookup.variant.alternate) != AlleleKind::Sequence;
-        if lookup.breakend_contig.is_some() || needs_conversion {
-            return None;
-        }
-        if let Some(region) = lookup.composite_region {
-            let query = self.create_region_query(region);
-            return (!query.needs_carriers(self.select_composite_keys(keys, false))).then(LookupResult::default);
+    /// Returns false only if nobody carries a composite of several keys that is related to `lookup`, or for a region,
+    /// of any keys.
+    pub(crate) fn may_have_composite(&self, lookup: &Lookup, window: &KeyWindow) -> bool {
+        let is_region = lookup.composite_region.is_some();
+        // For such a query, all variants are one cluster.
+        let ignores_gaps = || !is_region && is_composite(&lookup.variant);
+        if window.keys.is_empty() || (window.clusters.is_empty() && !is_region && !ignores_gaps()) {
+            return false;
         }
         let matcher = lookup.create_matcher(self.contig, self.sequence);
+        let region_query = lookup.composite_region.map(|region| self.create_region_query(region));
+        let Some(query) = region_query.or_else(|| CompositeQuery::from_variant(&matcher, self.sequence)) else {
+            return false;
+        };
+        let is_member = |key: &&ListedKey| {
+            key.bits.select_bits(self.options.pass_only) != 0 && (is_region || !matcher.matches(&key.variant))
+        };
+        let needs_carriers = |is_selected: &dyn Fn(&Variant) -> bool| {
+            let keys = window.keys.iter().filter(|key| is_selected(&key.variant)).filter(is_member);
+            query.needs_carriers(keys.map(|key| RowKey::new(&key.variant, key.attributes)))
+        };
+        if ignores_gaps() || window.clusters.iter().any(Cluster::has_unknown_members) {
+            return needs_carriers(&|_| true);
+        }
+        window.clusters.iter().any(|cluster| needs_carriers(&|variant| cluster.has_position(variant.position)))
+            || (is_region && needs_carriers(&is_composite))
+    }
+
+    /// Returns `None` if the answer needs counts.
+    ///
+    /// For [`crate::EvaluationOptions::is_existence_test`], a count only tells whether it is positive.
+    pub(crate) fn look_up_in_keys(&self, lookup: &Lookup, window: &KeyWindow) -> Option<LookupResult> {
+        if lookup.breakend_contig.is_some() {
+            return None;
+        }
+        if lookup.composite_region.is_some() {
+            return (!window.may_have_composite).then(LookupResult::default);
+        }
+        let (keys, matcher) = (&window.keys, lookup.create_matcher(self.contig, self.sequence));
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
-        let (mut last_end, mut needs_blocks) = (0, self.strata.has_blocks());
+        let (mut last_end, mut needs_blocks) = (0, window.bases.has_unmarked_tracks);
         let bases = compute_affected_bases(&lookup.variant, self.sequence);
-        for ListedKey { variant, attributes, bits, may_have_tracks, .. } in keys {
+        for ListedKey { variant, attributes, bits, may_have_tracks } in keys {
             let key = RowKey::new(variant, *attributes);
             if let Some(possible) = key.get_possible_interval(self.options.pass_only)
                 && matcher.relates_possible(&possible)
@@ -160,11 +176,8 @@ impl Evaluator<'_> {
             if key.is_possible() {
                 continue;
             }
-            needs_blocks |= *may_have_tracks && key.span.overlaps(bases) && bits.may_have_tracks(&key);
+            needs_blocks |= *may_have_tracks && key.span.overlaps(bases);
             let (unfiltered_bits, bits) = (bits.select_bits(false), bits.select_bits(self.options.pass_only));
-            if key.has_no_variant() {
-                continue;
-            }
             let is_related = bits != 0 && matcher.relate(self.contig, variant, *attributes).is_some();
             if !is_related && !key.span.overlaps(lookup.search_interval.enclose(lookup.variant.span())) {
                 continue;
@@ -192,14 +205,18 @@ impl Evaluator<'_> {
             }
         }
         if matching_bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) == 0 {
-            has_related_variant = has_related_variant || self.may_have_composite(&matcher, lookup, keys);
+            has_related_variant |= window.may_have_composite;
         }
         let key = lookup.create_key(last_end, self.coverage, self.sequence);
         self.add_variant_coverage(&key, &mut result);
-        if matching_bits == 0 && !has_related_variant && !needs_blocks {
+        if matching_bits == 0 && !has_related_variant {
             let mut details = LookupDetails::default();
-            self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
-            result.has_witness = self.find_witness(&key, &result.counts, &[], &[], &[]).ok()?;
+            if needs_blocks {
+                (result.counts, result.has_witness) = (self.count_certain_witness(&key, bases, &window.bases)?, true);
+            } else {
+                self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
+                result.has_witness = self.find_witness(&key, &result.counts, &[], &[], &[]).ok()?;
+            }
             details.is_excluded = !self.options.can_keep_query(&lookup.variant);
             result.set_details(details);
             return Some(result);
@@ -215,5 +232,71 @@ impl Evaluator<'_> {
         result.has_witness = result.counts.has_genotypes();
         let is_decided = result.counts.exists() || (result.has_witness && !has_related_variant);
         (self.options.is_existence_test && is_decided).then_some(result)
+    }
+
+    /// For an existence test of the unlisted `key`, returns the counts of one witness of its affected `bases`, if
+    /// `state` shows that there is one.
+    fn count_certain_witness(&self, key: &RowKey<'_>, bases: Interval, state: &BaseState) -> Option<VariantCounts> {
+        let (types, span) = (key.classify(), key.get_certain_interval().enclose(bases));
+        let needs_more = !self.options.is_existence_test || self.options.returns_carriers;
+        let is_divided = self.strata.is_refined || self.list_groups().count() > 1;
+        if needs_more
+            || is_divided
+            || !TypeSet::SMALL.contains(types)
+            || self.coverage.find_next_edge(span.start) < span.end
+        {
+            return None;
+        }
+        let group = self.list_groups().next()?;
+        let witnesses = state.find_witnesses(|stratum| self.get_person_counts(group)[stratum as usize])?;
+        let callability = if witnesses.are_called { Callability::from_reference_call(2) } else { Callability::NONE };
+        let (coverage, mut counts) =
+            (self.coverage.cover_variant(witnesses.stratum, span, types), VariantCounts::default());
+        counts.add_people(1, (&Call::default(), callability), coverage, false);
+        (counts.has_genotypes() && (counts.called_sample_count > 0) == witnesses.are_called).then_some(counts)
+    }
+
+    /// Answers a lookup of the small variant `query` that has no related variant outside `rows`. `people` has the
+    /// stratum, the lowest callability and the number of people of each track over its counted bases, in that order.
+    ///
+    /// Returns `None` unless the counts of the variant's own row and of the tracks are the whole answer.
+    pub(crate) fn look_up_in_rows(
+        &self,
+        lookup: &Lookup,
+        query: &RowKey<'_>,
+        rows: &[Row<'_>],
+        people: &[(u32, Callability, i32)],
+    ) -> Option<LookupResult> {
+        self.options.keeps_every_variant().then_some(())?;
+        let (mut result, decoder) = (LookupResult::default(), &mut SetDecoder::default());
+        let (span, mut needs_witness_search) =
+            (query.get_certain_interval(), query.classify() != VariantClass::Snv.into());
+        for row in rows {
+            let counter = self.count_row(row, decoder).ok()?;
+            if row.key == *query {
+                (!self.has_withdrawn_evidence(row, decoder).ok()?).then_some(())?;
+                (result.counts, result.is_listed, needs_witness_search) = (counter.counts, counter.is_listed, true);
+                continue;
+            }
+            let (variant, matcher) = (row.key.to_variant(), lookup.create_matcher(self.contig, self.sequence));
+            if matcher.matches(&variant) || matcher.relate(self.contig, &variant, row.key.attributes).is_some() {
+                return None;
+            }
+            needs_witness_search |= row.key.deletes_bases(span);
+            if counter.counts.exists() && row.key.span.overlaps(query.span) {
+                result.overlapping_variants.push(row.key.compute_hash());
+            }
+        }
+        self.add_variant_coverage(query, &mut result);
+        let baseline =
+            BaselineView { coverage: self.coverage, person_counts: self.strata.person_counts(), tracks: &[] };
+        baseline
+            .count_strata(people.iter().copied(), span, query.classify())
+            .for_each(|counts| result.counts += counts);
+        result.has_witness = result.counts.has_genotypes();
+        if result.counts.exists() {
+            result.overlapping_variants.clear();
+        }
+        (result.counts.exists() || !needs_witness_search).then_some(result)
     }
 }

@@ -49,6 +49,10 @@ impl Evaluator<'_> {
         Ok((next_position > first.interval.end).then(|| Interval::new(start, next_position - 1)))
     }
 
+    pub(crate) fn look_up_in_blocks(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
+        self.look_up(lookup, blocks, &mut BTreeSet::new())
+    }
+
     /// In a combination, `counted_variants` are those that earlier symbolic lookups have matched.
     fn look_up(
         &self,
@@ -110,7 +114,8 @@ impl Evaluator<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        has_withdrawn_evidence |= self.relate_composites(&matcher, &nearby_rows, &mut details.related_variants)?;
+        has_withdrawn_evidence |=
+            self.relate_composites(lookup, &matcher, &nearby_rows, &mut details.related_variants)?;
         details.related_variants.truncate(MAX_RELATED_VARIANT_COUNT);
         if has_withdrawn_evidence {
             result.reasons |= Reason::RelatedVariants;

@@ -16,7 +16,7 @@ use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant_type::TypeSet;
 
-pub use self::keys::{KeyBits, ListedKey};
+pub(crate) use self::keys::{KeyBits, KeyWindow, ListedKey};
 pub use self::possible_intervals::OpenTarget;
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row};

@@ -18,7 +18,7 @@ const MAX_PAGE_SIZE: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Section {
-    /// Variants without counts, for [`super::find_keys`].
+    /// Variants without counts, for [`fedvar_evaluate::search_keys`]. Summaries 3 and 4 have no such pages.
     Keys,
     /// Blocks with [`fedvar_evaluate::Detail::Counts`].
     Counts,
@@ -30,12 +30,14 @@ pub enum Section {
     PassingDosages,
     /// As `Calls`, for [`CallFilter::HighQuality`]. It has no pages if no call on the contig has a low quality.
     HighQualityCalls,
+    /// For each Keys page, all else that the Counts pages of its interval hold.
+    KeyCounts,
 }
 
-pub(super) const SECTION_COUNT: usize = 6;
+pub(super) const SECTION_COUNT: usize = 7;
 /// By [`Section`].
 const SECTION_NAMES: [&str; SECTION_COUNT] =
-    ["keys", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls"];
+    ["key_pages", "counts", "calls", "dosages", "passing_dosages", "high_quality_calls", "key_counts"];
 const TOTALS_NAME: &str = "totals";
 const SATURATED_INTERVALS_NAME: &str = "saturated_intervals";
 const OCCUPIED_INTERVALS_NAME: &str = "occupied_intervals";
@@ -251,9 +253,13 @@ impl ContigIndex {
             position == MAX_POSITION + 1
                 && self.sections[section as usize].pages.row_count() == self.count_pages(section)
         };
-        let sections = [Section::Keys, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
+        let [key_starts, count_starts] = [Section::Keys, Section::KeyCounts]
+            .map(|section| self.iter_pages(section, 0).map(|page| page.interval.start));
+        let sections = [Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
+        let optional_sections = [Section::Keys, Section::KeyCounts, Section::HighQualityCalls];
         sections.into_iter().all(is_section_valid)
-            && (self.count_pages(Section::HighQualityCalls) == 0 || is_section_valid(Section::HighQualityCalls))
+            && optional_sections.into_iter().all(|section| self.count_pages(section) == 0 || is_section_valid(section))
+            && key_starts.eq(count_starts)
             && self.totals.iter().all(|table| table.row_count() == self.count_pages(Section::Counts))
     }
 }

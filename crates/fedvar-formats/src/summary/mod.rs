@@ -3,14 +3,11 @@
 //! `docs/internals/summary-format.md` describes the layout.
 
 mod answer;
-mod bits;
 mod container;
 mod contig_files;
 mod dosages;
 mod head;
 mod index;
-mod key_search;
-mod keys;
 mod long_intervals;
 mod occupancy;
 mod page;
@@ -31,8 +28,6 @@ pub use self::head::{
     encode_prefix, read_format_version,
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
-pub use self::key_search::search_keys;
-pub use self::keys::find_keys;
 pub use self::long_intervals::find_long_intervals;
 pub use self::page::{PageRead, PageSource};
 pub use self::part::{DosageCheckpoint, EncodedPart};

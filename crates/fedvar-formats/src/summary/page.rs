@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use fedvar_evaluate::FileColumns;
+use fedvar_genome::interval::Interval;
 
 use super::{PageLocation, PagedContig};
 use crate::Result;
@@ -20,12 +21,14 @@ pub struct PageSource<'a> {
 pub struct PageRead {
     pub source_index: usize,
     pub range: Range<u64>,
+    /// For a Counts page, its interval.
+    pub counts_interval: Option<Interval>,
     checksum: u32,
 }
 
 impl PageRead {
     pub fn new(source_index: usize, location: PageLocation) -> Self {
-        Self { source_index, range: location.range, checksum: location.checksum }
+        Self { source_index, range: location.range, counts_interval: None, checksum: location.checksum }
     }
 
     /// Checks the size and the checksum of `page`.

@@ -2,16 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use fedvar_evaluate::{
-    Block, BlockBuilder, BlockOptions, CallSpans, Detail, EvaluateError, KeyBits, RowKey, Selection, Strata,
-    mark_clustered_rows, visit_all_rows,
+    Block, BlockBuilder, BlockOptions, CallSpans, Detail, EncodedKeyPage, EvaluateError, Selection, Strata,
+    encode_key_pages, visit_all_rows,
 };
-use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
+use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use super::Dosages;
-use super::keys::encode_pages;
 use super::saturation::find_saturated_intervals;
 
 /// A variant costs one Counts page.
@@ -39,8 +37,7 @@ pub struct EncodedPart {
     pub interval: Interval,
     /// Contains the certain interval of every variant that starts in the part.
     pub extent: Option<Interval>,
-    /// The start of each page's interval, and its content.
-    pub keys: Vec<(u64, Bytes)>,
+    pub keys: Vec<EncodedKeyPage>,
     /// They have totals.
     pub counts: Vec<Block>,
     pub calls: Vec<Block>,
@@ -115,33 +112,12 @@ impl EncodedPart {
     }
 
     fn encode_keys(&mut self, strata: &Strata) -> Result<(), EvaluateError> {
-        let (mut keys, marks) = (Vec::new(), mark_clustered_rows(&self.calls, self.interval, strata.number_count())?);
-        let mut marks = marks.into_iter();
-        // With blocks, every miss is read. Otherwise the keys must show where the tracks can change an answer.
-        let track_intervals = if strata.has_blocks() { Vec::new() } else { Block::list_track_intervals(&self.counts)? };
-        visit_all_rows(&self.counts, Selection::overlapping(self.interval), |row| {
-            let (bits, may_be_clustered) =
-                (KeyBits::from_row(&row)?, row.key.is_possible() || marks.next() != Some(false));
-            keys.push((
-                row.key,
-                bits,
-                may_be_clustered,
-                bits.may_have_tracks(&row.key) && overlaps_any(&track_intervals, row.key.span),
-            ));
+        self.keys = encode_key_pages(strata, &self.counts, &self.calls)?;
+        visit_all_rows(&self.counts, Selection::starting_in(self.interval), |row| {
+            let span = row.key.get_certain_interval();
+            self.extent = Some(self.extent.map_or(span, |extent| extent.enclose(span)));
             Ok(ControlFlow::Continue(()))
-        })?;
-        let spans =
-            keys.iter().map(|(key, ..)| key.get_certain_interval()).filter(|span| span.start >= self.interval.start);
-        self.extent = spans.reduce(Interval::enclose);
-        if !track_intervals.is_empty() {
-            let key_spans = keys.iter().filter(|(.., has_tracks)| *has_tracks).map(|(key, ..)| key.span);
-            let other_bases = complement(&merge_intervals(key_spans.collect()));
-            let spans = intersect_intervals(&track_intervals, &other_bases);
-            keys.extend(spans.into_iter().map(|span| (RowKey::from_invariant_span(span), KeyBits::TRACKS, true, true)));
-            keys.sort_by_key(|(key, ..)| key.span.start);
-        }
-        self.keys = encode_pages(self.interval.start, &keys);
-        Ok(())
+        })
     }
 
     fn sum_dosages(&mut self, number_count: u32, page_size: usize) -> Result<(), EvaluateError> {

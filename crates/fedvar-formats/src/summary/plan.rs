@@ -27,6 +27,13 @@ impl Precision {
         Self { detail: evaluator.predict_detail(operation), uses_totals }
     }
 
+    /// Returns the precision that tries Counts pages first, for a caller that has them in memory.
+    pub fn prefer_counts(self, operation: &Operation) -> Self {
+        // Rows need carriers only where an uncovered stratum has any.
+        let is_optional = self.detail == Detail::Carriers && matches!(operation, Operation::Rows(_));
+        Self { detail: if is_optional { Detail::Counts } else { self.detail }, ..self }
+    }
+
     pub fn uses_totals(self) -> bool {
         self.uses_totals
     }
@@ -249,7 +256,11 @@ impl SourcePlanner<'_> {
             plan.pages.extend(self.source.contig.index.list_pages(section, selection.interval));
         }
         plan.pages.dedup();
-        reads.extend(plan.pages.iter().map(|page| PageRead::new(self.source_index, page.location.clone())));
+        for page in &plan.pages {
+            let mut read = PageRead::new(self.source_index, page.location.clone());
+            read.counts_interval = (section == Section::Counts).then_some(page.interval);
+            reads.push(read);
+        }
         for totals in &plan.totals {
             match totals {
                 InnerTotals::Known(_) => {}

@@ -48,7 +48,7 @@ struct Contig {
     saturated_intervals: [Bytes; 2],
 }
 
-/// As version 5 names them.
+/// As version 5 names them. It has another encoding of keys, and ignores this one.
 const SECTION_NAMES: [&str; 5] = ["keys", "counts", "calls", "dosages", "passing_dosages"];
 
 #[derive(Serialize, Deserialize)]

@@ -56,6 +56,7 @@ struct ContigWriter {
     saturation: [SaturationTracker; 2],
     occupied_intervals: Vec<Interval>,
     keys: Run,
+    key_counts: Run,
     counts: Run,
     /// Dosages lie between the Calls pages, so that each edge of a count is one read.
     calls: Run,
@@ -70,8 +71,9 @@ impl ContigWriter {
         self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
         self.add_saturated_intervals(&mut part);
         self.occupied_intervals.extend(part.list_occupied_intervals());
-        for (start, content) in part.keys {
-            self.keys.push_page(&[Section::Keys], start, content);
+        for page in part.keys {
+            self.keys.push_page(&[Section::Keys], page.start, page.keys);
+            self.key_counts.push_page(&[Section::KeyCounts], page.start, page.counts);
         }
         for block in part.counts {
             let totals = block.totals.expect("Counts pages are built with totals");
@@ -122,8 +124,9 @@ impl ContigWriter {
     }
 
     fn write_runs(&mut self, output: &mut CountingWriter<impl Write>, min_size: usize) -> io::Result<()> {
-        let is_due = [&self.keys, &self.counts, &self.calls, &self.calls].map(|run| run.size >= min_size);
-        let runs = [&mut self.keys, &mut self.counts, &mut self.calls, &mut self.passing_dosages];
+        let is_due =
+            [&self.keys, &self.key_counts, &self.counts, &self.calls, &self.calls].map(|run| run.size >= min_size);
+        let runs = [&mut self.keys, &mut self.key_counts, &mut self.counts, &mut self.calls, &mut self.passing_dosages];
         for (run, _) in runs.into_iter().zip(is_due).filter(|&(_, is_due)| is_due) {
             for page in std::mem::take(run).pages {
                 let location = output.write_page(&page.content)?;
@@ -174,6 +177,7 @@ impl<W: Write> SummaryWriter<W> {
             contig: PagedContig::new(strata),
             occupied_intervals: Vec::new(),
             keys: Run::default(),
+            key_counts: Run::default(),
             counts: Run::default(),
             calls: Run::default(),
             passing_dosages: Run::default(),

@@ -123,6 +123,7 @@ impl Query {
 pub fn create_lookup(variant: Variant) -> Lookup {
     let interval = variant.span().enclose(compute_affected_bases(&variant, None));
     Lookup {
+        has_no_composite: false,
         neighborhood: None,
         variant,
         other_reading: None,

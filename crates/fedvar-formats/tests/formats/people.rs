@@ -10,7 +10,8 @@ use fedvar_evaluate::{
     ContigCoverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation, PersonNumber,
     RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer, VariantCounts,
 };
-use fedvar_formats::summary::{Page, PagedSummary, Section, search_keys};
+use fedvar_evaluate::{KeyPage, Probe, search_keys};
+use fedvar_formats::summary::{PagedSummary, Section};
 use fedvar_formats::{
     BgzfWriter, FileRecords, Header, RecordDecoder, Records, SortedLines, VirtualOffset, VirtualRange,
 };
@@ -201,15 +202,26 @@ impl Dataset {
         let mut lookups: Vec<_> = variants.iter().cloned().map(create_lookup).collect();
         lookups.sort_by_key(|lookup| lookup.interval.start);
         let (mut cases, summary) = (Vec::new(), self.summary.clone());
-        for (is_existence_test, task_size) in [(false, 1), (false, usize::MAX), (true, usize::MAX)] {
+        let modes = [(false, 1), (false, usize::MAX), (true, usize::MAX)];
+        for ((is_existence_test, task_size), has_counts) in
+            modes.into_iter().flat_map(|mode| [(mode, false), (mode, true)])
+        {
             self.summary_query.options.is_existence_test = is_existence_test;
             let (index, mut results) = (&head.contigs[&self.summary_query.contig].index, Vec::new());
-            let get_page = |Page { location, .. }: &Page| {
-                Some(summary.slice(location.range.start as usize..location.range.end as usize))
+            let find_page = |position| {
+                let find_content = |section| {
+                    let page = index.list_pages(section, Interval::new(position, position)).next()?;
+                    Some((
+                        page.interval,
+                        &summary[page.location.range.start as usize..page.location.range.end as usize],
+                    ))
+                };
+                let ((interval, keys), (_, counts)) = (find_content(Section::Keys)?, find_content(Section::KeyCounts)?);
+                Some(KeyPage { interval, keys, counts: has_counts.then_some(counts) })
             };
             for lookups in lookups.chunks(task_size) {
-                search_keys(index, &self.summary_query.create_evaluator(), lookups, get_page, |length, result| {
-                    results.extend(std::iter::repeat_n(result, length));
+                search_keys(find_page, &self.summary_query.create_evaluator(), lookups, |length, probe| {
+                    results.extend(std::iter::repeat_n(probe, length));
                 });
             }
             assert_eq!(results.len(), lookups.len());
@@ -218,7 +230,7 @@ impl Dataset {
             );
         }
         for (lookup, is_existence_test, result) in cases {
-            let Some(actual) = result else { continue };
+            let Probe::Answer(actual) = result else { continue };
             self.summary_query.options.is_existence_test = is_existence_test;
             let query = &self.summary_query;
             let operation = Operation::Lookup(vec![lookup]);
@@ -436,7 +448,8 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
 /// Returns whether the head and every page of `summary` are valid.
 fn is_intact(summary: &[u8]) -> bool {
     let Ok(head) = PagedSummary::parse(summary, summary.len() as u64) else { return false };
-    let sections = [Section::Keys, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
+    let sections =
+        [Section::Keys, Section::KeyCounts, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
     let mut pages =
         head.contigs.values().flat_map(|contig| sections.map(|section| contig.index.iter_pages(section, 0))).flatten();
     pages.all(|page| {

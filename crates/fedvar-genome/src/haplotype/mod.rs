@@ -14,9 +14,11 @@ mod tests;
 
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
+use self::distance::{COST_TOLERANCE, GAP_OPENING_COST, MISMATCH_COST};
 pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, is_base};
+use crate::variant::Variant;
 use crate::variant_type::MIN_STRUCTURAL_LENGTH;
 
 /// The most bases between two consecutive variants of a cluster.
@@ -38,6 +40,21 @@ pub fn compute_neighborhood(affected_bases: Interval, sequence: Option<&dyn Cont
 pub fn compute_row_interval(neighborhood: Interval, sequence: Option<&dyn ContigSequence>) -> Interval {
     let margin = if sequence.is_some() { MIN_STRUCTURAL_LENGTH } else { 0 };
     Interval::new(neighborhood.start.saturating_sub(margin).max(1), neighborhood.end)
+}
+
+/// Returns the positions at which one of two SNVs must be for their composite to be related to `query`, or `None` if
+/// no such composite is. `query` is an indel of A, C, G and T with `affected_bases`, or a third SNV.
+///
+/// Two mismatches cost as much as the query and one further edit only if both are gaps of one base. Between those the
+/// haplotype is the shifted reference, whose first mismatch is at an end of the query's repeat.
+pub fn find_related_pair_positions(query: &Variant, affected_bases: Interval) -> Option<Interval> {
+    const MAX_COST: usize = 2 * MISMATCH_COST + COST_TOLERANCE;
+    const _: () = assert!(3 * MISMATCH_COST > MAX_COST && 2 * (GAP_OPENING_COST + 2) > MAX_COST);
+    const _: () = assert!(MISMATCH_COST + 2 * (GAP_OPENING_COST + 1) > MAX_COST);
+    /// Without a reference, the repeat can continue in the alleles of the SNVs.
+    const MARGIN: u64 = 2;
+    (query.reference.len().abs_diff(query.alternate.len()) == 1)
+        .then(|| affected_bases.extend_left(MARGIN).extend_right(MARGIN))
 }
 
 /// Extends `interval` by the tandem repeats that are adjacent to it, each by one unit and up to `max_length` bases.

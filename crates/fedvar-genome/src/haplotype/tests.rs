@@ -126,3 +126,32 @@ fn decomposition_has_only_related_variants_and_every_related_snv() {
         }
     }
 }
+
+#[test]
+fn pair_of_substitutions_is_related_only_at_its_stated_positions() {
+    let (sequence, mut related_count) = (REFERENCE.to_vec(), 0);
+    let get_bases = |position: usize, length: usize| str::from_utf8(&REFERENCE[position - 1..][..length]).unwrap();
+    let (mut snvs, mut queries) = (Vec::new(), Vec::new());
+    for position in 24..44 {
+        let anchor = get_bases(position, 1);
+        let other_bases = ["A", "C", "G", "T"].into_iter().filter(|&base| base != anchor);
+        snvs.extend(other_bases.map(|base| parse_allele(&format!("{position} {anchor} {base}"), &sequence)));
+        let insertions = ["A", "C", "T", "AA"].map(|bases| format!("{position} {anchor} {anchor}{bases}"));
+        let deletions = [2, 3].map(|length| format!("{position} {} {anchor}", get_bases(position, length)));
+        queries.extend(insertions.iter().chain(&deletions).map(|text| parse_allele(text, &sequence)));
+    }
+    for query in queries.iter().chain(&snvs) {
+        let affected_bases = crate::ambiguity::compute_affected_bases(&query.variant, Some(&sequence));
+        let positions = find_related_pair_positions(&query.variant, affected_bases);
+        let members = snvs.iter().filter(|snv| snv.variant != query.variant);
+        for [first, second] in itertools::Itertools::array_combinations(members) {
+            let pair = [first, second];
+            if Composite::list_placements(&pair).any(|composite| composite.contains_allele(query, Some(&sequence))) {
+                let has_member = |positions: Interval| pair.iter().any(|snv| positions.contains(snv.variant.span()));
+                assert!(positions.is_some_and(has_member), "{:?} in {pair:?}", query.variant);
+                related_count += 1;
+            }
+        }
+    }
+    assert!(related_count > 100, "{related_count}");
+}

@@ -24,7 +24,7 @@ struct Reservation<'a>(&'a DatasetAccess);
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         let DatasetAccess { site, dataset } = self.0;
-        site.worker.cache.resident.assign_segments(&dataset.resident, 0, |_| Some(Priority::Unassigned));
+        site.worker.cache.resident.assign_pages(&dataset.resident, 0, |_| Some(Priority::Unassigned));
     }
 }
 

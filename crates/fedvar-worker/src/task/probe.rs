@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, MissTotals};
+use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, MissTotals, Probe};
 use fedvar_genome::interval::overlaps_any;
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::probe::{ProbeDatasets, ProbeTarget, SiteProbe, VariantProbe};
 
-use crate::dataset::{LoadedContig, LoadedDataset};
+use crate::dataset::LoadedDataset;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
-use crate::source::summary::look_up_in_memory;
+use crate::source::summary::probe_resident_pages;
 use crate::source::versions::ObjectKind;
 use crate::worker::Worker;
 
@@ -82,7 +82,7 @@ impl Prober<'_> {
         match (contig.footprint.get(), &self.target.variant) {
             (Some(footprint), _) if footprint.is_silent(self.target) => Outcome::Silent,
             (Some(footprint), Some(variant)) if !footprint.has_long_intervals => {
-                self.look_up_variant(dataset, contig, variant).map_or(Outcome::NeedsTask, Outcome::Answered)
+                self.look_up_variant(dataset, contig_number, variant).map_or(Outcome::NeedsTask, Outcome::Answered)
             }
             _ => Outcome::NeedsTask,
         }
@@ -91,9 +91,10 @@ impl Prober<'_> {
     fn look_up_variant(
         &self,
         dataset: &LoadedDataset,
-        contig: &LoadedContig,
+        contig_number: u32,
         variant: &VariantProbe,
     ) -> Option<LookupResult> {
+        let contig = &dataset.contigs[contig_number as usize];
         let people = contig.people.get()?;
         let is_refined = people.refinement.iter().any(|(_, intervals)| overlaps_any(intervals, self.target.interval));
         if is_refined || dataset.definition.hides_uncounted_evidence() {
@@ -107,7 +108,13 @@ impl Prober<'_> {
             groups: people.remaining_people.as_deref(),
             options: if adds_counts(dataset, variant) { &variant.options } else { &self.existence_options },
         };
-        look_up_in_memory(self.worker, dataset, &evaluator, &variant.lookup)
+        let (lookups, mut answer) = (std::slice::from_ref(&variant.lookup), None);
+        probe_resident_pages(self.worker, (dataset, contig_number), &evaluator, lookups, |_, probe| {
+            if let Probe::Answer(result) = probe {
+                answer = Some(result);
+            }
+        });
+        answer
     }
 
     fn add_result(&self, probe: &mut SiteProbe, (index, dataset): (u32, &LoadedDataset), result: LookupResult) {

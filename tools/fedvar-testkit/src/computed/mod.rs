@@ -16,7 +16,7 @@ use crate::consortium::ConsortiumSource;
 use crate::full::ComputedSource;
 
 pub(crate) const TEMPLATE_FILE_NAME: &str = "template.bin";
-const TEMPLATE_VERSION: u32 = 6;
+const TEMPLATE_VERSION: u32 = 7;
 pub(crate) const VERSION_FILE_NAME: &str = "00000001.fvs";
 pub(crate) const POINTER_FILE_NAME: &str = "latest";
 

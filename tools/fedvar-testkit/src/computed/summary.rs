@@ -1,6 +1,6 @@
 //! A computed dataset summary.
 //!
-//! Each contig is four runs of pages, as the writer makes them. It has a first part, and then repeats a second one, so
+//! Each contig is five runs of pages, as the writer makes them. It has a first part, and then repeats a second one, so
 //! the runs of any contig are prefixes of those of the longest.
 
 use std::collections::BTreeMap;
@@ -144,8 +144,8 @@ struct StoredPage {
     content: Bytes,
 }
 
-/// Returns the Keys, Counts and Calls pages of `part`.
-fn list_stored_pages(part: &EncodedPart) -> [Vec<StoredPage>; 3] {
+/// Returns the Keys, KeyCounts, Counts and Calls pages of `part`.
+fn list_stored_pages(part: &EncodedPart) -> [Vec<StoredPage>; 4] {
     let store_page = |start, content: &Bytes| StoredPage {
         start,
         location: PageLocation::new(0, content),
@@ -153,26 +153,29 @@ fn list_stored_pages(part: &EncodedPart) -> [Vec<StoredPage>; 3] {
     };
     let [counts, calls] = [&part.counts, &part.calls]
         .map(|blocks| blocks.iter().map(|block| store_page(block.interval.start, &block.content)).collect());
-    [part.keys.iter().map(|(start, content)| store_page(*start, content)).collect(), counts, calls]
+    let pages = part.keys.iter().map(|page| (store_page(page.start, &page.keys), store_page(page.start, &page.counts)));
+    let (keys, key_counts) = pages.unzip();
+    [keys, key_counts, counts, calls]
 }
 
-/// Returns the runs of the longest contig: keys, counts, calls with their dosages, and passing dosages.
-fn build_runs(template: &SummaryTemplate) -> [Run; 4] {
+/// Returns the runs of the longest contig: keys, their counts, Counts pages, calls with their dosages, and passing dosages.
+fn build_runs(template: &SummaryTemplate) -> [Run; 5] {
     let stored_pages = template.parts.each_ref().map(list_stored_pages);
-    let (mut runs, mut dosage_pages) = (<[Run; 4]>::default(), template.dosage_pages.iter());
+    let (mut runs, mut dosage_pages) = (<[Run; 5]>::default(), template.dosage_pages.iter());
     for part_index in 0..template.count_parts() {
-        let [keys, counts, calls] = &stored_pages[part_index.min(1)];
+        let [keys, key_counts, counts, calls] = &stored_pages[part_index.min(1)];
         runs[0].push_stored_pages(Section::Keys, part_index, keys);
-        runs[1].push_stored_pages(Section::Counts, part_index, counts);
+        runs[1].push_stored_pages(Section::KeyCounts, part_index, key_counts);
+        runs[2].push_stored_pages(Section::Counts, part_index, counts);
         let mut first_index = 0;
         for (checkpoint_index, checkpoint) in template.get_part(part_index).checkpoints.iter().enumerate() {
             let pages = &calls[std::mem::replace(&mut first_index, checkpoint.page_index)..first_index];
             let locations = dosage_pages.next().expect("each checkpoint has its pages");
-            for ((run, section), location) in runs[2..].iter_mut().zip(DOSAGE_SECTIONS).zip(locations) {
+            for ((run, section), location) in runs[3..].iter_mut().zip(DOSAGE_SECTIONS).zip(locations) {
                 let content = PageContent::Dosages(DosagePosition { part_index, checkpoint_index });
                 run.push_page(section, (part_index, pages[0].start), location, content);
             }
-            runs[2].push_stored_pages(Section::Calls, part_index, pages);
+            runs[3].push_stored_pages(Section::Calls, part_index, pages);
         }
     }
     runs
@@ -187,7 +190,7 @@ struct Segment {
 
 pub(crate) struct ComputedSummary {
     template: SummaryTemplate,
-    runs: [Run; 4],
+    runs: [Run; 5],
     segments: Vec<Segment>,
     /// The description and then the head follow the segments.
     description_offset: u64,

@@ -5,15 +5,17 @@ pub(crate) mod pages;
 
 use std::sync::Arc;
 
+use fedvar_evaluate::Probe;
 use fedvar_formats::summary::{PagePlan, PageSource, PagedSummary, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::catalog::Residency;
 use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, TaskAnswer, TaskError, WorkClass};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::keys::look_up_in_keys;
-pub(crate) use self::keys::look_up_in_memory;
-use self::pages::{LoadedPage, PageReader, find_slice_totals, load_pages};
+pub(crate) use self::keys::probe_resident_pages;
+use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
@@ -46,10 +48,10 @@ async fn answer_from_dataset_summary(context: &TaskContext, operation: &Operatio
     let Operation::Lookup(lookups) = operation else {
         return answer_from_pages(context, &create_set(summary), operation).await;
     };
-    let (runs, mut open_lookups, mut start) = (look_up_in_keys(context, &summary, lookups), Vec::new(), 0);
-    for (length, result) in &runs {
-        if result.is_none() {
-            open_lookups.extend_from_slice(&lookups[start..start + length]);
+    let (runs, mut open_lookups, mut start) = (look_up_in_keys(context, lookups), Vec::new(), 0);
+    for (length, probe) in &runs {
+        if let Probe::Open(narrowing) = probe {
+            open_lookups.extend(lookups[start..start + length].iter().map(|lookup| narrowing.narrow_lookup(lookup)));
         }
         start += length;
     }
@@ -66,10 +68,10 @@ async fn answer_from_dataset_summary(context: &TaskContext, operation: &Operatio
         }
     };
     let (mut results, mut read_results) = (LookupResults::default(), read_results.into_iter());
-    for (length, result) in runs {
-        match result {
-            Some(result) => results.push_run(length as u32, result),
-            None => read_results.by_ref().take(length).for_each(|result| results.push_run(1, result)),
+    for (length, probe) in runs {
+        match probe {
+            Probe::Answer(result) => results.push_run(length as u32, result),
+            Probe::Open(_) => read_results.by_ref().take(length).for_each(|result| results.push_run(1, result)),
         }
     }
     Ok(TaskAnswer::Lookup(results))
@@ -158,6 +160,9 @@ fn answer_from_pages<'a>(
     let answer = async move {
         let ((sources, file_numbers), evaluator) = (set.list_sources(context), context.create_evaluator());
         let mut precision = Precision::predict(&evaluator, operation);
+        if context.access.site.site.resident == Residency::Counts && context.access.dataset.has_dataset_summary() {
+            precision = precision.prefer_counts(operation);
+        }
         loop {
             let mut plan = PagePlan::new(&sources, &evaluator, operation, precision);
             let size = plan.measure_size();
@@ -177,7 +182,7 @@ fn answer_from_pages<'a>(
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
             let (set, operation) = (set.clone(), operation.clone());
             let outcome = context.run_computation(size as usize, move |context| {
-                let pages = Vec::from_iter(pages.into_iter().map(LoadedPage::into_content));
+                let pages = Vec::from_iter(pages.into_iter().map(|page| page.into_content(context)));
                 plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
             });
             match outcome.await? {

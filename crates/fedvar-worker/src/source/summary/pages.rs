@@ -11,14 +11,13 @@ use fedvar_formats::summary::{PageRead, find_long_intervals};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::Residency;
-use fedvar_protocol::resident::ResidentSection;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cache::CacheKey;
 use crate::error::{FileError, retry_corruption};
-use crate::resident::decompress_page;
+use crate::resident::PackedBlock;
 use crate::source::versions::{DatasetAccess, ObjectId, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
 
@@ -31,18 +30,15 @@ const MAX_REQUEST_SIZE: u64 = 2 << 20;
 #[derive(Clone)]
 pub(super) enum LoadedPage {
     Plain(Bytes),
-    /// It is decompressed on the thread that evaluates it.
-    Resident {
-        frame: Bytes,
-        size: usize,
-    },
+    Resident(PackedBlock),
 }
 
 impl LoadedPage {
-    pub fn into_content(self) -> Bytes {
+    /// Call it on the thread that evaluates the page.
+    pub fn into_content(self, context: &TaskContext) -> Bytes {
         match self {
             Self::Plain(content) => content,
-            Self::Resident { frame, size } => decompress_page(&frame, size),
+            Self::Resident(block) => block.unpack(context.people.strata.person_counts().len()),
         }
     }
 }
@@ -66,9 +62,11 @@ pub(super) async fn load_pages(
     let has_resident_counts = context.access.site.site.resident == Residency::Counts;
     for (index, read) in reads.iter().enumerate() {
         let page_size = read.range.end - read.range.start;
-        if has_resident_counts && let Some(frame) = dataset.resident.get_page(ResidentSection::Counts, &read.range) {
+        if let Some(interval) = read.counts_interval.filter(|_| has_resident_counts)
+            && let Some(block) = dataset.resident.read_pages().find_packed_block(context.contig_number, interval)
+        {
             context.get_worker().metrics.resident_page_hits.inc();
-            pages[index] = LoadedPage::Resident { frame, size: page_size as usize };
+            pages[index] = LoadedPage::Resident(block);
         } else if let Some(page) = cache.get_value::<Bytes>(dataset, create_cache_key(read)) {
             pages[index] = LoadedPage::Plain(Bytes::clone(&page));
         } else {
@@ -117,7 +115,7 @@ pub(crate) async fn load_long_intervals(
         return Ok(Vec::new());
     };
     let reader = PageReader { access, reads: &[PageRead::new(0, location)], file_numbers: &[0] };
-    let page = load_pages(context, &reader, false, context.may_cache()).await?.swap_remove(0).into_content();
+    let page = load_pages(context, &reader, false, context.may_cache()).await?.swap_remove(0).into_content(context);
     let entries = context.run_computation(page.len(), move |_| find_long_intervals(&page, &intervals)).await?;
     entries.map_err(|error| FileError::from(error).into_task_error(&access.dataset.get_summary(0).object.path))
 }

@@ -1,5 +1,7 @@
 //! Streams of bits, least significant first.
 
+use fedvar_genome::varint::{read_varint_u32, write_varint};
+
 /// A Rice code whose quotient would be this or more is written as that many zeros and the whole value.
 pub(super) const MAX_QUOTIENT: u32 = 24;
 const WHOLE_VALUE_WIDTH: u32 = 56;
@@ -88,5 +90,42 @@ impl<'a> BitReader<'a> {
         }
         self.skip_bits(quotient as usize + 1)?;
         Some(u64::from(quotient) << width | self.read_bits(width)?)
+    }
+}
+
+/// Numbers of equal width, each of which is read without the others.
+#[derive(Clone, Copy)]
+pub(super) struct PackedArray<'a> {
+    /// They can continue after the array.
+    bytes: &'a [u8],
+    width: u32,
+    pub length: usize,
+}
+
+impl<'a> PackedArray<'a> {
+    /// Appends the length, the width and the bits. Each of `values` has at most 56 bits.
+    pub fn encode(values: &[u64], output: &mut Vec<u8>) {
+        let width = values.iter().max().map_or(0, |&value| u64::BITS - value.leading_zeros());
+        let mut writer = BitWriter::default();
+        values.iter().for_each(|&value| writer.write_bits(value, width));
+        write_varint(values.len() as u64, output);
+        output.push(width as u8);
+        output.extend(writer.finish());
+    }
+
+    /// Advances `input` past the array.
+    #[inline]
+    pub fn parse(input: &mut &'a [u8]) -> Option<Self> {
+        let length = read_varint_u32(input)? as usize;
+        let width = u32::from(*input.split_off_first().filter(|&&width| u32::from(width) <= PEEK_WIDTH)?);
+        let bytes = *input;
+        input.split_off(..(length * width as usize).div_ceil(8))?;
+        Some(Self { bytes, width, length })
+    }
+
+    #[inline(always)]
+    pub fn get_value(&self, index: usize) -> Option<u64> {
+        let reader = BitReader { bytes: self.bytes, bit_offset: index.wrapping_mul(self.width as usize) };
+        (index < self.length).then(|| reader.peek_bits() & ((1 << self.width) - 1))
     }
 }
