@@ -1,5 +1,7 @@
 //! Resident data as workers copy it from each other, and as they report it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,24 @@ pub struct FetchedPages {
 impl Method for FetchPages {
     const NAME: &'static str = "fetch_pages";
     type Response = FetchedPages;
+}
+
+/// Copies the head of a dataset's summary from another reader of its site. Unary; served by workers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchHead {
+    pub version: DatasetVersion,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmedHead {
+    pub head: Bytes,
+    /// The time since the site last confirmed the summary to that reader.
+    pub confirmation_age: Duration,
+}
+
+impl Method for FetchHead {
+    const NAME: &'static str = "fetch_head";
+    type Response = Option<ConfirmedHead>;
 }
 
 /// One worker's resident data of one site.

@@ -42,6 +42,12 @@ impl LoadingDatasets {
     }
 }
 
+impl LoadGuard {
+    pub fn get_cause(&self) -> LoadCause {
+        self.key.1
+    }
+}
+
 impl Drop for LoadGuard {
     fn drop(&mut self) {
         let mut counts = self.datasets.0.lock();

@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cache::CacheKey;
 use crate::cache::loading::{LoadCause, LoadGuard};
 use crate::dataset::LoadedDataset;
+use crate::resident::inherit_head;
 use crate::resident::maintenance::maintain_resident_data;
 use crate::source::sheet::SheetColumns;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
@@ -37,7 +38,7 @@ const MAX_CONCURRENT_PREFETCH_COUNT: usize = 16;
 
 /// Runs until it is dropped.
 pub(crate) async fn run_maintenance(worker: Arc<Worker>, keeper: LeaseKeeper) {
-    let (sender, placements) = watch::channel(ReaderPlacement::default());
+    let (sender, placements) = watch::channel(Arc::default());
     tokio::join!(
         poll_placement(&worker, sender),
         maintain_datasets(&worker, keeper, placements),
@@ -45,10 +46,10 @@ pub(crate) async fn run_maintenance(worker: Arc<Worker>, keeper: LeaseKeeper) {
     );
 }
 
-async fn poll_placement(worker: &Worker, sender: watch::Sender<ReaderPlacement>) {
+async fn poll_placement(worker: &Worker, sender: watch::Sender<Arc<ReaderPlacement>>) {
     loop {
         match worker.datasets.fetch_placement().await {
-            Ok(placement) if placement != *sender.borrow() => drop(sender.send_replace(placement)),
+            Ok(placement) if placement != **sender.borrow() => drop(sender.send_replace(placement.into())),
             Ok(_) => {}
             Err(cause) => tracing::debug!(cause, "cannot fetch the placement"),
         }
@@ -57,7 +58,11 @@ async fn poll_placement(worker: &Worker, sender: watch::Sender<ReaderPlacement>)
 }
 
 /// Keeps one task for each dataset of the sites that this worker reads.
-async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper, placements: watch::Receiver<ReaderPlacement>) {
+async fn maintain_datasets(
+    worker: &Arc<Worker>,
+    keeper: LeaseKeeper,
+    placements: watch::Receiver<Arc<ReaderPlacement>>,
+) {
     let (mut catalogs, mut tasks) = (keeper.watch_catalog(), HashMap::default());
     let (mut known_version, mut known_sites) = (0, HashSet::default());
     loop {
@@ -89,7 +94,7 @@ async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper, placements
 async fn maintain_dataset(
     worker: Arc<Worker>,
     version: DatasetVersion,
-    placements: watch::Receiver<ReaderPlacement>,
+    placements: watch::Receiver<Arc<ReaderPlacement>>,
     load: LoadGuard,
 ) {
     let recheck = async {
@@ -100,6 +105,15 @@ async fn maintain_dataset(
         }
     };
     let load_data = async {
+        if load.get_cause() == LoadCause::NewSite
+            && worker.tuning.keeps_resident_keys
+            && let Ok(access) = open_dataset(&worker, version).await
+            && access.dataset.has_dataset_summary()
+            && !access.get_cache_ttl().is_zero()
+        {
+            let placement = placements.borrow().clone();
+            Box::pin(inherit_head(&access, &placement)).await;
+        }
         let mut load = Some(load);
         while let Err(error) = prefetch_indexes(&worker, version).await {
             tracing::debug!(version, %error, "cannot prefetch indexes");

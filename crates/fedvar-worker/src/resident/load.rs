@@ -8,7 +8,7 @@ use fedvar_protocol::resident::{FetchPages, FetchedPages, PageId, ResidentSectio
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_rpc::Lane;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +21,7 @@ use crate::worker::Worker;
 const MAX_BATCH_SIZE: u64 = 2 << 20;
 const MAX_CONCURRENT_BATCH_COUNT: usize = 4;
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+const PEOPLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first delay until a peer that is still loading is asked again, and the longest.
 const PEER_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(3));
 
@@ -67,6 +68,11 @@ pub(super) async fn load_dataset(
     let loader = Loader { access, assignment, pages: &pages };
     loader.load_pages(Priority::FirstKeys).await?;
     loader.load_pages(Priority::FirstCounts).await?;
+    // A probe needs the people of its contig. Few contigs need a read for them, which a task repeats after a failure.
+    let has_records = |&number: &u32| summary.contigs.contains_key(&dataset.contigs[number as usize].key);
+    let contig_numbers = Vec::from_iter((0..dataset.contigs.len() as u32).filter(has_records));
+    let derive_people = stream::iter(contig_numbers).for_each(|number| access.get_people(number).map(drop));
+    let _ = timeout(PEOPLE_TIMEOUT, derive_people).await;
     on_first_copies_loaded();
     loader.load_pages(Priority::SecondKeys).await?;
     loader.load_pages(Priority::SecondCounts).await

@@ -1,5 +1,6 @@
 //! Keeps the resident data of one dataset loaded and confirmed. An idle dataset wakes twice in its site's TTL.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_protocol::placement::ReaderPlacement;
@@ -32,7 +33,7 @@ impl Drop for Reservation<'_> {
 /// memory and the site allow.
 pub(crate) async fn maintain_resident_data(
     access: &DatasetAccess,
-    placements: watch::Receiver<ReaderPlacement>,
+    placements: watch::Receiver<Arc<ReaderPlacement>>,
     mut on_loaded: impl FnMut(),
 ) {
     let resident = &access.dataset.resident;
@@ -55,6 +56,12 @@ pub(crate) async fn maintain_resident_data(
     }
 }
 
+/// Returns whether the last confirmation of the summary is within `cache_ttl_s` or `stale_if_error_s`.
+fn may_hold_data(access: &DatasetAccess) -> bool {
+    let age = access.dataset.versions.get_age(ObjectKind::Summary.identify(0));
+    age < access.get_cache_ttl() || access.site.reader.can_keep_stale_data(age)
+}
+
 /// Signals the end of each attempt. Never returns.
 async fn repeat_confirmations(access: &DatasetAccess, sender: watch::Sender<()>) {
     // A confirmation must not wait behind the loads.
@@ -72,23 +79,25 @@ async fn repeat_confirmations(access: &DatasetAccess, sender: watch::Sender<()>)
 
 async fn repeat_loads(
     access: &DatasetAccess,
-    mut placements: watch::Receiver<ReaderPlacement>,
+    mut placements: watch::Receiver<Arc<ReaderPlacement>>,
     mut confirmations: watch::Receiver<()>,
     mut end_load: impl FnMut(),
 ) {
     let (DatasetAccess { site, dataset }, mut loaded_assignment) = (access, None);
-    let _ = confirmations.changed().await;
+    if !may_hold_data(access) {
+        let _ = confirmations.changed().await;
+    }
     while !dataset.is_unloaded() {
         let assignment =
             RunAssignment::new(&placements.borrow_and_update(), &site.site.id, site.worker.datasets.get_worker_id());
         confirmations.mark_unchanged();
-        let is_confirmed = dataset.versions.get_age(ObjectKind::Summary.identify(0)) < access.get_cache_ttl();
+        let is_confirmed = may_hold_data(access);
         let is_due = assignment != loaded_assignment || site.worker.cache.resident.needs_load(dataset);
         match assignment.as_ref().filter(|_| is_due) {
             Some(current) if is_confirmed => {
                 dataset.resident.set_load_ended(false);
                 let load = load_dataset(access, current, &mut end_load);
-                let is_changed = |placement: &_| {
+                let is_changed = |placement: &Arc<_>| {
                     RunAssignment::new(placement, &site.site.id, site.worker.datasets.get_worker_id()) != assignment
                 };
                 let outcome: Result<(), TaskError> = tokio::select! {

@@ -73,6 +73,16 @@ impl DatasetAccess {
         }
     }
 
+    /// Caches the head of the dataset's summary, which another worker has sent. Returns false unless it is the pinned one.
+    pub async fn store_copied_head(&self, bytes: Bytes) -> bool {
+        let PinnedSummary { object, head_digest, .. } = self.dataset.get_summary(0);
+        let (size, digest) = (object.version.size, *head_digest);
+        let parse = move || (blake3::hash(&bytes) == digest).then(|| PagedSummary::parse(&bytes, size).ok())?;
+        let Ok(Some(head)) = tokio::task::spawn_blocking(parse).await else { return false };
+        self.store_index(CacheKey::SummaryHead { file_number: 0 }, head.memory_size(), head);
+        true
+    }
+
     pub async fn has_long_intervals(&self) -> Result<bool, TaskError> {
         match self.dataset.has_dataset_summary() {
             true => Ok(!self.get_summary_head(0).await?.long_intervals.is_empty()),

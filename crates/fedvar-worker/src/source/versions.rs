@@ -129,6 +129,13 @@ impl FileVersions {
         self.changed_objects.has_object.load(Ordering::Acquire)
     }
 
+    /// Records that the site confirmed `id` to another reader at `time`, unless it has denied something to this one.
+    pub fn inherit_confirmation(&self, id: ObjectId, time: Instant) {
+        if !self.has_changed_object() {
+            self.confirmation_times[id.file_number as usize][id.kind as usize].raise_to(time);
+        }
+    }
+
     /// Records the `outcome` of a request for `id` that started at `start_time`.
     pub fn record_outcome<T>(&self, id: ObjectId, start_time: Instant, outcome: &Result<T, FileError>) {
         let time = &self.confirmation_times[id.file_number as usize][id.kind as usize];

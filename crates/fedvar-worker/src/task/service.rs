@@ -9,7 +9,7 @@ use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, Rea
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::probe::ProbeDatasets;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
-use fedvar_protocol::resident::{FetchPages, ResidentReport, ResidentSection};
+use fedvar_protocol::resident::{FetchHead, FetchPages, ResidentReport, ResidentSection};
 use fedvar_protocol::task::{Operation, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object, read_people};
-use crate::resident::send_pages;
+use crate::resident::{send_head, send_pages};
 use crate::task::execute::execute_task;
 use crate::task::probe::probe_datasets;
 use crate::worker::Worker;
@@ -27,6 +27,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let [pinged_worker, summary_worker, header_worker] = [(); 3].map(|()| worker.clone());
     let [reporting_worker, copied_worker, probed_worker] = [(); 3].map(|()| worker.clone());
+    let head_worker = worker.clone();
     let create_report = move || {
         let (worker, is_draining) = (reporting_worker.clone(), shutdown.is_cancelled());
         async move {
@@ -44,6 +45,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))
+        .add_unary(move |request: FetchHead| send_head(head_worker.clone(), request))
         .add_unary(move |request: FetchPages| ready(send_pages(&copied_worker, &request)))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
         .add_unary(move |request: ReadPeople| read_people(header_worker.clone(), request))

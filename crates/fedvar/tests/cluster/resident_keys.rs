@@ -1,6 +1,7 @@
 //! What a dataset's summary costs its site, and that neither resident data nor damage cause a wrong answer.
 
 use std::fs;
+use std::time::Instant;
 
 use fedvar_api::admin::{Resident, SiteUpdate};
 use fedvar_api::query::QueryState;
@@ -287,6 +288,11 @@ async fn idle_counts_are_confirmed_and_answer_during_an_outage() {
 #[tokio::test(flavor = "multi_thread")]
 async fn counts_that_do_not_fit_are_read() {
     let lab = Lab::start(1, 0.25).await;
+    // The keys fit. Rows with equal classes would add almost nothing to them.
+    let calls = [["0/1", "0/0"], ["1/1", "0/0"], ["0/1", "./."], ["1/1", "./."]];
+    let records = (1..=RECORD_COUNT).map(|index| ("chr1", 100 * index, "A", "C", calls[index as usize % 4]));
+    lab.summarize_text("varied", &format_vcf(records));
+    lab.register(json!({})).await;
     lab.update_site(SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() }).await;
     wait_until("the load has ended", async || {
         let status = lab.fetch_resident_status().await;
@@ -307,6 +313,34 @@ async fn second_copy_replaces_a_lost_worker_and_loads_its_successor() {
     lab.cluster.cluster.restart_node(worker_index).unwrap();
     lab.wait_for_counts(2).await;
     assert_eq!(lab.count_carriers().await, (100, false));
-    // The new worker has read only the head, and the keys alone have over a byte for each record.
+    // The new worker has read at most the head, and the keys alone have over a byte for each record.
     assert!(lab.site.server.get_counters().byte_count < RECORD_COUNT, "{:?}", lab.site.server.get_counters());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn successors_inherit_data_and_its_age_during_an_outage() {
+    let lab = Lab::start(2, 64.0).await;
+    let (cache_ttl_s, stale_if_error_s) = (Some(Some(6.0)), Some(Some(3600.0)));
+    lab.load_counts(SiteUpdate { cache_ttl_s, stale_if_error_s, ..SiteUpdate::default() }, 2).await;
+    lab.site.server.set_fault(Some(FaultKind::Unavailable.into())).await;
+    let outage_start_time = Instant::now();
+    for worker_index in lab.cluster.cluster.get_node_indexes(Role::Worker) {
+        lab.cluster.cluster.stop_node(worker_index).await;
+        lab.cluster.cluster.restart_node(worker_index).unwrap();
+        lab.wait_for_counts(2).await;
+    }
+    wait_until("the counts are stale", async || {
+        let min_age_s = outage_start_time.elapsed().as_secs_f64().floor();
+        let request = json!({"kind": "count", "assembly": "test", "variant": "chr1:500000:A:C"});
+        let document = lab.cluster.run_query(request).await.unwrap();
+        assert_eq!(document.state, QueryState::Complete);
+        assert!(
+            document.stale_sites.iter().all(|site| site.data_age_s as f64 >= min_age_s),
+            "{:?}",
+            document.stale_sites
+        );
+        !document.stale_sites.is_empty()
+    })
+    .await;
+    assert_eq!(lab.count_carriers().await.0, 100);
 }
