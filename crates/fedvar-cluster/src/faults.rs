@@ -16,7 +16,7 @@ impl Node {
     }
 
     /// Returns the port to which other nodes connect.
-    fn get_port(&self) -> Result<u16> {
+    pub fn get_port(&self) -> Result<u16> {
         let address = self.rpc_address.as_ref().unwrap_or(&self.url).trim_end_matches('/');
         Ok(address.rsplit_once(':').with_context(|| format!("address {address} has no port"))?.1.parse()?)
     }
@@ -36,6 +36,14 @@ impl Cluster {
         self.update_faults(source_index, |faults| {
             faults.cut_ports.remove(&port);
             faults.cut_ports.extend(is_cut.then_some(port));
+        })
+    }
+
+    /// As [`Self::set_port_cut`], but the node's own bytes still arrive.
+    pub fn set_response_cut(&self, source_index: usize, port: u16, is_cut: bool) -> Result<()> {
+        self.update_faults(source_index, |faults| {
+            faults.write_only_ports.remove(&port);
+            faults.write_only_ports.extend(is_cut.then_some(port));
         })
     }
 

@@ -36,6 +36,8 @@ pub struct InjectedFaults {
     pub clock_offset_ms: i64,
     /// Added to the protocol and command versions at the start, so that the process acts as a later release.
     pub version_offset: u32,
+    /// The connections that the process opens to these ports receive nothing.
+    pub write_only_ports: BTreeSet<u16>,
 }
 
 /// Applies the encoded [`InjectedFaults`] in the file at `path` until the process ends.
@@ -80,7 +82,15 @@ pub fn delay_sync() {
 /// Subjects a `socket` to `port` to cuts. As in the kernel, a write during a cut fails after `user_timeout`.
 pub fn wrap_socket<S>(socket: S, port: u16, user_timeout: Duration) -> Either<CutSocket<S>, S> {
     match FAULTS.get() {
-        Some(faults) => Either::Left(CutSocket { socket, port, user_timeout, faults, timer: None, write_time: None }),
+        Some(faults) => Either::Left(CutSocket {
+            socket,
+            port,
+            user_timeout,
+            faults,
+            timer: None,
+            read_timer: None,
+            write_time: None,
+        }),
         None => Either::Right(socket),
     }
 }
@@ -91,6 +101,7 @@ pub struct CutSocket<S> {
     user_timeout: Duration,
     faults: &'static RwLock<InjectedFaults>,
     timer: Option<Pin<Box<Sleep>>>,
+    read_timer: Option<Pin<Box<Sleep>>>,
     /// Of the first write during the current cut.
     write_time: Option<Instant>,
 }
@@ -111,6 +122,9 @@ impl<S> CutSocket<S> {
 impl<S: AsyncRead + Unpin> AsyncRead for CutSocket<S> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         ready!(self.poll_link(context))?;
+        while self.faults.read().write_only_ports.contains(&self.port) {
+            ready!(self.read_timer.insert(Box::pin(sleep(POLL_INTERVAL))).as_mut().poll(context));
+        }
         Pin::new(&mut self.socket).poll_read(context, buffer)
     }
 }

@@ -35,6 +35,9 @@ pub enum Event {
         /// Set if queries can expire during the run.
         #[serde(default)]
         retention_s: Option<u64>,
+        /// The run has [`crate::Scenario::StaleData`].
+        #[serde(default)]
+        has_stale_data: bool,
     },
     /// Precedes every request for this query. All of its submissions carry the same idempotency key.
     Query {
@@ -100,6 +103,22 @@ pub enum Event {
     SiteFault {
         site: String,
         fault: Option<Fault>,
+    },
+    /// Consecutive faults, during which `site` confirmed no data.
+    SiteOutage {
+        site: String,
+    },
+    /// `site` answered a request with 403 or 404.
+    SiteDenial {
+        site: String,
+    },
+    /// From the acknowledgement of a pause to the first request to end it.
+    SitePause {
+        site: String,
+    },
+    /// A power loss took back `count` writes.
+    LostWrites {
+        count: u64,
     },
     NodeFault {
         kind: String,
@@ -204,7 +223,7 @@ pub(crate) struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    pub(crate) fn create(path: &Path, seed: u64, retention_s: Option<u64>) -> Result<Self> {
+    pub(crate) fn create(path: &Path, seed: u64, retention_s: Option<u64>, has_stale_data: bool) -> Result<Self> {
         let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
         let (sender, receiver) = mpsc::channel::<Entry>();
         let thread = std::thread::spawn(move || {
@@ -215,7 +234,7 @@ impl HistoryWriter {
             Ok(encoder.finish()?.sync_all()?)
         });
         let writer = Self { start_time: Instant::now(), sender, thread };
-        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed, retention_s });
+        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed, retention_s, has_stale_data });
         Ok(writer)
     }
 

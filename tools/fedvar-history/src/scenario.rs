@@ -24,6 +24,20 @@ pub enum Scenario {
     ReadErrors,
     /// Datasets are replaced and deleted while an earlier registration validates.
     OverlappingRegistrations,
+    /// A fifth of the queries have `wait_for_sites`.
+    WaitingQueries,
+    /// Three sites have `stale_if_error_s`, and outages with denials, pauses and withdrawals in them.
+    StaleData,
+    /// Up to three more sites fail at one time, each in its own way.
+    MixedSiteFaults,
+    /// A worker or a coordinator crashes again soon after each restart.
+    CrashLoops,
+    /// A node cannot call the coordinators, cannot be called by them, or gets no responses.
+    OneWayCuts,
+    /// Coordinators are killed, and have empty or older disks at their restart.
+    DiskLosses,
+    /// Coordinators are killed, and lose their unsynced writes. Needs cc and a dynamically linked fedvar.
+    PowerLosses,
 }
 
 pub(crate) const COHORT_COUNT: usize = 18;
@@ -48,6 +62,21 @@ impl SitePlan {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct CacheSettings {
+    pub cache_ttl_s: f64,
+    pub stale_if_error_s: f64,
+}
+
+impl CacheSettings {
+    pub fn new(site_index: usize, has_stale_data: bool) -> Self {
+        match has_stale_data && STALE_SITE_INDEXES.contains(&site_index) {
+            true => Self { cache_ttl_s: 2.0, stale_if_error_s: 24.0 },
+            false => Self { cache_ttl_s: SITES[site_index].cache_ttl_s, stale_if_error_s: 0.0 },
+        }
+    }
+}
+
 pub(crate) const SITES: [SitePlan; 8] = [
     SitePlan::new("cap1", &[1], 1.0),
     SitePlan::new("cap2", &[2], 5.0),
@@ -63,6 +92,9 @@ pub(crate) const SITES: [SitePlan; 8] = [
 pub(crate) const AMPLE_SITE_INDEXES: [usize; 2] = [3, 4];
 pub(crate) const CHANGING_SITE_INDEX: usize = 5;
 pub(crate) const DELETED_SITE_INDEX: usize = 6;
+/// With [`Scenario::StaleData`]: a site with a summary, one with withdrawals, and one that is deleted.
+pub(crate) const STALE_SITE_INDEXES: [usize; 3] = [2, CHANGING_SITE_INDEX, DELETED_SITE_INDEX];
+pub(crate) const CONCURRENT_SITE_FAULT_COUNT: u64 = 3;
 /// The `sites` of a query, and its weight. The load exceeds what the small caps can serve, so
 /// queries of all sites are often partial.
 pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 7] = [

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryKind, QueryState, SiteResult, SiteState};
-use fedvar_site::FaultKind;
 use fedvar_testkit::bench::check::{check_result, check_rows, check_site_answer, list_absence_support};
 use fedvar_testkit::bench::workload::{Query, Target};
 use fedvar_testkit::model::Model;
@@ -14,10 +13,9 @@ use fedvar_testkit::oracle::Oracle;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::catalog::CatalogHistory;
+use super::catalog::{CatalogHistory, VersionTimes};
 use super::queries::QueryHistory;
 use super::{Promise, Violation};
-use crate::history::{Entry, Event};
 use crate::scenario::{COHORT_COUNT, DATASETS, FIRST_HOSPITAL_COHORT, SITES};
 use crate::updates::{WEEK_COUNT, Weeks, iter_excluded_people};
 
@@ -31,31 +29,21 @@ type OracleKey = ([Option<usize>; COHORT_COUNT], [Option<Weeks>; COHORT_COUNT]);
 pub(super) struct AnswerChecker<'a> {
     model: &'a Model,
     catalog: CatalogHistory<'a>,
-    /// The periods in which a site without a cache failed every request.
-    outages: Vec<(&'a str, RangeInclusive<u64>)>,
+    version_times: VersionTimes,
     oracles: Mutex<HashMap<OracleKey, Arc<Oracle<'a>>>>,
 }
 
 impl<'a> AnswerChecker<'a> {
-    pub(super) fn new(model: &'a Model, catalog: CatalogHistory<'a>, entries: &'a [Entry]) -> Self {
-        let find_outage = |entry: &'a Entry| {
-            let Event::SiteFault { site, fault: Some(fault) } = &entry.event else { return None };
-            // With the other faults, the response head still confirms the file's version.
-            let is_outage = fault.probability.is_none()
-                && !matches!(fault.kind, FaultKind::CorruptBody | FaultKind::ShortBody | FaultKind::TruncatedBody);
-            let plan = SITES.iter().find(|plan| is_outage && plan.id == site && plan.cache_ttl_s == 0.0)?;
-            // A query may share a read that the site accepted before the fault began.
-            let margin_us = ((plan.max_read_duration_s + 1.0) * 1e6) as u64;
-            Some((plan.id, entry.start_us + margin_us..=entry.end_us))
-        };
-        Self { model, catalog, outages: entries.iter().filter_map(find_outage).collect(), oracles: Mutex::default() }
+    pub(super) fn new(model: &'a Model, catalog: CatalogHistory<'a>, version_times: VersionTimes) -> Self {
+        Self { model, catalog, version_times, oracles: Mutex::default() }
     }
 
     pub(super) fn check_answers(&self, query: &Query, history: &QueryHistory) -> Result<(), Violation> {
         for (end_us, document) in history.iter_documents().filter(|(_, document)| document.state != QueryState::Failed)
         {
-            let period = history.start_us..=end_us;
-            self.check_completeness(document, &period).map_err(|error| Promise::Finality.create_violation(error))?;
+            // A waiting query must discard a part once its catalog has a later registration.
+            let period = self.version_times.find_start_us(document.catalog_version).min(end_us)..=end_us;
+            self.check_completeness(document).map_err(|error| Promise::Finality.create_violation(error))?;
             let candidates = self.list_candidates(history, document, &period);
             let candidates = candidates.map_err(|error| Promise::Registration.create_violation(error))?;
             if document.state == QueryState::Running {
@@ -75,7 +63,7 @@ impl<'a> AnswerChecker<'a> {
         Ok(())
     }
 
-    fn check_completeness(&self, document: &QueryDocument, period: &RangeInclusive<u64>) -> Result<()> {
+    fn check_completeness(&self, document: &QueryDocument) -> Result<()> {
         let state = document.state;
         let results = document.result.iter().flat_map(|result| {
             result.variants.iter().flatten().filter_map(|entry| entry.result.as_ref()).chain([result])
@@ -97,12 +85,6 @@ impl<'a> AnswerChecker<'a> {
             let is_explicit =
                 site.state == SiteState::Incomplete && site.reason.is_some() && site.exists != Some(false);
             ensure!(is_explicit, "an incomplete site is {site:?}");
-        }
-        for site in document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0) {
-            let is_down = |(id, outage): &(&str, RangeInclusive<u64>)| {
-                *id == site.id && outage.contains(period.start()) && outage.contains(period.end())
-            };
-            ensure!(!self.outages.iter().any(is_down), "site {} is complete, but it failed every request", site.id);
         }
         Ok(())
     }

@@ -87,6 +87,32 @@ impl<'a> CatalogHistory<'a> {
     }
 }
 
+/// For each catalog version in a document, the latest start of a query that had at most that version.
+pub(super) struct VersionTimes(BTreeMap<u64, u64>);
+
+impl VersionTimes {
+    /// `queries` are in the order of their starts.
+    pub(super) fn new(queries: &[QueryHistory]) -> Self {
+        let mut start_times_us = BTreeMap::new();
+        for query in queries {
+            for (_, document) in query.iter_documents() {
+                start_times_us.insert(document.catalog_version, query.start_us);
+            }
+        }
+        let mut latest_us = 0;
+        for start_us in start_times_us.values_mut() {
+            latest_us = latest_us.max(*start_us);
+            *start_us = latest_us;
+        }
+        Self(start_times_us)
+    }
+
+    /// Returns a time before which `version` has every acknowledged change.
+    pub(super) fn find_start_us(&self, version: u64) -> u64 {
+        self.0[&version]
+    }
+}
+
 /// A query must not have an older catalog than any response that was received before its start.
 pub(super) fn check_version_order(queries: &[QueryHistory]) -> Vec<Violation> {
     let documents = queries.iter().flat_map(QueryHistory::iter_documents);

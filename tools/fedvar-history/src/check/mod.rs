@@ -3,6 +3,7 @@
 mod answers;
 mod availability;
 mod catalog;
+mod memory_limits;
 mod queries;
 mod removals;
 mod report;
@@ -13,7 +14,7 @@ use fedvar_testkit::model::Model;
 use rayon::prelude::*;
 
 use self::answers::AnswerChecker;
-use self::catalog::{CatalogHistory, check_version_order};
+use self::catalog::{CatalogHistory, VersionTimes, check_version_order};
 use self::queries::group_by_query;
 pub use self::report::{Promise, Report, Violation};
 use crate::history::{Event, History, Outcome};
@@ -23,7 +24,8 @@ pub fn check_history(history: &History) -> Result<Report> {
     let model = Model::new(build_model_options(history.seed))?;
     let query_histories = group_by_query(&history.entries)?;
     let queries: Vec<_> = generate_queries(&model).take(query_histories.len()).collect();
-    let checker = AnswerChecker::new(&model, CatalogHistory::new(&history.entries), &history.entries);
+    let checker =
+        AnswerChecker::new(&model, CatalogHistory::new(&history.entries), VersionTimes::new(&query_histories));
     let erasures: Vec<_> =
         history.entries.iter().filter(|entry| matches!(entry.event, Event::EraseResults { .. })).collect();
 
@@ -35,6 +37,7 @@ pub fn check_history(history: &History) -> Result<Report> {
     }));
     report.violations.extend(check_version_order(&query_histories));
     availability::check_availability(&history.entries, &query_histories, &mut report);
+    memory_limits::check_memory_limits(&history.entries, &query_histories, &mut report);
     for entry in &history.entries {
         let period = format!("from {:.3} s to {:.3} s", entry.start_us as f64 / 1e6, entry.end_us as f64 / 1e6);
         match &entry.event {

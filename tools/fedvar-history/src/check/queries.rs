@@ -6,6 +6,7 @@ use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
 use super::removals::RemovalPeriod;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event, Observation, Outcome};
+use crate::scenario::{DELETED_SITE_INDEX, SITES};
 
 /// The entries of one query, in the order of their ends.
 pub(super) struct QueryHistory<'a> {
@@ -142,6 +143,22 @@ impl<'a> QueryHistory<'a> {
         let is_cancelled = document.error.as_ref().is_some_and(|error| error.code == "cancelled");
         let has_cancellation = self.entries.iter().any(|entry| matches!(entry.event, Event::Cancel { .. }));
         ensure!(!is_cancelled || has_cancellation, "it is cancelled, but no client cancelled it");
+        if self.request.wait_for_sites && !is_cancelled {
+            self.check_waiting_end(document, terminal_entry.end_us)?;
+        }
+        Ok(())
+    }
+
+    /// A query with `wait_for_sites` is complete unless its timeout has passed, or it names a site that was deleted.
+    fn check_waiting_end(&self, document: &QueryDocument, end_us: u64) -> Result<()> {
+        let deleted_site = SITES[DELETED_SITE_INDEX].id;
+        let names_deleted_site = self.request.sites.iter().flatten().any(|site| site == deleted_site);
+        if let Some(error) = &document.error {
+            ensure!(names_deleted_site && error.message.contains(deleted_site), "it waited, and failed with {error:?}");
+        }
+        let duration_s = (end_us - self.start_us + EXPIRY_TOLERANCE_US) as f64 / 1e6;
+        let has_timed_out = self.request.timeout_s.is_some_and(|timeout_s| duration_s >= timeout_s);
+        ensure!(document.state != QueryState::Partial || has_timed_out, "it is partial before its timeout");
         Ok(())
     }
 }

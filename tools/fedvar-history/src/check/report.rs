@@ -19,10 +19,11 @@ pub enum Promise {
     Registration,
     Recovery,
     Availability,
+    MemoryLimits,
 }
 
 impl Promise {
-    const DESCRIPTIONS: [(Self, &str); 7] = [
+    const DESCRIPTIONS: [(Self, &str); 8] = [
         (Self::Finality, "1. An answer is final only if every site was read"),
         (Self::Exactness, "2. Counts and rows are exact"),
         (Self::Cap, "3. No site gets more reads than its cap"),
@@ -30,6 +31,7 @@ impl Promise {
         (Self::Registration, "5. An acknowledged registration is in every later query"),
         (Self::Recovery, "The cluster recovers from the faults"),
         (Self::Availability, "A site is complete while a healthy path to it exists"),
+        (Self::MemoryLimits, "Data in memory answers only within its limits, and a paused site is not read"),
     ];
 
     pub(super) fn create_violation(self, message: impl Display) -> Violation {
@@ -66,6 +68,9 @@ impl Report {
                 None if query.iter_observations().next().is_some() => "running".into(),
                 None => "not acknowledged".into(),
             };
+            if query.request.wait_for_sites {
+                report.add_count("Waiting queries", state.clone(), 1);
+            }
             report.add_count("Queries", state, 1);
             report.add_count("Checked", "rows", query.iter_row_lists().map(|rows| rows.len() as u64).sum());
             report.add_count("Checked", "expiries", query.has_expired.into());
@@ -99,6 +104,8 @@ impl Report {
             Event::EraseResults { .. } => self.add_count("Changes", "erasures", 1),
             Event::SupersededRegistration { outcome, .. } => self.count_outcome("Superseded registrations", outcome),
             Event::ReadErrors { count } => self.add_count("Disk faults", "read errors", *count),
+            Event::LostWrites { count } => self.add_count("Disk faults", "lost writes", *count),
+            Event::SitePause { .. } => self.add_count("Changes", "pauses", 1),
             Event::SiteFault { fault, .. } => {
                 let name = fault.as_ref().map_or("HighLatency".into(), |fault| format!("{:?}", fault.kind));
                 self.add_count("Site faults", name, 1);
@@ -112,6 +119,8 @@ impl Report {
             Event::Start { .. }
             | Event::Query { .. }
             | Event::RecoveryFailure { .. }
+            | Event::SiteOutage { .. }
+            | Event::SiteDenial { .. }
             | Event::Overload
             | Event::End => {}
         }

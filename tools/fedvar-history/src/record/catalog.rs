@@ -32,7 +32,7 @@ const CAP_STREAM: u64 = 2;
 const FIRST_DATASET_STREAM: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq)]
-enum ChangeResult {
+pub(super) enum ChangeResult {
     Acknowledged {
         needs_settling: bool,
     },
@@ -67,7 +67,7 @@ impl Recorder {
         Ok(users)
     }
 
-    async fn repeat_change(&self, change: impl AsyncFn(Client) -> Result<(), ClientError>) -> ChangeResult {
+    pub(super) async fn repeat_change(&self, change: impl AsyncFn(Client) -> Result<(), ClientError>) -> ChangeResult {
         let mut needs_settling = false;
         loop {
             let attempt = change(self.select_coordinator(&self.client).1);
@@ -85,7 +85,7 @@ impl Recorder {
         }
     }
 
-    async fn wait_until_settled(&self, result: ChangeResult) {
+    pub(super) async fn wait_until_settled(&self, result: ChangeResult) {
         if result == (ChangeResult::Acknowledged { needs_settling: true }) {
             self.load_end.run_until_cancelled(sleep(SETTLING_TIME)).await;
         }
@@ -146,7 +146,7 @@ impl Recorder {
     ) -> Result<(ChangeResult, bool)> {
         let start_us = self.history.get_time_us();
         let site_id = format!("{}-{start_us}", dataset.id);
-        let site = RecordedSite::start(AMPLE_SITE_INDEXES[0], &self.federation_directory, None).await?;
+        let site = RecordedSite::start(AMPLE_SITE_INDEXES[0], false, &self.federation_directory, None).await?;
         let add_site =
             async |client: Client| client.put_site(&site_id, &site.build_request(site.get_cap())).await.map(drop);
         ensure!(self.repeat_change(add_site).await != ChangeResult::Refused, "site {site_id} was refused");
@@ -199,6 +199,7 @@ impl Recorder {
     /// A higher cap counts from its request, and a lower one from its acknowledgement.
     async fn change_cap(&self, site_index: usize, cap: u32) {
         let site = &self.sites[site_index];
+        let _settings_guard = site.settings_lock.lock().await;
         let (start_us, previous_cap) = (self.history.get_time_us(), site.get_cap());
         self.enforce_cap(site, cap.max(previous_cap));
         let change = async |client: Client| client.put_site(site.plan.id, &site.build_request(cap)).await.map(drop);

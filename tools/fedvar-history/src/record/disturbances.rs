@@ -21,7 +21,40 @@ const MAX_CLOCK_STEP_MS: i64 = 500 * 86_400_000;
 const OVERLOAD_CLIENT_COUNT: usize = 600;
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
+/// What a one-way cut takes from a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum CutDirection {
+    OutgoingCalls,
+    IncomingCalls,
+    /// Its calls arrive and take effect, and their responses do not.
+    Responses,
+}
+
+impl CutDirection {
+    pub const ALL: [Self; 3] = [Self::OutgoingCalls, Self::IncomingCalls, Self::Responses];
+}
+
 impl FaultInjector<'_> {
+    /// Cuts one direction between the node at `node_index` and all coordinators or, half of the time, one of them.
+    pub(super) async fn cut_one_way(&mut self, node_index: usize, direction: CutDirection) -> Result<()> {
+        let (cluster, mut other_indexes) = (self.cluster, self.cluster.get_node_indexes(Role::Coordinator));
+        other_indexes.retain(|&index| index != node_index);
+        if self.random.random_bool(0.5) {
+            other_indexes = other_indexes.sample(&mut self.random, 1).copied().collect();
+        }
+        let get_port = |index: usize| cluster.get_description().nodes[index].get_port();
+        let set_cut = |is_cut| {
+            other_indexes.iter().try_for_each(|&other_index| match direction {
+                CutDirection::OutgoingCalls => cluster.set_port_cut(node_index, get_port(other_index)?, is_cut),
+                CutDirection::IncomingCalls => cluster.set_port_cut(other_index, get_port(node_index)?, is_cut),
+                CutDirection::Responses => cluster.set_response_cut(node_index, get_port(other_index)?, is_cut),
+            })
+        };
+        set_cut(true)?;
+        self.wait_for_disturbance_end().await;
+        set_cut(false)
+    }
+
     /// Cuts the node at `node_index` from all nodes of `role` or, half of the time, from one of them.
     pub(super) async fn cut_links(&mut self, node_index: usize, role: Role) -> Result<()> {
         let (cluster, sites) = (self.cluster, &self.recorder.sites);

@@ -5,8 +5,11 @@ mod catalog;
 mod disturbances;
 mod large_queries;
 mod node_faults;
+mod power_loss;
+mod preload;
 mod queries;
 mod read_errors;
+mod site_outages;
 mod sites;
 
 use std::path::{Path, PathBuf};
@@ -35,6 +38,7 @@ use crate::updates::write_weeks;
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+const SITE_FAULT_STREAM: u64 = 1;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecordOptions {
@@ -188,9 +192,11 @@ pub async fn record_local_history(
         worker_arguments: vec!["--runtime-threads=2".into(), "--decode-threads=2".into()],
         ..ClusterOptions::default()
     };
-    let executable = match options.has_scenario(Scenario::ReadErrors) {
-        true => read_errors::build_wrapper(executable, &options.directory)?,
-        false => executable.to_owned(),
+    let sources = [(Scenario::ReadErrors, read_errors::SOURCE), (Scenario::PowerLosses, power_loss::SOURCE)];
+    let sources = sources.map(|(scenario, source)| options.has_scenario(scenario).then_some(source));
+    let executable = match &Vec::from_iter(sources.into_iter().flatten())[..] {
+        [] => executable.to_owned(),
+        sources => preload::build_wrapper(executable, &options.directory, sources)?,
     };
     let cluster = Cluster::start(&executable, &cluster_options, None, &ProgressBar::hidden()).await?;
     record_history(options, cluster.get_client(), Some(&cluster), None, progress).await?;
@@ -219,11 +225,14 @@ async fn record_history(
     progress: &ProgressBar,
 ) -> Result<()> {
     let (federation_directory, federation) = prepare_federation(&options.directory, options.seed)?;
-    let sites = join_all((0..SITES.len()).map(|index| RecordedSite::start(index, &federation_directory, external)));
+    let (history_path, has_stale_data) =
+        (options.directory.join(HISTORY_FILE_NAME), options.has_scenario(Scenario::StaleData));
+    let start_site = |index| RecordedSite::start(index, has_stale_data, &federation_directory, external);
+    let sites = join_all((0..SITES.len()).map(start_site));
     let (probe_sender, probe_receiver) = mpsc::unbounded_channel();
     let recorder = Recorder {
         options: options.clone(),
-        history: HistoryWriter::create(&options.directory.join(HISTORY_FILE_NAME), options.seed, options.retention_s)?,
+        history: HistoryWriter::create(&history_path, options.seed, options.retention_s, has_stale_data)?,
         model: Model::from_federation(&federation)?,
         federation,
         federation_directory: federation_directory.clone(),
@@ -261,7 +270,12 @@ async fn record_history(
             recorder.run_large_queries(),
             join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),
             recorder.run_cap_changes(CHANGING_SITE_INDEX),
-            join_all(options.has_scenario(Scenario::Faults).then(|| recorder.run_site_faults())),
+            join_all(options.has_scenario(Scenario::Faults).then(|| recorder.run_site_faults(SITE_FAULT_STREAM, 4.0))),
+            join_all(options.has_scenario(Scenario::MixedSiteFaults).then(|| recorder.run_concurrent_site_faults())),
+            join_all(has_stale_data.then_some(async {
+                recorder.run_site_outages().await;
+                recorder.resume_sites().await;
+            })),
             join_all(cluster.map(|cluster| recorder.run_node_faults(cluster))),
         );
         if let Some(cluster) = cluster.filter(|_| options.scenarios != [Scenario::Faults]) {

@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::{Cluster, Role, Signal};
@@ -16,11 +17,16 @@ use tokio::sync::Mutex;
 
 use super::Recorder;
 use super::bit_flips::{flip_journal_bit, flip_segment_bit};
+use super::disturbances::CutDirection;
+use super::power_loss::lose_unsynced_writes;
 use super::read_errors::{start_read_errors, stop_read_errors};
 use crate::history::Event;
 use crate::scenario::Scenario;
 
 const FIRST_NODE_STREAM: u64 = 10;
+const CRASH_LOOP_LENGTH: usize = 5;
+/// Before a power loss, so that a response that precedes its sync is likely to be lost.
+const POWER_LOSS_SYNC_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum NodeFault {
@@ -55,6 +61,12 @@ enum NodeFault {
     ReadErrors,
     /// The same while one coordinator refills an empty disk.
     ReadErrorsWithEmptyDisk,
+    CrashLoop,
+    OneWayCut(CutDirection),
+    /// The leader and further coordinators, this many in total, lose their power at once.
+    LeaderPowerLoss(usize),
+    /// The same for random coordinators.
+    PowerLoss(usize),
 }
 
 use NodeFault::*;
@@ -103,6 +115,23 @@ const COORDINATOR_FAULTS: [NodeFault; 24] = [
 
 const READ_FAULTS: [NodeFault; 2] = [ReadErrors, ReadErrorsWithEmptyDisk];
 
+const DISK_FAULTS: [NodeFault; 4] = [KillLeader, EmptyDisk, OlderDisk, OlderDiskWithLaggingPeer];
+const POWER_FAULTS: [NodeFault; 5] = [PowerLoss(1), PowerLoss(2), PowerLoss(3), LeaderPowerLoss(1), LeaderPowerLoss(2)];
+
+/// Returns the faults that `scenario` has for the nodes of `role`.
+fn list_faults(scenario: Scenario, role: Role) -> Vec<NodeFault> {
+    match (scenario, role) {
+        (Scenario::Faults, Role::Coordinator) => COORDINATOR_FAULTS.into(),
+        (Scenario::Faults, Role::Worker) => WORKER_FAULTS.into(),
+        (Scenario::ReadErrors, Role::Coordinator) => READ_FAULTS.into(),
+        (Scenario::DiskLosses, Role::Coordinator) => DISK_FAULTS.into(),
+        (Scenario::PowerLosses, Role::Coordinator) => POWER_FAULTS.into(),
+        (Scenario::CrashLoops, _) => vec![CrashLoop; 2],
+        (Scenario::OneWayCuts, _) => CutDirection::ALL.map(OneWayCut).into(),
+        _ => Vec::new(),
+    }
+}
+
 pub(super) struct FaultInjector<'a> {
     pub recorder: &'a Recorder,
     pub cluster: &'a Cluster,
@@ -113,26 +142,20 @@ pub(super) struct FaultInjector<'a> {
 impl Recorder {
     pub(super) async fn run_node_faults(&self, cluster: &Cluster) {
         let worker_lock = Mutex::new(());
-        let run_loop = async |role: Role, faults: &[NodeFault]| {
+        let run_loop = async |role: Role| {
+            let faults =
+                Vec::from_iter(self.options.scenarios.iter().flat_map(|&scenario| list_faults(scenario, role)));
             if faults.is_empty() {
                 return;
             }
             let random = self.create_random(FIRST_NODE_STREAM + role as u64);
             let mut injector = FaultInjector { recorder: self, cluster, role, random };
-            if let Err(error) = injector.run_faults(faults, &worker_lock).await {
+            if let Err(error) = injector.run_faults(&faults, &worker_lock).await {
                 let event = Event::RecoveryFailure { message: format!("{error:#}") };
                 self.history.append_event(self.history.get_time_us(), event);
             }
         };
-        let select_faults =
-            |scenario, faults: &'static [NodeFault]| if self.options.has_scenario(scenario) { faults } else { &[] };
-        let coordinator_faults =
-            [select_faults(Scenario::Faults, &COORDINATOR_FAULTS), select_faults(Scenario::ReadErrors, &READ_FAULTS)]
-                .concat();
-        tokio::join!(
-            run_loop(Role::Coordinator, &coordinator_faults),
-            run_loop(Role::Worker, select_faults(Scenario::Faults, &WORKER_FAULTS))
-        );
+        tokio::join!(run_loop(Role::Coordinator), run_loop(Role::Worker));
     }
 
     /// Restarts one coordinator at a time, so that the final reads depend only on the disks.
@@ -194,7 +217,7 @@ impl FaultInjector<'_> {
     async fn select_targets(&mut self, fault: NodeFault) -> Vec<usize> {
         let mut targets = self.cluster.get_node_indexes(self.role);
         targets.shuffle(&mut self.random);
-        if matches!(fault, KillLeader | PauseLeader | HungLeaderDisk | OlderDiskWithLaggingPeer)
+        if matches!(fault, KillLeader | PauseLeader | HungLeaderDisk | OlderDiskWithLaggingPeer | LeaderPowerLoss(_))
             && let Ok(leader_index) = self.cluster.find_leader_index().await
         {
             targets.sort_by_key(|&index| index != leader_index);
@@ -203,6 +226,7 @@ impl FaultInjector<'_> {
             KillEverything => targets.extend(self.cluster.get_node_indexes(Role::Worker)),
             KillAllWorkers | OlderDiskWithLaggingPeer | ReadErrors | ReadErrorsWithEmptyDisk => {}
             KillTwo | PauseTwo | FlippedStateBits => targets.truncate(2),
+            PowerLoss(count) | LeaderPowerLoss(count) => targets.truncate(count),
             _ => targets.truncate(1),
         }
         targets
@@ -211,7 +235,7 @@ impl FaultInjector<'_> {
     /// Most outages are shorter than a lease, and some are longer than a quarantine.
     async fn wait_for_outage_end(&mut self) {
         let max_duration_s = f64::from(self.recorder.options.max_fault_duration_s);
-        let duration = std::time::Duration::from_secs_f64(max_duration_s * self.random.random::<f64>().powi(3));
+        let duration = Duration::from_secs_f64(max_duration_s * self.random.random::<f64>().powi(3));
         self.recorder.load_end.run_until_cancelled(tokio::time::sleep(duration)).await;
     }
 
@@ -226,6 +250,9 @@ impl FaultInjector<'_> {
             }
             OlderDiskWithLaggingPeer => return self.restore_disk_with_lagging_peer(targets).await,
             CutFrom(role) => return self.cut_links(targets[0], role).await,
+            OneWayCut(direction) => return self.cut_one_way(targets[0], direction).await,
+            CrashLoop => self.crash_repeatedly(targets[0]).await?,
+            PowerLoss(_) | LeaderPowerLoss(_) => self.cut_power(targets).await?,
             ClockStep => return self.step_clock(targets[0]).await,
             FlippedBit | FlippedStateBits => {
                 for &index in targets {
@@ -291,6 +318,36 @@ impl FaultInjector<'_> {
         self.recorder.wait_for_next_step(&mut self.random, 5.0).await;
         cluster.send_signal(leader, Signal::SIGCONT);
         Ok(())
+    }
+
+    /// Leaves the node killed.
+    async fn crash_repeatedly(&mut self, node_index: usize) -> Result<()> {
+        self.cluster.kill_node(node_index).await;
+        for _ in 1..CRASH_LOOP_LENGTH {
+            self.cluster.restart_node(node_index)?;
+            self.recorder.wait_for_next_step(&mut self.random, 2.0).await;
+            self.cluster.kill_node(node_index).await;
+        }
+        Ok(())
+    }
+
+    /// Leaves the nodes killed.
+    async fn cut_power(&mut self, targets: &[usize]) -> Result<()> {
+        let cluster = self.cluster;
+        let set_sync_delay = |delay| {
+            targets.iter().try_for_each(|&index| cluster.update_faults(index, |faults| faults.sync_delay = delay))
+        };
+        set_sync_delay(POWER_LOSS_SYNC_DELAY)?;
+        self.recorder.wait_for_next_step(&mut self.random, 1.0).await;
+        join_all(targets.iter().map(|&index| cluster.kill_node(index))).await;
+        for &index in targets {
+            let start_us = self.recorder.history.get_time_us();
+            let (directory, mut random) =
+                (self.get_data_directory(index).to_owned(), StdRng::from_rng(&mut self.random));
+            let count = tokio::task::spawn_blocking(move || lose_unsynced_writes(&directory, &mut random)).await??;
+            self.recorder.history.append_event(start_us, Event::LostWrites { count });
+        }
+        set_sync_delay(Duration::ZERO)
     }
 
     async fn fail_reads(&mut self, targets: &[usize], emptied_index: Option<usize>) -> Result<()> {

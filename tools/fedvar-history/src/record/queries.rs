@@ -24,6 +24,8 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const POLL_WAIT: Duration = Duration::from_secs(2);
 const MAX_REREAD_DELAY: Duration = Duration::from_secs(30);
+/// It is shorter than many outages.
+const SHORT_WAITING_TIMEOUT_S: f64 = 8.0;
 const PAGE_SIZE: u32 = 700;
 const MAX_CONCURRENT_FINAL_READS: usize = 24;
 /// The number of attempts of each final read, which also runs after the recovery timeout.
@@ -118,6 +120,10 @@ impl<'a> Session<'a> {
         request.sites = site_indexes.map(|indexes| indexes.iter().map(|&index| SITES[index].id.into()).collect());
         if !query.is_interactive() || rand::random_bool(0.2) {
             request.timeout_s = Some(40.0);
+        }
+        if recorder.options.has_scenario(Scenario::WaitingQueries) && rand::random_bool(0.2) {
+            (request.wait_for_sites, request.timeout_s) =
+                (true, rand::random_bool(0.2).then_some(SHORT_WAITING_TIMEOUT_S));
         }
         let event = Event::Query { query_index, request: request.clone().into() };
         recorder.history.append_event(recorder.history.get_time_us(), event);

@@ -9,23 +9,32 @@ use fedvar_api::admin::{Resident, SiteRequest};
 use fedvar_site::{Behavior, DirectorySource, Fault, FaultKind, Site, SiteConfig};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use tokio::sync::Mutex;
 
 use super::{ExternalCluster, Recorder};
 use crate::history::Event;
-use crate::scenario::{SITES, SitePlan};
-
-const SITE_FAULT_STREAM: u64 = 1;
+use crate::scenario::{CacheSettings, SITES, SitePlan};
 
 pub(super) struct RecordedSite {
     pub plan: &'static SitePlan,
+    pub cache_settings: CacheSettings,
     pub server: Site,
+    /// Held during a fault.
+    pub fault_lock: Mutex<()>,
+    /// Held during a change of the cap and during a pause, so that the site's settings have one writer.
+    pub settings_lock: Mutex<()>,
     url: String,
     ca_file: Option<PathBuf>,
     last_sample_us: AtomicU64,
 }
 
 impl RecordedSite {
-    pub(super) async fn start(index: usize, directory: &Path, external: Option<&ExternalCluster>) -> Result<Self> {
+    pub(super) async fn start(
+        index: usize,
+        has_stale_data: bool,
+        directory: &Path,
+        external: Option<&ExternalCluster>,
+    ) -> Result<Self> {
         let plan = &SITES[index];
         let mut config = SiteConfig::from(Behavior {
             max_concurrent_reads: plan.caps[0],
@@ -47,7 +56,16 @@ impl RecordedSite {
             ca_file = Some(certificate_directory.join("ca.pem"));
         }
         let server = Site::start(&config, Arc::new(DirectorySource::new(directory)?)).await?;
-        Ok(Self { plan, url: url.unwrap_or_else(|| server.get_url()), server, ca_file, last_sample_us: 0.into() })
+        Ok(Self {
+            plan,
+            cache_settings: CacheSettings::new(index, has_stale_data),
+            fault_lock: Mutex::default(),
+            settings_lock: Mutex::default(),
+            url: url.unwrap_or_else(|| server.get_url()),
+            server,
+            ca_file,
+            last_sample_us: 0.into(),
+        })
     }
 
     pub(super) fn build_request(&self, cap: u32) -> SiteRequest {
@@ -55,7 +73,8 @@ impl RecordedSite {
             url: self.url.clone(),
             max_concurrent_reads: cap,
             max_read_duration_s: Some(Some(self.plan.max_read_duration_s)),
-            cache_ttl_s: Some(Some(self.plan.cache_ttl_s)),
+            cache_ttl_s: Some(Some(self.cache_settings.cache_ttl_s)),
+            stale_if_error_s: Some(Some(self.cache_settings.stale_if_error_s)),
             ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
             resident: Some(Some(Resident::Counts)),
             ..SiteRequest::default()
@@ -82,7 +101,7 @@ impl Recorder {
         self.sites.iter().for_each(|site| self.record_counters(site));
     }
 
-    fn record_counters(&self, site: &RecordedSite) {
+    pub(super) fn record_counters(&self, site: &RecordedSite) {
         let start_us = site.last_sample_us.swap(self.history.get_time_us(), Ordering::Relaxed);
         let (cap, counters) = (site.get_cap(), site.server.reset_counters());
         self.history.append_event(start_us, Event::SiteCounters { site: site.plan.id.into(), cap, counters });
@@ -94,13 +113,15 @@ impl Recorder {
         site.update_behavior(|behavior| behavior.max_concurrent_reads = cap);
     }
 
-    pub(super) async fn run_site_faults(&self) {
-        let mut random = self.create_random(SITE_FAULT_STREAM);
+    /// Fails one site at a time, for `mean_duration_s` on average.
+    pub(super) async fn run_site_faults(&self, random_stream: u64, mean_duration_s: f64) {
+        let mut random = self.create_random(random_stream);
         // A changed ETag lasts until the dataset is registered again.
         let mut kinds = FaultKind::ALL.to_vec();
         kinds.retain(|kind| !matches!(kind, FaultKind::ChangedEtag | FaultKind::ChangedEtagUnconditional));
         while self.wait_for_next_step(&mut random, self.options.fault_interval_s.into()).await {
             let site = self.sites.choose(&mut random).expect("there are sites");
+            let Ok(_fault_guard) = site.fault_lock.try_lock() else { continue };
             let probability = random.random_bool(0.5).then_some(0.2);
             let kind = kinds.choose(&mut random).filter(|_| random.random_bool(0.6));
             let fault = kind.map(|&kind| Fault { probability, ..kind.into() });
@@ -109,7 +130,7 @@ impl Recorder {
                 site.update_behavior(|behavior| behavior.stall_probability = 1.0);
             }
             let start_us = self.history.get_time_us();
-            self.wait_for_next_step(&mut random, 4.0).await;
+            self.wait_for_next_step(&mut random, mean_duration_s).await;
             self.history.append_event(start_us, Event::SiteFault { site: site.plan.id.into(), fault });
             site.server.set_fault(None).await;
             site.update_behavior(|behavior| behavior.stall_probability = site.plan.stall_probability);
