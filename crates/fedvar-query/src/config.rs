@@ -15,6 +15,9 @@ pub struct QueryConfig {
     /// The memory for the merged counts of frequently queried loci. 0 sends every query to the workers.
     #[arg(long, default_value_t = Self::default().hot_cache_mib)]
     pub hot_cache_mib: f64,
+    /// The cores that the process can use.
+    #[arg(skip = std::thread::available_parallelism().map_or(1, usize::from))]
+    pub core_count: usize,
 }
 
 impl Default for QueryConfig {
@@ -24,6 +27,7 @@ impl Default for QueryConfig {
             user_rows_per_hour: 200_000_000,
             user_annotated_alleles_per_hour: 100_000_000,
             hot_cache_mib: 512.0,
+            core_count: 8,
         }
     }
 }

@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-pub(super) const DOUBLING_TIME: Duration = Duration::from_millis(950);
+const DOUBLING_TIME: Duration = Duration::from_millis(950);
+/// The part of the usage that a reduction keeps.
+const REDUCTION_FACTOR: f64 = 0.9;
 
 /// A limit on running queries that shrinks while they are delayed.
 pub(super) struct AdaptiveLimit {
     value: u64,
     range: RangeInclusive<u64>,
-    /// The part of the usage that a reduction keeps.
-    reduction_factor: f64,
-    pub doubling_time: Duration,
     interval: Duration,
     interval_start: Instant,
     /// The samples of the current interval that were on time, and that were late.
@@ -21,16 +20,8 @@ pub(super) struct AdaptiveLimit {
 }
 
 impl AdaptiveLimit {
-    pub fn new(range: RangeInclusive<u64>, reduction_factor: f64, interval: Duration) -> Self {
-        Self {
-            value: *range.end(),
-            range,
-            reduction_factor,
-            doubling_time: DOUBLING_TIME,
-            interval,
-            interval_start: Instant::now(),
-            sample_counts: [0; 2],
-        }
+    pub fn new(range: RangeInclusive<u64>, interval: Duration) -> Self {
+        Self { value: *range.end(), range, interval, interval_start: Instant::now(), sample_counts: [0; 2] }
     }
 
     pub fn record_sample(&mut self, is_late: bool) {
@@ -49,10 +40,9 @@ impl AdaptiveLimit {
         let (is_late, is_limiting) = (3 * late_count > timely_count, 2 * used_count >= self.value);
         let (min_value, max_value) = (*self.range.start(), *self.range.end());
         if is_late && used_count > min_value {
-            self.value = ((used_count as f64 * self.reduction_factor) as u64).clamp(min_value, self.value);
+            self.value = ((used_count as f64 * REDUCTION_FACTOR) as u64).clamp(min_value, self.value);
         } else if !is_late && (timely_count > 0 || !is_limiting) {
-            self.value =
-                ((self.value as f64 * elapsed.div_duration_f64(self.doubling_time).exp2()) as u64).min(max_value);
+            self.value = ((self.value as f64 * elapsed.div_duration_f64(DOUBLING_TIME).exp2()) as u64).min(max_value);
         }
         self.value
     }

@@ -1,6 +1,6 @@
 //! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
 //!
-//! The delay is checked before a query is planned; memory and site reads are checked with its plan. Every
+//! A query takes a slot of the window before it is planned; memory and site reads are checked with its plan. Every
 //! coordinator observes the same queues, so a user who floods several of them is limited at each.
 
 mod backlog;
@@ -10,6 +10,7 @@ mod load;
 mod pacing;
 mod planning;
 mod retry;
+mod window;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -26,11 +27,12 @@ use tokio::time::Instant;
 
 use self::delay::StandingDelay;
 use self::limit::AdaptiveLimit;
-use self::load::{InteractiveLoad, LATENESS_INTERVAL, UserLoad};
+use self::load::{LATENESS_INTERVAL, ReadLoad};
 use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::PlanningQueues;
+use self::window::{Delays, Slot, Window};
 use crate::QueryError;
-use crate::dispatch::ReaderDirectory;
+use crate::dispatch::{CongestedSite, ReaderDirectory};
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
@@ -83,7 +85,8 @@ impl RowBuffers {
 struct UserUsage {
     /// By [`WorkClass`].
     unit_counts: [u64; 3],
-    load: UserLoad,
+    /// The interactive queries that are expected to read from the sites.
+    uncached_count: u64,
     /// Follows the lateness of the user's queries while the user is heavy.
     uncached_limit: AdaptiveLimit,
     /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
@@ -95,8 +98,8 @@ impl UserUsage {
     fn new() -> Self {
         Self {
             unit_counts: [0; 3],
-            load: UserLoad::default(),
-            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9, LATENESS_INTERVAL),
+            uncached_count: 0,
+            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, LATENESS_INTERVAL),
             row_buffers: RowBuffers::new(ROW_BUFFER_UNITS / 2),
             result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
         }
@@ -106,8 +109,7 @@ impl UserUsage {
 struct Usage {
     /// By [`WorkClass`].
     unit_counts: [u64; 3],
-    load: InteractiveLoad,
-    commit_delay: StandingDelay,
+    reads: ReadLoad,
     users: foldhash::HashMap<Name, UserUsage>,
 }
 
@@ -129,24 +131,24 @@ impl Usage {
         Ok(())
     }
 
-    fn check_own_reads(&mut self, user: &Name) -> Result<(), String> {
-        let Some(UserUsage { load, uncached_limit, .. }) = self.users.get_mut(user) else { return Ok(()) };
-        if load.uncached_count < uncached_limit.update_value(load.uncached_count) {
-            return Ok(());
+    /// Checks a query of `user` that is expected to read from the sites.
+    fn check_reads(&mut self, user: &Name, congested_site: Option<CongestedSite>) -> Result<(), QueryError> {
+        let Some(UserUsage { uncached_count, uncached_limit, .. }) = self.users.get_mut(user) else {
+            return self.reads.check_query(0, congested_site);
+        };
+        if *uncached_count >= uncached_limit.update_value(*uncached_count) {
+            return Err(create_busy_error(format!(
+                "user {user} runs {uncached_count} queries at this coordinator, which is the user's share of the reads; retry later"
+            )));
         }
-        Err(format!(
-            "user {user} runs {} queries at this coordinator, which is the user's share of the reads; retry later",
-            load.query_count
-        ))
-    }
-
-    fn get_user_load(&self, user: &Name) -> UserLoad {
-        self.users.get(user).map(|own| own.load).unwrap_or_default()
+        self.reads.check_query(*uncached_count, congested_site)
     }
 }
 
 pub(crate) struct Admission {
     usage: Mutex<Usage>,
+    window: Window,
+    commit_delay: Mutex<StandingDelay>,
     pacer: Arc<Pacer>,
     row_buffers: RowBuffers,
     result_memory: Semaphore,
@@ -226,12 +228,15 @@ fn create_busy_error(message: String) -> QueryError {
 }
 
 impl Admission {
-    pub fn new(registry: &mut Registry) -> Arc<Self> {
-        let (load, commit_delay, delay_gauge) = (InteractiveLoad::new(), StandingDelay::new(), Gauge::default());
+    pub fn new(core_count: usize, registry: &mut Registry) -> Arc<Self> {
+        let (delay_gauge, window_gauge) = (Gauge::default(), Gauge::<i64>::default());
         let help = "Time that the queues for threads, links and disks added to a query, at the last submission";
         registry.register("query_queue_delay_seconds", help, delay_gauge.clone());
+        registry.register("query_window_size", "Queries that can start without a wait", window_gauge.clone());
         Arc::new(Self {
-            usage: Mutex::new(Usage { unit_counts: [0; 3], load, commit_delay, users: Default::default() }),
+            usage: Mutex::new(Usage { unit_counts: [0; 3], reads: ReadLoad::new(), users: Default::default() }),
+            window: Window::new(core_count, window_gauge),
+            commit_delay: Mutex::new(StandingDelay::new()),
             pacer: Pacer::new(),
             delay_gauge,
             row_buffers: RowBuffers::new(ROW_BUFFER_UNITS),
@@ -240,21 +245,29 @@ impl Admission {
         })
     }
 
-    /// Refuses a query of `user` before it has cost anything.
-    pub fn check_queue_delay(&self, user: &Name, directory: &ReaderDirectory) -> Result<(), QueryError> {
-        let (thread_delay, link_delay) = (directory.get_queue_delay(), directory.get_link_delay());
-        let mut usage = self.usage.lock();
-        let own_load = usage.get_user_load(user);
-        let delay = usage.commit_delay.get_delay() + QUEUES_PER_QUERY * thread_delay + link_delay;
-        self.delay_gauge.set(delay.as_secs_f64());
-        let result = self.pacer.check_user(user, delay).map_err(create_busy_error);
-        result.and_then(|()| usage.load.check_delay(own_load, delay, thread_delay))
+    fn measure_delays(&self, directory: &ReaderDirectory) -> Delays {
+        let thread = directory.get_queue_delay();
+        let total = self.commit_delay.lock().get_delay() + QUEUES_PER_QUERY * thread + directory.get_link_delay();
+        self.delay_gauge.set(total.as_secs_f64());
+        Delays { thread, total }
+    }
+
+    /// Delays or refuses a query of `user` before it has cost anything.
+    pub async fn acquire_slot(&self, user: &Name, directory: &ReaderDirectory) -> Result<Slot<'_>, QueryError> {
+        let delays = self.measure_delays(directory);
+        self.pacer.check_user(user, delays.total).map_err(create_busy_error)?;
+        self.window.acquire_slot(user, delays).await
+    }
+
+    /// Never returns.
+    pub async fn serve_waiters(&self, directory: &ReaderDirectory) {
+        self.window.serve_waiters(|| self.measure_delays(directory)).await;
     }
 
     /// A `commit` passes the threads, links and disks of a majority, so its duration shows a queue at any of them.
     pub async fn observe_commit<T, E>(&self, commit: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let start_time = Instant::now();
-        commit.await.inspect(|_| self.usage.lock().commit_delay.record_latency(start_time.elapsed()))
+        commit.await.inspect(|_| self.commit_delay.lock().record_latency(start_time.elapsed()))
     }
 
     pub fn admit_query(
@@ -273,21 +286,20 @@ impl Admission {
         let usage = &mut *self.usage.lock();
         usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
         if is_uncached {
-            usage.check_own_reads(user).map_err(create_busy_error)?;
-            usage.load.check_reads(usage.get_user_load(user), congested_site, directory.get_queue_delay())?;
+            usage.check_reads(user, congested_site)?;
         }
         let ticket = self.pacer.add_query(user, plan, estimate_cost(plan, is_uncached)).map_err(create_busy_error)?;
         let own = usage.users.entry(user.clone()).or_insert_with(UserUsage::new);
         usage.unit_counts[class as usize] += unit_count;
         own.unit_counts[class as usize] += unit_count;
-        if is_interactive {
-            usage.load.add_query(&mut own.load, is_uncached);
+        if is_uncached {
+            usage.reads.add_query(&mut own.uncached_count);
         }
         let is_in_backlog = is_uncached && ticket.is_none();
         if is_in_backlog {
-            usage.load.backlog.add_query();
+            usage.reads.backlog.add_query();
         }
-        let is_light = own.load.uncached_count <= MAX_LIGHT_QUERY_COUNT;
+        let is_light = own.uncached_count <= MAX_LIGHT_QUERY_COUNT;
         let is_demoted = is_uncached && ticket.as_ref().is_some_and(|ticket| ticket.has_backlog);
         Ok(AdmissionPermit {
             admission: self.clone(),
@@ -307,6 +319,11 @@ impl Admission {
 }
 
 impl AdmissionPermit {
+    /// Returns whether the query is interactive and starts at once.
+    pub fn needs_slot(&self) -> bool {
+        self.class == WorkClass::Interactive && self.ticket.lock().is_none()
+    }
+
     /// Returns at once, unless the query is one of a heavy user while a light one is active.
     pub async fn wait_for_turn(&self) {
         let ticket = self.ticket.lock().take();
@@ -347,12 +364,12 @@ impl AdmissionPermit {
             if let Some(turn_time) = self.turn_time.get() {
                 self.admission.pacer.record_duration(turn_time.elapsed());
             }
-            let Usage { load, users, .. } = &mut *self.admission.usage.lock();
+            let Usage { reads, users, .. } = &mut *self.admission.usage.lock();
             if !is_late && self.is_in_backlog.swap(false, Relaxed) {
-                load.backlog.complete_query();
+                reads.backlog.complete_query();
             }
             let own_limit = users.get_mut(&self.user).filter(|_| !self.is_light).map(|own| &mut own.uncached_limit);
-            own_limit.unwrap_or(&mut load.reads.limit).record_sample(is_late);
+            own_limit.unwrap_or(&mut reads.limit).record_sample(is_late);
         }
     }
 }
@@ -360,15 +377,15 @@ impl AdmissionPermit {
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
         self.admission.pacer.record_finished_query(&self.user);
-        let Usage { unit_counts, load, users, .. } = &mut *self.admission.usage.lock();
+        let Usage { unit_counts, reads, users, .. } = &mut *self.admission.usage.lock();
         unit_counts[self.class as usize] -= self.unit_count;
         if *self.is_in_backlog.get_mut() {
-            load.backlog.complete_query();
+            reads.backlog.complete_query();
         }
         let Some(own) = users.get_mut(&self.user) else { return };
         own.unit_counts[self.class as usize] -= self.unit_count;
-        if self.class == WorkClass::Interactive {
-            load.remove_query(&mut own.load, self.is_uncached);
+        if self.is_uncached {
+            reads.remove_query(&mut own.uncached_count);
         }
         if own.unit_counts == [0; 3] {
             users.remove(&self.user);

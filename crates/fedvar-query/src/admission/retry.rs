@@ -14,7 +14,7 @@ const MIN_DELAY: Duration = Duration::from_secs(1);
 /// Later turns wrap around into the second half of this time.
 const MAX_DELAY_S: f64 = 120.0;
 /// The assigned turns are forgotten after this time without a refusal.
-pub(super) const QUIET_TIME: Duration = Duration::from_secs(3);
+const QUIET_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct RetrySchedule {
     interval_start: Instant,
@@ -43,6 +43,11 @@ impl RetrySchedule {
             self.queries_per_second = f64::from(self.finished_count) / elapsed.as_secs_f64();
             (self.interval_start, self.finished_count) = (Instant::now(), 0);
         }
+    }
+
+    /// Returns the queries that have recently ended in a second.
+    pub fn get_completion_rate(&self) -> f64 {
+        self.queries_per_second
     }
 
     fn has_refused_recently(&self) -> bool {

@@ -125,7 +125,7 @@ impl QueryEngine {
             transport,
             references,
             scopes: ScopeCache::default(),
-            admission: Admission::new(registry),
+            admission: Admission::new(config.core_count, registry),
             planning_queues: PlanningQueues::default(),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
@@ -181,8 +181,15 @@ impl QueryEngine {
             self.monitor_isolation(),
             self.0.directory.monitor_workers(),
         );
-        shutdown.run_until_cancelled(futures::future::join(background_work, self.run_waiting_queries())).await;
-        self.hand_over_queries().await;
+        let run_until_shutdown = async {
+            shutdown.run_until_cancelled(futures::future::join(background_work, self.run_waiting_queries())).await;
+            self.hand_over_queries().await;
+        };
+        tokio::select! {
+            biased;
+            () = run_until_shutdown => {}
+            () = self.0.admission.serve_waiters(&self.0.directory) => {}
+        }
     }
 
     pub fn get_outages(&self) -> &SiteOutages {

@@ -55,7 +55,7 @@ pub(super) struct RunningQuery {
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
-    permit: AdmissionPermit,
+    pub permit: AdmissionPermit,
     row_reservation: Option<Reservation>,
     /// Cancelled when a peer has accepted the offer of the query.
     pub adopted: CancellationToken,

@@ -175,7 +175,7 @@ impl QueryEngine {
                 return self.wait_for_document(record, wait).await;
             }
         }
-        self.0.admission.check_queue_delay(&principal.user, &self.0.directory)?;
+        let slot = self.0.admission.acquire_slot(&principal.user, &self.0.directory).await?;
         results.request_admission(&principal.user).await?;
         let stored_request = StoredRequest { principal, request };
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
@@ -221,6 +221,7 @@ impl QueryEngine {
             return self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await;
         }
         let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
+        let _slot = query.permit.needs_slot().then_some(slot);
         self.0.variant_budget.charge_amount(&user, locus_count);
         query.run.get_or_init(|| run.clone());
         let (request, sites) = (encoded_request, Default::default());

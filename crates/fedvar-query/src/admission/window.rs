@@ -1,0 +1,291 @@
+//! Bounds the queries that compete for the CPU, so that each one that ends lets another start.
+//!
+//! A limit that begins high and follows a delay has admitted seconds of work before it learns of a surge. This one
+//! begins at a size that the cores finish quickly. Further queries wait, which serves a burst, and are refused only once
+//! the measured rate of completion shows that they cannot be served.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fedvar_protocol::Name;
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep};
+
+use super::limit::RoundCounts;
+use super::retry::RetrySchedule;
+use super::{MAX_LIGHT_QUERY_COUNT, create_busy_error};
+use crate::QueryError;
+
+const INITIAL_SIZE_PER_CORE: usize = 16;
+const MIN_SIZE_PER_CORE: usize = 4;
+const MIN_SIZE: usize = 32;
+/// A query that runs for longer waits for a site or a disk, so it leaves the window.
+const MAX_SLOT_DURATION: Duration = Duration::from_millis(500);
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
+/// The window shrinks while one wait for a thread takes longer.
+const MAX_THREAD_DELAY: Duration = Duration::from_millis(8);
+/// It also shrinks while all queues add more to a query. A slow disk looks the same, so that ends at a larger size.
+const MAX_TOTAL_DELAY: (Duration, f64) = (Duration::from_millis(200), 256.0);
+const HALVING_TIME: Duration = Duration::from_millis(300);
+/// Without and with an overload, in which the window is near the right size.
+const DOUBLING_TIMES: [Duration; 2] = [Duration::from_millis(120), Duration::from_millis(600)];
+
+/// One user gets half.
+const MAX_WAITER_COUNT: usize = 4096;
+const MAX_WAIT: Duration = Duration::from_secs(5);
+/// An overload begins when this many queries of light users wait, and they would need this long to start.
+const MIN_OVERLOAD_BACKLOG: (usize, Duration) = (192, Duration::from_millis(500));
+/// It ends this long after the last refusal of a light user.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(40);
+
+/// The waits that queues now add to a query.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Delays {
+    /// One wait for a thread.
+    pub thread: Duration,
+    pub total: Duration,
+}
+
+/// The waiters start in ascending order. Among light users the latest is first, because the others can still be refused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SlotKey {
+    /// The user's earlier queries beyond those of a light user.
+    excess_count: u64,
+    number: Reverse<u64>,
+}
+
+struct Waiter {
+    user: Name,
+    arrival_time: Instant,
+    sender: oneshot::Sender<Result<(), QueryError>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct UserCounts {
+    running_count: u64,
+    waiting_count: u64,
+}
+
+struct WindowState {
+    size: f64,
+    min_size: f64,
+    initial_size: f64,
+    update_time: Instant,
+    slot_count: u64,
+    rounds: RoundCounts,
+    users: foldhash::HashMap<Name, UserCounts>,
+    /// The user and the start of each running query.
+    running: foldhash::HashMap<u64, (Name, Instant)>,
+    waiters: BTreeMap<SlotKey, Waiter>,
+    light_waiter_count: usize,
+    overload_end: Instant,
+    retries: RetrySchedule,
+    size_gauge: Gauge,
+}
+
+impl WindowState {
+    fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overload_end
+    }
+
+    fn has_free_slot(&self, user: &Name) -> bool {
+        let own_count = self.users.get(user).map_or(0, |own| own.running_count);
+        self.rounds.count_preceding_queries(own_count) < self.size as u64
+    }
+
+    fn start_query(&mut self, key: SlotKey, user: Name, now: Instant) {
+        self.rounds.add_query(&mut self.users.entry(user.clone()).or_default().running_count);
+        self.running.insert(key.number.0, (user, now));
+    }
+
+    fn update_user(&mut self, user: &Name, update: impl FnOnce(&mut UserCounts, &mut RoundCounts)) {
+        let own = self.users.get_mut(user).expect("a user with a query has counts");
+        update(own, &mut self.rounds);
+        if *own == UserCounts::default() {
+            self.users.remove(user);
+        }
+    }
+
+    fn end_query(&mut self, number: u64) {
+        if let Some((user, _)) = self.running.remove(&number) {
+            self.update_user(&user, |own, rounds| rounds.remove_query(&mut own.running_count));
+            self.retries.record_finished_query();
+        }
+    }
+
+    fn remove_waiter(&mut self, key: SlotKey) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&key)?;
+        self.light_waiter_count -= usize::from(key.excess_count == 0);
+        self.update_user(&waiter.user, |own, _| own.waiting_count -= 1);
+        Some(waiter)
+    }
+
+    fn start_waiters(&mut self, now: Instant) {
+        while let Some((&key, _)) =
+            self.waiters.first_key_value().filter(|(_, waiter)| self.has_free_slot(&waiter.user))
+        {
+            let Waiter { user, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
+            self.start_query(key, user, now);
+            let _ = sender.send(Ok(()));
+        }
+    }
+
+    fn refuse_query(&mut self, key: SlotKey, user: &Name, now: Instant) -> QueryError {
+        if key.excess_count > 0 {
+            return create_busy_error(format!(
+                "user {user} has more queries than the service can start in time; retry later"
+            ));
+        }
+        self.overload_end = now + OVERLOAD_DURATION;
+        QueryError::busy(
+            "busy",
+            self.retries.assign_turn(),
+            "the service has more queries than it can answer in time; retry later",
+        )
+    }
+
+    fn update_window(&mut self, delays: Delays, now: Instant) {
+        let elapsed = now - self.update_time;
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        self.update_time = now;
+        self.update_size(delays, elapsed, now);
+        self.size_gauge.set(self.size as i64);
+        let expired_slots = self.running.iter().filter(|(_, (_, start_time))| now - *start_time >= MAX_SLOT_DURATION);
+        for number in expired_slots.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.end_query(number);
+        }
+        let has_queue = delays.thread > MAX_THREAD_DELAY || delays.total > MAX_TOTAL_DELAY.0;
+        let (min_count, min_duration) = MIN_OVERLOAD_BACKLOG;
+        let servable_count = (self.retries.get_completion_rate() * min_duration.as_secs_f64()).max(self.size) as usize;
+        if has_queue && self.light_waiter_count > servable_count.max(min_count) {
+            self.overload_end = now + OVERLOAD_DURATION;
+        }
+        self.refuse_late_waiters(now);
+        self.start_waiters(now);
+    }
+
+    fn update_size(&mut self, delays: Delays, elapsed: Duration, now: Instant) {
+        let shrink_to = |min_size: f64| {
+            let used_size = self.size.min(self.running.len() as f64);
+            (used_size / elapsed.div_duration_f64(HALVING_TIME).exp2()).max(min_size.min(self.size))
+        };
+        self.size = if delays.thread > MAX_THREAD_DELAY {
+            shrink_to(self.min_size)
+        } else if delays.total > MAX_TOTAL_DELAY.0 && self.size >= MAX_TOTAL_DELAY.1 {
+            shrink_to(MAX_TOTAL_DELAY.1.max(self.min_size))
+        } else {
+            let factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(self.is_overloaded(now))]).exp2();
+            // A size that is not used is not known to be safe.
+            (self.size * factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
+        };
+    }
+
+    fn refuse_late_waiters(&mut self, now: Instant) {
+        let max_light_wait = if self.is_overloaded(now) { MAX_OVERLOAD_WAIT } else { MAX_WAIT };
+        let late_waiters = self.waiters.iter().filter(|(key, waiter)| {
+            now - waiter.arrival_time >= if key.excess_count == 0 { max_light_wait } else { MAX_WAIT }
+        });
+        for key in late_waiters.map(|(&key, _)| key).collect::<Vec<_>>() {
+            let Waiter { user, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
+            let _ = sender.send(Err(self.refuse_query(key, &user, now)));
+        }
+    }
+
+    fn can_wait(&self, key: SlotKey, own: UserCounts, now: Instant) -> bool {
+        match key.excess_count {
+            0 if self.is_overloaded(now) => self.light_waiter_count < self.size as usize / 2,
+            0 => self.light_waiter_count < MAX_WAITER_COUNT,
+            _ => !self.is_overloaded(now) && self.waiters.len() + (own.waiting_count as usize) < MAX_WAITER_COUNT,
+        }
+    }
+}
+
+pub(super) struct Window {
+    state: Mutex<WindowState>,
+    new_waiter: Notify,
+}
+
+/// Counts a query as running or waiting until it is dropped.
+pub(crate) struct Slot<'a> {
+    window: &'a Window,
+    key: SlotKey,
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        let mut state = self.window.state.lock();
+        if state.remove_waiter(self.key).is_none() {
+            state.end_query(self.key.number.0);
+            state.start_waiters(Instant::now());
+        }
+    }
+}
+
+impl Window {
+    pub fn new(core_count: usize, size_gauge: Gauge) -> Self {
+        let [min_size, initial_size] =
+            [MIN_SIZE_PER_CORE, INITIAL_SIZE_PER_CORE].map(|size| (size * core_count).max(MIN_SIZE) as f64);
+        let state = WindowState {
+            size: initial_size,
+            min_size,
+            initial_size,
+            update_time: Instant::now(),
+            slot_count: 0,
+            rounds: RoundCounts::default(),
+            users: Default::default(),
+            running: Default::default(),
+            waiters: BTreeMap::new(),
+            light_waiter_count: 0,
+            overload_end: Instant::now(),
+            retries: RetrySchedule::new(),
+            size_gauge,
+        };
+        Self { state: Mutex::new(state), new_waiter: Notify::new() }
+    }
+
+    /// Cancel safe. A query waits only while [`Self::serve_waiters`] runs.
+    pub async fn acquire_slot(&self, user: &Name, delays: Delays) -> Result<Slot<'_>, QueryError> {
+        let (key, receiver) = {
+            let (state, now) = (&mut *self.state.lock(), Instant::now());
+            state.update_window(delays, now);
+            state.slot_count += 1;
+            let own = state.users.get(user).copied().unwrap_or_default();
+            let excess_count = (own.running_count + own.waiting_count).saturating_sub(MAX_LIGHT_QUERY_COUNT);
+            let key = SlotKey { excess_count, number: Reverse(state.slot_count) };
+            if state.has_free_slot(user) {
+                state.start_query(key, user.clone(), now);
+                return Ok(Slot { window: self, key });
+            }
+            if !state.can_wait(key, own, now) {
+                return Err(state.refuse_query(key, user, now));
+            }
+            let (sender, receiver) = oneshot::channel();
+            state.waiters.insert(key, Waiter { user: user.clone(), arrival_time: now, sender });
+            state.users.entry(user.clone()).or_default().waiting_count += 1;
+            state.light_waiter_count += usize::from(excess_count == 0);
+            (key, receiver)
+        };
+        let slot = Slot { window: self, key };
+        self.new_waiter.notify_one();
+        receiver.await.expect("a waiter is removed only with a reply, or by its own slot").map(|()| slot)
+    }
+
+    /// Updates the window while queries wait, also if none arrives. Never returns.
+    pub async fn serve_waiters(&self, get_delays: impl Fn() -> Delays) {
+        loop {
+            self.new_waiter.notified().await;
+            while !self.state.lock().waiters.is_empty() {
+                sleep(UPDATE_INTERVAL).await;
+                let delays = get_delays();
+                self.state.lock().update_window(delays, Instant::now());
+            }
+        }
+    }
+}
