@@ -40,7 +40,8 @@ async fn reset_withholds_the_permit_for_max_read_duration() {
     assert_eq!(site.get_request_count(), 1);
     sleep(6 * SECOND).await;
     time_read(reader, 1, INTERACTIVE).await.unwrap();
-    assert_eq!(site.0.lock().max_concurrency, 1);
+    // The lost request, a probe and the read.
+    assert_eq!((site.get_request_count(), site.0.lock().max_concurrency), (3, 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -167,7 +168,9 @@ async fn gateway_error_withholds_the_permit_and_throttling_does_not() {
         assert!(time_read(reader.clone(), 1, INTERACTIVE).await.is_err());
         let withheld_count = storage.list_site_reports().await[0].permits_in_use;
         assert_eq!(withheld_count, expected_withheld_count, "status {status} after {latency:?}");
-        assert!((2..=12).contains(&site.get_request_count()), "status {status}: {}", site.get_request_count());
+        let (request_count, expected_counts) =
+            (site.get_request_count(), if withheld_count > 0 { 2..=2 } else { 8..=12 });
+        assert!(expected_counts.contains(&request_count), "status {status}: {request_count}");
         assert!(site.0.lock().max_concurrency <= 2);
     }
 }
