@@ -166,6 +166,17 @@ def test_timeout_gives_a_partial_answer_of_the_stored_parts(network):
     assert document["duration_ms"] >= 30_000
 
 
+def test_timeout_keeps_a_healthy_site_whose_part_a_registration_discarded(network):
+    network.service.administer("PATCH", "/v1/sites/b", {"paused": True})
+    query_id = network.submit_query(variant=VARIANT, timeout_s=15)
+    network.wait_for_part(query_id, "a")
+    rows = ["a1 case yes", "a2 control no", "a3 case no"]
+    while network.get_document(query_id)["state"] == "running":
+        network.register_dataset("a", *rows, name=str(time.monotonic()))
+    document = network.get_document(query_id)
+    assert (document["incomplete_sites"], document["result"]["carrier_count"]) == (["b"], 1)
+
+
 def test_user_can_have_1000_waiting_queries_and_cancel_one(network):
     network.keep_up("a")
     query_ids = [network.submit_query() for _ in range(1000)]

@@ -41,9 +41,9 @@ pub(crate) struct RoundState {
 pub(crate) struct Round {
     pub timeout: Duration,
     pub time_unix_ms: u64,
-    /// The query's timeout has passed, so a site without a part is incomplete.
+    /// The query's timeout has passed, so a site that gives no part in this round is incomplete.
     pub is_final: bool,
-    /// The sites that are known to be down.
+    /// The sites that are known to be down. In the final round, those that have failed the previous one.
     pub blocked_sites: BTreeSet<Name>,
     pub state: Mutex<RoundState>,
 }
@@ -85,11 +85,8 @@ impl Round {
 impl Pass<'_> {
     /// Returns each site that is not to be asked, with the reason.
     pub fn list_skipped_sites(&self, merger: &Merger) -> Vec<(usize, String)> {
-        // The second pass of a final round reads the sites that have answered the first.
-        let has_ended = self.round.is_final && self.plan.frequency_plan.is_none();
         let sites = self.plan.sites.iter().enumerate().filter(|&(index, _)| !merger.is_complete(index));
-        let skipped_sites =
-            sites.filter(|(_, planned)| has_ended || self.round.blocked_sites.contains(&planned.site.id));
+        let skipped_sites = sites.filter(|(_, planned)| self.round.blocked_sites.contains(&planned.site.id));
         let describe_site = |is_paused| match is_paused {
             true => "the site is paused by its steward, and did not answer within timeout_s",
             false => "the site did not answer within timeout_s",

@@ -33,6 +33,8 @@ use crate::request::{StoredRequest, decode_request, decode_versioned};
 use crate::round::{AWAITED_SITES_CODE, Round, RoundState};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// A round just before the query's timeout must not take a healthy site for one that is down.
+const MIN_ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_USER_QUERY_COUNT: usize = 1000;
 
 fn get_timeout(request: &QueryRequest) -> Duration {
@@ -54,6 +56,13 @@ fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
         "with wait_for_sites, the rows of all sites can take {} bytes, and these take about {size}; query smaller regions",
         plan.row_buffer_size
     )))
+}
+
+/// The sites that the previous round of a query lacked.
+struct AwaitedSites {
+    all: BTreeSet<Name>,
+    /// Those that are known to be down.
+    blocked: BTreeSet<Name>,
 }
 
 /// How a round left a query that has not ended.
@@ -138,15 +147,15 @@ impl QueryEngine {
         Ok(Some(render_running_document(record.id.to_string(), &progress).await))
     }
 
-    /// Runs one round, with `timeout_factor` times the default timeout, and without asking `blocked_sites`.
+    /// Runs one round, with `timeout_factor` times the default timeout, in which `awaited_sites` have yet to answer.
     async fn run_round(
         &self,
         record: &QueryRecord,
         timeout_factor: u32,
-        blocked_sites: BTreeSet<Name>,
+        awaited_sites: AwaitedSites,
     ) -> Result<RoundEnd, QueryError> {
         let result =
-            AssertUnwindSafe(self.run_planned_round(record, timeout_factor, blocked_sites)).catch_unwind().await;
+            AssertUnwindSafe(self.run_planned_round(record, timeout_factor, awaited_sites)).catch_unwind().await;
         match result.unwrap_or_else(|_| Err(QueryError::internal("a round of the query has panicked"))) {
             Err(error) if !error.is_transient() => self.fail_query(record, error).await.map(|_| RoundEnd::default()),
             result => result,
@@ -157,7 +166,7 @@ impl QueryEngine {
         &self,
         record: &QueryRecord,
         timeout_factor: u32,
-        blocked_sites: BTreeSet<Name>,
+        awaited_sites: AwaitedSites,
     ) -> Result<RoundEnd, QueryError> {
         let (results, catalog, start_time) = (&self.0.results, self.0.ledger.read_catalog().await?, Instant::now());
         results.check_not_erased(&record.sites)?;
@@ -167,7 +176,10 @@ impl QueryEngine {
         let timeout =
             timeout_factor * if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
         let is_final = remaining_time.is_zero();
-        let timeout = if is_final { timeout } else { timeout.min(remaining_time) };
+        let timeout =
+            if is_final { timeout / timeout_factor } else { timeout.min(remaining_time.max(MIN_ROUND_TIMEOUT)) };
+        // A registration can have discarded the part of a healthy site, which the final round therefore asks again.
+        let blocked_sites = if is_final { awaited_sites.all } else { awaited_sites.blocked };
         let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
         let query = self.admit_query(record.id, stored_request, plan, age)?;
         let round = query.round.get_or_init(|| round);

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::{QueryEngine, RoundEnd, get_timeout};
+use super::{AwaitedSites, QueryEngine, RoundEnd, get_timeout};
 use crate::engine::takeover::compute_age;
 use crate::{QueryError, SiteOutages, decode_request};
 
@@ -226,12 +226,13 @@ impl QueryEngine {
                 // The next sync removes a query that has ended.
                 let Some(query) = self.0.results.find_running_query(id) else { continue };
                 let (engine, record, entry) = (self.clone(), QueryRecord::from(&*query), &queues.entries[&id]);
-                let (timeout_factor, blocked_sites) =
+                let (timeout_factor, blocked) =
                     (entry.timeout_factor, self.0.outages.list_blocked_sites(&entry.awaited_sites));
+                let awaited_sites = AwaitedSites { all: entry.awaited_sites.iter().cloned().collect(), blocked };
                 *queues.round_counts.entry(record.owner.clone()).or_default() += 1;
                 rounds.spawn(async move {
                     let start_time = Instant::now();
-                    let result = engine.run_round(&record, timeout_factor, blocked_sites).await;
+                    let result = engine.run_round(&record, timeout_factor, awaited_sites).await;
                     (id, record.owner, start_time.elapsed(), result)
                 });
             }
