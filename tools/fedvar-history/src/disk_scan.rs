@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use crate::record::prepare_federation;
-use crate::scenario::generate_queries;
+use crate::scenario::{Scenario, generate_queries};
 
 const FRAGMENT_SIZE: usize = 24;
 /// Fragments with fewer distinct bytes, such as runs of zeros or of bases, occur anywhere.
@@ -145,13 +145,15 @@ impl Fragments {
     }
 }
 
-/// Scans the files in and below `paths` for the data of the run with `seed` in `directory`.
-pub fn scan_disks(directory: &Path, seed: u64, paths: &[PathBuf]) -> Result<DiskScan> {
+/// Scans the files in and below `paths` for the data of the run with `seed` and `scenarios` in `directory`.
+pub fn scan_disks(directory: &Path, seed: u64, scenarios: &[Scenario], paths: &[PathBuf]) -> Result<DiskScan> {
     let (federation_directory, federation) = prepare_federation(directory, seed)?;
     let mut fragments = Fragments::default();
     for site in &federation.sites {
         let site_directory = federation_directory.join(&site.directory);
-        for path in site.datasets.iter().filter_map(|dataset| dataset.summary_path.as_ref()) {
+        // The rows that a waiting query stores for a site are an answer, and have the encoding of a resident page.
+        let datasets = site.datasets.iter().filter(|_| !scenarios.contains(&Scenario::WaitingQueries));
+        for path in datasets.filter_map(|dataset| dataset.summary_path.as_ref()) {
             fragments.add_summary(&site_directory.join(path))?;
         }
         for file in site.datasets.iter().flat_map(|dataset| &dataset.files) {

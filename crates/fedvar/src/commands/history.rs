@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use fedvar_client::{Client, ClientConfig};
 use fedvar_history::{
-    ExternalCluster, HISTORY_FILE_NAME, History, RecordOptions, check_history, prepare_federation,
+    ExternalCluster, HISTORY_FILE_NAME, History, RecordOptions, Scenario, check_history, prepare_federation,
     record_external_history, record_local_history, scan_disks,
 };
 
@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             let executable = node_executable.map_or_else(std::env::current_exe, Ok)?;
             let paths = record_local_history(&executable, &options, &create_progress_bar("Seconds")).await?;
             let history_result = check_directory(&options.directory);
-            scan_paths(&options.directory, options.seed, &paths).and(history_result)
+            scan_paths(&options.directory, options.seed, &options.scenarios, &paths).and(history_result)
         }
         Arguments::Attach { options, cluster, connection } => {
             let client = Client::new(&connection)?;
@@ -74,7 +74,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         Arguments::Prepare(run) => prepare_federation(&run.directory, run.seed).map(drop),
         Arguments::Check { directory } => check_directory(&directory),
-        Arguments::Scan { run, paths } => scan_paths(&run.directory, run.seed, &paths),
+        Arguments::Scan { run, paths } => scan_paths(&run.directory, run.seed, &[], &paths),
     }
 }
 
@@ -85,8 +85,8 @@ fn check_directory(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-fn scan_paths(directory: &Path, seed: u64, paths: &[PathBuf]) -> Result<()> {
-    let scan = scan_disks(directory, seed, paths)?;
+fn scan_paths(directory: &Path, seed: u64, scenarios: &[Scenario], paths: &[PathBuf]) -> Result<()> {
+    let scan = scan_disks(directory, seed, scenarios, paths)?;
     print_text(&scan.to_string())?;
     ensure!(scan.findings.is_empty(), "{} files hold members' data", scan.findings.len());
     Ok(())

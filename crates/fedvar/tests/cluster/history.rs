@@ -123,7 +123,7 @@ async fn promises_hold_while_nodes_fail_and_altered_histories_are_rejected() {
     println!("{report}");
     assert!(report.violations.is_empty());
     assert!(report.get_state_count("complete") >= 20 && report.counts["Node faults"].values().sum::<u64>() >= 4);
-    assert_eq!(scan_disks(directory.path(), options.seed, &paths).unwrap().findings, [""; 0]);
+    assert_eq!(scan_disks(directory.path(), options.seed, &options.scenarios, &paths).unwrap().findings, [""; 0]);
 
     for (index, (promise, alter)) in ALTERATIONS.into_iter().enumerate() {
         let mut altered_history = history.clone();
@@ -246,6 +246,81 @@ const REMOVAL_ALTERATIONS: [(Promise, Alteration); 5] = [
     }),
 ];
 
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_with_waiting_queries_stale_data_and_power_losses() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = RecordOptions {
+        directory: directory.path().into(),
+        duration_s: 45,
+        retention_s: None,
+        rate: 10,
+        fault_interval_s: 5,
+        max_fault_duration_s: 4,
+        seed: 1,
+        scenarios: vec![
+            Scenario::WaitingQueries,
+            Scenario::StaleData,
+            Scenario::MixedSiteFaults,
+            Scenario::PowerLosses,
+        ],
+    };
+    let paths = record_local_history(Path::new(EXECUTABLE), &options, &ProgressBar::hidden()).await.unwrap();
+    let history = History::read_file(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
+    let report = check_history(&history).unwrap();
+    println!("{report}");
+    assert!(report.violations.is_empty());
+    for (section, name) in [("Waiting queries", "complete"), ("Checked", "stale sites"), ("Disk faults", "lost writes")]
+    {
+        assert!(report.counts[section].get(name) > Some(&0), "{section} has no {name}");
+    }
+    assert_eq!(scan_disks(directory.path(), options.seed, &options.scenarios, &paths).unwrap().findings, [""; 0]);
+
+    for (index, (promise, alter)) in OUTAGE_ALTERATIONS.into_iter().enumerate() {
+        let mut altered_history = history.clone();
+        altered_history.entries.iter_mut().rev().any(alter);
+        assert!(is_violated(&altered_history, promise), "alteration {index}");
+    }
+}
+
+/// Applies `alter` to the document of `entry`, if it has one, and goes on to the earlier entries.
+fn alter_each_document(entry: &mut Entry, alter: impl FnOnce(&mut QueryDocument)) -> bool {
+    get_observation(entry).and_then(|observation| observation.document.as_deref_mut()).map(alter);
+    false
+}
+
+/// Replaces each fault of a site by an event that lasts for the whole run.
+fn extend_site_fault(entry: &mut Entry, create_event: fn(String) -> Event) -> bool {
+    if let Event::SiteFault { site, .. } = &entry.event {
+        *entry = Entry { start_us: 0, end_us: u64::MAX, event: create_event(site.clone()) };
+    }
+    false
+}
+
+const OUTAGE_ALTERATIONS: [(Promise, Alteration); 6] = [
+    (Promise::MemoryLimits, |entry| {
+        alter_each_document(entry, |document| document.stale_sites.iter_mut().for_each(|site| site.data_age_s += 1000))
+    }),
+    (Promise::MemoryLimits, |entry| {
+        alter_each_document(entry, |document| {
+            document.stale_sites.iter_mut().for_each(|site| site.id = "cap300".into())
+        })
+    }),
+    (Promise::MemoryLimits, |entry| extend_site_fault(entry, |site| Event::SiteOutage { site })),
+    (Promise::MemoryLimits, |entry| extend_site_fault(entry, |site| Event::SitePause { site })),
+    // The queries that a site's fault made partial then have waited for it.
+    (Promise::NoLostQuery, |entry| {
+        let Event::Query { request, .. } = &mut entry.event else { return false };
+        (request.wait_for_sites, request.timeout_s) = (true, None);
+        false
+    }),
+    // As from a part that a later registration did not discard.
+    (Promise::Registration, |entry| {
+        alter_each_document(entry, |document| {
+            document.catalog_version += 1000 * u64::from(document.query.wait_for_sites)
+        })
+    }),
+];
+
 #[test]
 fn disk_scan_finds_each_kind_of_data() {
     let directory = tempfile::tempdir().unwrap();
@@ -263,7 +338,7 @@ fn disk_scan_finds_each_kind_of_data() {
     run_script(&disk, script, data_path.to_str().unwrap());
     fs::write(disk.join("compressed"), zstd::encode_all(&fs::read(disk.join("genotypes")).unwrap()[..], 3).unwrap())
         .unwrap();
-    let scan = scan_disks(directory.path(), 1, &[disk]).unwrap();
+    let scan = scan_disks(directory.path(), 1, &[], &[disk]).unwrap();
     assert_eq!((scan.file_count, scan.findings.len()), (6, 5), "{scan}");
     assert!(!scan.to_string().contains("answer"), "{scan}");
 }

@@ -38,7 +38,6 @@ use crate::updates::write_weeks;
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
-const SITE_FAULT_STREAM: u64 = 1;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecordOptions {
@@ -270,12 +269,7 @@ async fn record_history(
             recorder.run_large_queries(),
             join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),
             recorder.run_cap_changes(CHANGING_SITE_INDEX),
-            join_all(options.has_scenario(Scenario::Faults).then(|| recorder.run_site_faults(SITE_FAULT_STREAM, 4.0))),
-            join_all(options.has_scenario(Scenario::MixedSiteFaults).then(|| recorder.run_concurrent_site_faults())),
-            join_all(has_stale_data.then_some(async {
-                recorder.run_site_outages().await;
-                recorder.resume_sites().await;
-            })),
+            recorder.run_site_scenarios(),
             join_all(cluster.map(|cluster| recorder.run_node_faults(cluster))),
         );
         if let Some(cluster) = cluster.filter(|_| options.scenarios != [Scenario::Faults]) {

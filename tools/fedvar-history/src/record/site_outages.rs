@@ -14,8 +14,9 @@ use super::Recorder;
 use super::catalog::ChangeResult;
 use super::sites::RecordedSite;
 use crate::history::Event;
-use crate::scenario::{CONCURRENT_SITE_FAULT_COUNT, DELETED_SITE_INDEX, STALE_SITE_INDEXES};
+use crate::scenario::{CONCURRENT_SITE_FAULT_COUNT, DELETED_SITE_INDEX, STALE_SITE_INDEXES, Scenario};
 
+const SINGLE_FAULT_STREAM: u64 = 1;
 const FIRST_FAULT_STREAM: u64 = 200;
 const FIRST_OUTAGE_STREAM: u64 = 300;
 const DENIAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -49,12 +50,24 @@ const INTERRUPTIONS: [Interruption; 5] = [
 ];
 
 impl Recorder {
-    pub(super) async fn run_concurrent_site_faults(&self) {
+    /// Leaves every site healthy once the load has ended.
+    pub(super) async fn run_site_scenarios(&self) {
+        let has_scenario = |scenario| self.options.has_scenario(scenario);
+        tokio::join!(
+            self.load_end.cancelled(),
+            join_all(has_scenario(Scenario::Faults).then(|| self.run_site_faults(SINGLE_FAULT_STREAM, 4.0))),
+            join_all(has_scenario(Scenario::MixedSiteFaults).then(|| self.run_concurrent_site_faults())),
+            join_all(has_scenario(Scenario::StaleData).then(|| self.run_site_outages())),
+        );
+        self.end_stalls();
+    }
+
+    async fn run_concurrent_site_faults(&self) {
         join_all((0..CONCURRENT_SITE_FAULT_COUNT).map(|index| self.run_site_faults(FIRST_FAULT_STREAM + index, 8.0)))
             .await;
     }
 
-    pub(super) async fn run_site_outages(&self) {
+    async fn run_site_outages(&self) {
         join_all(STALE_SITE_INDEXES.iter().enumerate().map(async |(loop_index, &site_index)| {
             let mut random = self.create_random(FIRST_OUTAGE_STREAM + loop_index as u64);
             // The sites start with different interruptions, so that a short run has several.
@@ -65,6 +78,7 @@ impl Recorder {
             }
         }))
         .await;
+        join_all(STALE_SITE_INDEXES.map(|index| self.set_paused(&self.sites[index], false))).await;
     }
 
     async fn run_outage(&self, site_index: usize, interruption: Interruption, random: &mut StdRng) {
@@ -114,7 +128,7 @@ impl Recorder {
         self.history.append_event(start_us, Event::SiteDenial { site: site.plan.id.into() });
     }
 
-    /// If it is dropped, [`Self::resume_sites`] ends the pause.
+    /// If it is dropped, [`Self::run_site_outages`] ends the pause.
     async fn pause_site(&self, site: &RecordedSite, duration: Duration) {
         let _settings_guard = site.settings_lock.lock().await;
         let result = self.set_paused(site, true).await;
@@ -125,10 +139,6 @@ impl Recorder {
             self.history.append_event(start_us, Event::SitePause { site: site.plan.id.into() });
         }
         self.wait_until_settled(self.set_paused(site, false).await).await;
-    }
-
-    pub(super) async fn resume_sites(&self) {
-        join_all(STALE_SITE_INDEXES.map(|index| self.set_paused(&self.sites[index], false))).await;
     }
 
     async fn set_paused(&self, site: &RecordedSite, is_paused: bool) -> ChangeResult {

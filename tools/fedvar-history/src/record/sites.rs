@@ -135,6 +135,9 @@ impl Recorder {
             site.server.set_fault(None).await;
             site.update_behavior(|behavior| behavior.stall_probability = site.plan.stall_probability);
         }
+    }
+
+    pub(super) fn end_stalls(&self) {
         self.sites.iter().for_each(|site| site.update_behavior(|behavior| behavior.stall_probability = 0.0));
     }
 }
