@@ -1,7 +1,7 @@
 //! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
 //!
-//! A query takes a slot of the window before it is planned; memory and site reads are checked with its plan. Every
-//! coordinator observes the same queues, so a user who floods several of them is limited at each.
+//! A query takes a slot of the window before it is planned; memory is checked with its plan, and site
+//! reads before its first task. Every coordinator observes the same queues, so a user who floods several of them is limited at each.
 
 mod backlog;
 mod delay;
@@ -32,7 +32,7 @@ use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::PlanningQueues;
 use self::window::{Delays, Slot, Window};
 use crate::QueryError;
-use crate::dispatch::{CongestedSite, ReaderDirectory};
+use crate::dispatch::ReaderDirectory;
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
@@ -130,19 +130,6 @@ impl Usage {
         }
         Ok(())
     }
-
-    /// Checks a query of `user` that is expected to read from the sites.
-    fn check_reads(&mut self, user: &Name, congested_site: Option<CongestedSite>) -> Result<(), QueryError> {
-        let Some(UserUsage { uncached_count, uncached_limit, .. }) = self.users.get_mut(user) else {
-            return self.reads.check_query(0, congested_site);
-        };
-        if *uncached_count >= uncached_limit.update_value(*uncached_count) {
-            return Err(create_busy_error(format!(
-                "user {user} runs {uncached_count} queries at this coordinator, which is the user's share of the reads; retry later"
-            )));
-        }
-        self.reads.check_query(*uncached_count, congested_site)
-    }
 }
 
 pub(crate) struct Admission {
@@ -164,11 +151,13 @@ pub(crate) struct AdmissionPermit {
     pub task_class: WorkClass,
     user: Name,
     unit_count: u64,
-    is_light: bool,
+    /// Set once the query counts among those that read from the sites.
+    is_light: OnceLock<bool>,
     is_uncached: bool,
     is_in_backlog: AtomicBool,
     user_row_buffers: RowBuffers,
     user_result_memory: Arc<Semaphore>,
+    is_paced: bool,
     ticket: Mutex<Option<Ticket>>,
     turn_time: OnceLock<Instant>,
 }
@@ -282,24 +271,12 @@ impl Admission {
         let unit_count =
             (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_unit_count / 2);
         let is_uncached = is_interactive && !directory.cached_windows.is_cached(plan);
-        let congested_site = is_uncached.then(|| directory.find_congested_site(plan)).flatten();
         let usage = &mut *self.usage.lock();
         usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
-        if is_uncached {
-            usage.check_reads(user, congested_site)?;
-        }
         let ticket = self.pacer.add_query(user, plan, estimate_cost(plan, is_uncached)).map_err(create_busy_error)?;
         let own = usage.users.entry(user.clone()).or_insert_with(UserUsage::new);
         usage.unit_counts[class as usize] += unit_count;
         own.unit_counts[class as usize] += unit_count;
-        if is_uncached {
-            usage.reads.add_query(&mut own.uncached_count);
-        }
-        let is_in_backlog = is_uncached && ticket.is_none();
-        if is_in_backlog {
-            usage.reads.backlog.add_query();
-        }
-        let is_light = own.uncached_count <= MAX_LIGHT_QUERY_COUNT;
         let is_demoted = is_uncached && ticket.as_ref().is_some_and(|ticket| ticket.has_backlog);
         Ok(AdmissionPermit {
             admission: self.clone(),
@@ -307,11 +284,12 @@ impl Admission {
             task_class: if is_demoted { WorkClass::Batch } else { class },
             user: user.clone(),
             unit_count,
-            is_light,
+            is_light: OnceLock::new(),
             is_uncached,
-            is_in_backlog: is_in_backlog.into(),
+            is_in_backlog: AtomicBool::new(false),
             user_row_buffers: own.row_buffers.clone(),
             user_result_memory: own.result_memory.clone(),
+            is_paced: ticket.is_some(),
             ticket: Mutex::new(ticket),
             turn_time: OnceLock::new(),
         })
@@ -321,7 +299,31 @@ impl Admission {
 impl AdmissionPermit {
     /// Returns whether the query is interactive and starts at once.
     pub fn needs_slot(&self) -> bool {
-        self.class == WorkClass::Interactive && self.ticket.lock().is_none()
+        self.class == WorkClass::Interactive && !self.is_paced
+    }
+
+    /// Counts the query among those that read from the sites, unless it is counted or its data is likely to be cached.
+    pub fn admit_reads(&self, plan: &Plan, directory: &ReaderDirectory) -> Result<(), QueryError> {
+        if !self.is_uncached || self.is_light.get().is_some() {
+            return Ok(());
+        }
+        let congested_site = directory.find_congested_site(plan);
+        let Usage { reads, users, .. } = &mut *self.admission.usage.lock();
+        let own = users.get_mut(&self.user).expect("a user with a permit has a usage");
+        if own.uncached_count >= own.uncached_limit.update_value(own.uncached_count) {
+            return Err(create_busy_error(format!(
+                "user {} runs {} queries at this coordinator, which is the user's share of the reads; retry later",
+                self.user, own.uncached_count
+            )));
+        }
+        reads.check_query(own.uncached_count, congested_site)?;
+        reads.add_query(&mut own.uncached_count);
+        self.is_light.get_or_init(|| own.uncached_count <= MAX_LIGHT_QUERY_COUNT);
+        if !self.is_paced {
+            reads.backlog.add_query();
+            self.is_in_backlog.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     /// Returns at once, unless the query is one of a heavy user while a light one is active.
@@ -360,7 +362,7 @@ impl AdmissionPermit {
 
     /// Call it once, when half of the query's datasets have ended or the query becomes late.
     pub fn record_lateness(&self, is_late: bool) {
-        if self.is_uncached {
+        if let Some(&is_light) = self.is_light.get() {
             if let Some(turn_time) = self.turn_time.get() {
                 self.admission.pacer.record_duration(turn_time.elapsed());
             }
@@ -368,7 +370,7 @@ impl AdmissionPermit {
             if !is_late && self.is_in_backlog.swap(false, Relaxed) {
                 reads.backlog.complete_query();
             }
-            let own_limit = users.get_mut(&self.user).filter(|_| !self.is_light).map(|own| &mut own.uncached_limit);
+            let own_limit = users.get_mut(&self.user).filter(|_| !is_light).map(|own| &mut own.uncached_limit);
             own_limit.unwrap_or(&mut reads.limit).record_sample(is_late);
         }
     }
@@ -384,7 +386,7 @@ impl Drop for AdmissionPermit {
         }
         let Some(own) = users.get_mut(&self.user) else { return };
         own.unit_counts[self.class as usize] -= self.unit_count;
-        if self.is_uncached {
+        if self.is_light.get().is_some() {
             reads.remove_query(&mut own.uncached_count);
         }
         if own.unit_counts == [0; 3] {

@@ -172,19 +172,20 @@ impl WindowState {
     }
 
     fn update_size(&mut self, delays: Delays, elapsed: Duration, now: Instant) {
-        let shrink_to = |min_size: f64| {
-            let used_size = self.size.min(self.running.len() as f64);
-            (used_size / elapsed.div_duration_f64(HALVING_TIME).exp2()).max(min_size.min(self.size))
-        };
-        self.size = if delays.thread > MAX_THREAD_DELAY {
-            shrink_to(self.min_size)
+        let is_overloaded = self.is_overloaded(now);
+        // Other processes can cause a delay too, so only an overload takes the window below its initial size.
+        let min_size = if is_overloaded { self.min_size } else { self.initial_size };
+        let reduced_size = self.size.min(self.running.len() as f64) / elapsed.div_duration_f64(HALVING_TIME).exp2();
+        let size = if delays.thread > MAX_THREAD_DELAY {
+            reduced_size
         } else if delays.total > MAX_TOTAL_DELAY.0 && self.size >= MAX_TOTAL_DELAY.1 {
-            shrink_to(MAX_TOTAL_DELAY.1.max(self.min_size))
+            reduced_size.max(MAX_TOTAL_DELAY.1)
         } else {
-            let factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(self.is_overloaded(now))]).exp2();
+            let factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)]).exp2();
             // A size that is not used is not known to be safe.
             (self.size * factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
         };
+        self.size = size.max(min_size);
     }
 
     fn refuse_late_waiters(&mut self, now: Instant) {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -128,6 +128,7 @@ pub(crate) struct ReaderDirectory {
     link_delay_us: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
+    has_congested_site: AtomicBool,
     pub cached_windows: CachedWindows,
     pub rerouted_tasks: Counter,
     pub pauses: PauseClock,
@@ -151,6 +152,7 @@ impl ReaderDirectory {
             queue_delay_us: AtomicU32::new(0),
             link_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
+            has_congested_site: AtomicBool::new(false),
             cached_windows: CachedWindows::default(),
             rerouted_tasks: Counter::default(),
             pauses: PauseClock::default(),
@@ -209,10 +211,10 @@ impl ReaderDirectory {
         Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
     }
 
-    /// Returns the congested site that serves the fewest queries, among those that `plan` queries.
+    /// Returns the congested site that serves the fewest queries, among those that `plan` can read.
     pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<CongestedSite<'a>> {
-        let table = self.get_table();
-        let congested_sites = plan.sites.iter().filter(|site| site.is_queried()).filter_map(|site| {
+        let table = self.has_congested_site.load(Relaxed).then(|| self.get_table())?;
+        let congested_sites = plan.sites.iter().filter(|site| plan.has_open_tasks_at(site)).filter_map(|site| {
             let group = table
                 .get_group(&site.site.id)
                 .filter(|group| group.load.is_congested() && !group.health.is_degraded())?;
@@ -290,6 +292,7 @@ impl ReaderDirectory {
                     group.load.clear_congestion();
                 }
             }
+            self.has_congested_site.store(table.groups.values().any(|group| group.load.is_congested()), Relaxed);
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
             mark_overloaded_workers(table.workers.values());

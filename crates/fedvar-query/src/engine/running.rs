@@ -113,6 +113,12 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     async fn record_reads(&mut self) -> Result<(), QueryError> {
+        // A query that has an ID is not refused.
+        if let Err(error) = self.engine.admit_reads(self.query)
+            && !self.engine.0.running_queries.lock().contains_key(&self.query.id)
+        {
+            return Err(error);
+        }
         match self.query.has_early_record() {
             true => Ok(()),
             false => Box::pin(self.engine.write_early_record(self.query)).await,
@@ -208,6 +214,22 @@ impl QueryEngine {
     }
 
     pub(super) fn admit_query(
+        &self,
+        id: QueryId,
+        stored_request: StoredRequest,
+        plan: Plan,
+        earlier_duration: Duration,
+    ) -> Result<Arc<RunningQuery>, QueryError> {
+        let query = self.admit_query_without_reads(id, stored_request, plan, earlier_duration)?;
+        self.admit_reads(&query).map(|()| query)
+    }
+
+    pub(super) fn admit_reads(&self, query: &RunningQuery) -> Result<(), QueryError> {
+        query.permit.admit_reads(&query.get_progress().plan, &self.0.directory)
+    }
+
+    /// The query can still be refused before its first task, so one that needs none is never refused for its reads.
+    pub(super) fn admit_query_without_reads(
         &self,
         id: QueryId,
         stored_request: StoredRequest,

@@ -26,6 +26,8 @@ const FREE_REQUEST_SIZE: usize = 1 << 10;
 const REQUEST_BYTES_PER_LOCUS: usize = 64;
 /// A query that has run for this long is committed as running, whatever its `wait`.
 const MAX_UNCOMMITTED_DURATION: Duration = Duration::from_secs(10);
+/// With a shorter `wait`, a query can have an ID before it is known to need a read.
+const MIN_REFUSAL_WAIT: Duration = Duration::from_secs(1);
 /// The most time by which `submitted_at` precedes the start of a query's first commit.
 const MAX_RECORD_DELAY_MS: u64 = fedvar_ledger::MAX_COMMIT_DELAY_MS - COMMIT_MARGIN_MS;
 const COMMIT_MARGIN_MS: u64 = 1000;
@@ -220,7 +222,10 @@ impl QueryEngine {
             check_repeated_request(&record.request, &stored_request.request)?;
             return self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await;
         }
-        let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
+        let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
+        if wait < MIN_REFUSAL_WAIT {
+            self.admit_reads(&query)?;
+        }
         let _slot = query.permit.needs_slot().then_some(slot);
         self.0.variant_budget.charge_amount(&user, locus_count);
         query.run.get_or_init(|| run.clone());

@@ -318,6 +318,15 @@ impl Plan {
         self.tasks.len() > self.probed_results.len()
     }
 
+    /// Returns whether `site` has a task that no probe has answered, or in an outline can get one.
+    pub fn has_open_tasks_at(&self, site: &PlannedSite) -> bool {
+        let find_position = |index| self.probed_results.partition_point(|(dataset_index, _)| *dataset_index < index);
+        match self.is_outline() {
+            true => site.is_queried(),
+            false => site.tasks.len() > find_position(site.datasets.end) - find_position(site.datasets.start),
+        }
+    }
+
     /// Returns whether the document has fields of datasets without a hit.
     pub fn names_all_datasets(&self) -> bool {
         self.echo.names_datasets() || self.echo.include_datasets

@@ -8,6 +8,8 @@ use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_protocol::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
 use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -87,6 +89,40 @@ async fn overload_by_many_users_gives_busy_responses_instead_of_timeouts() {
 #[tokio::test(start_paused = true)]
 async fn overload_by_one_user_gives_busy_responses_instead_of_timeouts() {
     check_overload(1).await;
+}
+
+/// The workers serve 1,000 queries a second in arrival order, and report their queue as a wait for a thread.
+#[tokio::test(start_paused = true)]
+async fn surge_that_exhausts_the_cpu_does_not_delay_the_admitted_queries() {
+    for load_factor in [3, 10] {
+        let cluster = Arc::new(Cluster::start(create_datasets()).await);
+        cluster.run_query(build_variant_request()).await;
+        let idle_time = Arc::new(Mutex::new(Instant::now()));
+        let task_idle_time = idle_time.clone();
+        cluster.set_reaction(move |_, _, _| {
+            let mut idle_time = task_idle_time.lock();
+            *idle_time = Instant::now().max(*idle_time) + Duration::from_millis(1);
+            Reaction::AnswerAfter(*idle_time - Instant::now())
+        });
+        let report_queue = async {
+            loop {
+                cluster.workers.lock().queue_delay = idle_time.lock().saturating_duration_since(Instant::now()) / 4;
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let offer_surge = async {
+            assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
+            let results = offer_load(&cluster, "user", [2000, 1000 * load_factor, 3]).await;
+            let durations: Vec<_> = results.into_iter().flatten().sorted().collect();
+            let p99 = durations[durations.len() * 99 / 100];
+            assert!(durations.len() > 2700 && p99.as_millis() < 200, "{} admitted, p99 {p99:?}", durations.len());
+            assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
+        };
+        tokio::select! {
+            () = offer_surge => {}
+            () = report_queue => {}
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,7 +229,9 @@ async fn start_with_queue_delay(queue_delay_ms: u64) -> Arc<Cluster> {
 }
 
 fn assert_undelayed(results: &[Result<Duration, QueryError>]) {
-    assert!(results.iter().all(|result| result.as_ref().is_ok_and(|duration| duration.as_millis() < 350)));
+    for (index, result) in results.iter().enumerate() {
+        assert!(result.as_ref().is_ok_and(|duration| duration.as_millis() < 350), "query {index}: {result:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

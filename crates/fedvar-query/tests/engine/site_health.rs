@@ -99,7 +99,10 @@ async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
         move |_, site, _| if site == "s0" { fail_as_open(fault_time.elapsed().as_secs()) } else { ANSWER },
     );
     report_condition(&cluster, &WORKERS, OPEN).await;
-    let (document, duration) = time_query(&cluster, request).await;
+    let (document, duration) = time_query(&cluster, request.clone()).await;
     assert_includes(&document, json!({"incomplete_sites": ["s0"]}));
     assert!((30..34).contains(&duration.as_secs()), "{duration:?}");
+    let (document, duration) = time_query(&cluster, request).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"]}));
+    assert!(duration < Duration::from_secs(5), "{duration:?}");
 }
