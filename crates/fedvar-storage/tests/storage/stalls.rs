@@ -73,7 +73,7 @@ async fn hung_files_fail_their_reads_at_once_and_leave_another_file_readable() {
             let (_site, storage, reader) = open_warm_reader(permit_count, HANG).await;
             measure_silence_ms(&storage, &reader, file_count, duration_s).await;
             // Further files share the turns, so each takes longer to show its hang.
-            for file_index in 0..file_count.min(4) {
+            for file_index in 0..if duration_s < 30 { file_count.min(4) } else { file_count } {
                 assert!(is_rejected(&reader, &format!("faulty{file_index}")).await, "{case}: file {file_index}");
             }
             let error = storage.list_site_reports().await[0].error.clone().unwrap();
@@ -320,6 +320,42 @@ async fn two_hung_files_fail_their_reads_at_once_between_their_probes() {
         assert!(is_rejected(&reader, "faulty0").await && is_rejected(&reader, "faulty1").await, "at {second} s");
         sleep(2 * SECOND).await;
     }
+}
+
+/// Returns a reader with 12 permits, 5 s after `read_count` reads of each of two hung files.
+async fn open_reader_with_two_hung_files(read_count: u32) -> (ModelSite, Storage, SiteReader) {
+    let (site, storage, reader) = open_warm_reader(12, HANG).await;
+    sleep(SECOND).await;
+    for index in 0..2 * read_count {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{}", index % 2), 1, INTERACTIVE));
+    }
+    sleep(5 * SECOND).await;
+    (site, storage, reader)
+}
+
+fn count_open_requests(storage: &Storage) -> u32 {
+    storage.get_usage().values().map(|usage| usage.in_flight_count).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_gets_at_most_one_hedge_while_hung_files_hold_half_of_the_permits() {
+    let (_site, storage, reader) = open_reader_with_two_hung_files(3).await;
+    let open_count = count_open_requests(&storage);
+    assert!((6..8).contains(&open_count), "{open_count}");
+    tokio::spawn(time_path_read(reader, "faulty2".into(), 1, INTERACTIVE));
+    sleep(SECOND / 2).await;
+    assert!(count_open_requests(&storage) <= open_count + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn further_hung_files_get_one_of_the_last_quarter_of_the_permits() {
+    let (_site, storage, reader) = open_reader_with_two_hung_files(4).await;
+    for index in 2..5 {
+        tokio::spawn(time_path_read(reader.clone(), format!("faulty{index}"), 1, INTERACTIVE));
+        sleep(SECOND / 10).await;
+    }
+    // Three quarters, and the one request that shows whether another file answers.
+    assert_eq!(count_open_requests(&storage), 10);
 }
 
 #[tokio::test(start_paused = true)]
