@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::backlog::Backlog;
 use super::limit::{AdaptiveLimit, RoundCounts};
 use super::retry::RetrySchedule;
+use super::{MAX_LIGHT_QUERY_COUNT, create_busy_error};
 use crate::QueryError;
 use crate::dispatch::CongestedSite;
 
@@ -41,7 +42,11 @@ impl ReadLoad {
             } else {
                 return Ok(());
             };
-        Err(QueryError::busy("busy", self.retries.assign_turn(), message))
+        // A heavy user must not take the turns of the others.
+        match own_count > MAX_LIGHT_QUERY_COUNT {
+            true => Err(create_busy_error(message)),
+            false => Err(QueryError::busy("busy", self.retries.assign_turn(), message)),
+        }
     }
 
     pub fn add_query(&mut self, own_count: &mut u64) {

@@ -32,7 +32,7 @@ const MAX_THREAD_DELAY: Duration = Duration::from_millis(8);
 const MAX_TOTAL_DELAY: (Duration, f64) = (Duration::from_millis(200), 256.0);
 const HALVING_TIME: Duration = Duration::from_millis(300);
 /// Without and with an overload, in which the window is near the right size.
-const DOUBLING_TIMES: [Duration; 2] = [Duration::from_millis(120), Duration::from_millis(600)];
+const DOUBLING_TIMES: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(600)];
 
 /// One user gets half.
 const MAX_WAITER_COUNT: usize = 4096;
