@@ -279,9 +279,9 @@ impl Breakers {
         });
         (self.objects, self.overdue_count) = (objects, overdue_count);
         self.is_depleted = match isolated_count {
-            0 | 1 => false,
+            MIN_SUSPECT_COUNT.. => 2 * self.count_usable_permits(state) <= state.get_permit_count(),
             2 => 4 * overdue_count >= 3 * state.get_permit_count(),
-            _ => 2 * self.count_usable_permits(state) <= state.get_permit_count(),
+            _ => false,
         };
         // All readers see the start of a fault at about the same time, so their turns interleave.
         let lost_count = self.count_unusable_permits(state);
