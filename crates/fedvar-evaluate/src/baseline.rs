@@ -50,11 +50,17 @@ pub(crate) struct BaselineView<'a> {
 }
 
 /// A position in the tracks of one [`BaselineView`].
-#[derive(Default)]
-struct TracksCursor {
+#[derive(Clone, Default)]
+pub(crate) struct TracksCursor {
     /// An index into [`BaselineView::tracks`], once they were needed.
     index: Option<usize>,
     cursors: Vec<TrackCursor>,
+}
+
+impl TracksCursor {
+    pub fn memory_size(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.cursors)
+    }
 }
 
 /// Advances `cursors` to `position`, and returns the last position with the same numbers.
@@ -87,6 +93,16 @@ impl BaselineView<'_> {
         advance_cursors(&mut cursor.cursors, &self.tracks[index], position)
     }
 
+    /// Does [`Self::seek_position`], and also passes the corrections that no variant from there on needs.
+    pub fn skip_to_position(&self, cursor: &mut TracksCursor, position: u64) -> Result<(), EvaluateError> {
+        self.seek_position(cursor, position)?;
+        let Some(tracks) = cursor.index.map(|index| &self.tracks[index]) else { return Ok(()) };
+        let skip_corrections = |cursor: &mut TrackCursor| {
+            cursor.visit_corrections(tracks, Interval::new(position, position), position, |_, _| {})
+        };
+        cursor.cursors.iter_mut().try_for_each(skip_corrections).ok_or(EvaluateError::Malformed { position })
+    }
+
     /// Returns the counts of each stratum for a variant with `span` and `types`. `people` has the stratum, the
     /// callability and the number of people of each track.
     #[inline]
@@ -110,9 +126,34 @@ impl BaselineView<'_> {
     }
 
     pub fn count_variant(&self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        let (position, mut cursor, mut total) = (key.span.start, TracksCursor::default(), VariantCounts::default());
+        self.count_variant_from(TracksCursor::default(), key, types)
+    }
+
+    /// Returns the result for a variant that no line lists, without its witness, or `None` if the tracks lack the start
+    /// of `key`. `cursor` has not passed it.
+    pub fn look_up(&self, cursor: TracksCursor, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
+        let (coverage, counts) = (self.coverage, self.count_variant_from(cursor, key, types).ok()?);
+        let is_covered =
+            |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.get_certain_interval(), types).is_covered;
+        Some(LookupResult {
+            counts,
+            covered_sample_count: (0..).zip(self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),
+            is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(key.span, types),
+            ..LookupResult::default()
+        })
+    }
+
+    fn count_variant_from(
+        &self,
+        mut cursor: TracksCursor,
+        key: &RowKey<'_>,
+        types: TypeSet,
+    ) -> Result<VariantCounts, EvaluateError> {
+        let (position, mut total) = (key.span.start, VariantCounts::default());
         if self.coverage.needs_tracks(types) {
             self.seek_position(&mut cursor, position)?;
+        } else {
+            cursor = TracksCursor::default();
         }
         let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
         self.count_bases(&mut cursor, position, bases, (key.get_certain_interval(), types), |counts| total += counts)?;
@@ -169,9 +210,20 @@ impl BaselineView<'_> {
         types: TypeSet,
         excluded_count: i64,
     ) -> Result<Option<bool>, EvaluateError> {
+        self.find_witness_from(TracksCursor::default(), bases, types, excluded_count)
+    }
+
+    /// Does [`Self::find_witness`] with a `cursor` that has not passed the first of `bases`.
+    pub fn find_witness_from(
+        &self,
+        mut cursor: TracksCursor,
+        bases: Interval,
+        types: TypeSet,
+        excluded_count: i64,
+    ) -> Result<Option<bool>, EvaluateError> {
         // By stratum, the number of such people if different people are missing in each part, and if the same are.
         let mut bounds = Vec::from_iter(self.person_counts.iter().map(|&count| (i64::from(count), i64::from(count))));
-        let (mut start, mut cursor) = (bases.start, TracksCursor::default());
+        let mut start = bases.start;
         while start <= bases.end.min(MAX_POSITION) {
             let end = bases.end.min(self.coverage.find_next_edge(start)).min(start + MAX_COUNTED_BASE_COUNT - 1);
             let mut strata = bounds.iter_mut().zip(self.person_counts);
@@ -237,36 +289,20 @@ impl Baseline {
         BaselineView { coverage: &self.coverage, person_counts: &self.person_counts, tracks: &self.tracks }
     }
 
-    /// Returns the result for a variant that no line lists, or `None` if the tracks lack the start of `key`.
-    pub(crate) fn look_up(&self, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
-        let (coverage, counts) = (&self.coverage, self.as_view().count_variant(key, types).ok()?);
-        let is_covered =
-            |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.get_certain_interval(), types).is_covered;
-        Some(LookupResult {
-            counts,
-            covered_sample_count: (0..).zip(&self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),
-            is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(key.span, types),
-            ..LookupResult::default()
-        })
-    }
-
-    /// Returns the number of people, if they are all covered and unlisted for every SNV in `interval` that no line
-    /// lists, and there is no other evidence.
-    pub(crate) fn count_unlisted_people(&self, interval: Interval) -> Option<u32> {
-        let is_uniform =
-            self.has_empty_tracks(interval) && self.coverage.find_next_edge(interval.start) >= interval.end;
-        let result = self.look_up(&RowKey::from_invariant_span(interval), VariantClass::Snv.into())?;
-        let is_unlisted = result.counts == create_unlisted_result(result.covered_sample_count).counts;
-        (is_uniform && is_unlisted && !result.is_covered_by_sites_only_file).then_some(result.covered_sample_count)
-    }
-
-    /// Returns whether no file has blocks, and nobody has a callability at `positions`.
-    fn has_empty_tracks(&self, positions: Interval) -> bool {
-        let tracks = &self.tracks[self.tracks.partition_point(|tracks| tracks.interval.end < positions.start)..];
-        let mut tracks = tracks.iter().take_while(|tracks| tracks.interval.start <= positions.end);
-        !self.coverage.has_blocks()
-            && !self.lacks_variant(positions.start, TypeSet::SMALL)
-            && tracks.all(|tracks| tracks.bytes.is_empty())
+    /// Returns the number of covered people, if all are unlisted for every small variant at `position` that no line
+    /// lists, where nobody has a callability, and there is no other evidence.
+    pub(crate) fn count_unlisted_people(&self, position: u64) -> Option<u32> {
+        use VariantClass::*;
+        let (view, key) = (
+            BaselineView { tracks: &[], ..self.as_view() },
+            RowKey::from_invariant_span(Interval::new(position, position)),
+        );
+        let look_up_class = |class: VariantClass| view.look_up(TracksCursor::default(), &key, class.into());
+        let person_count = look_up_class(Snv)?.covered_sample_count;
+        let expected = Some(LookupResult { has_witness: false, ..create_unlisted_result(person_count) });
+        let classes = [Snv, Mnv, ShortInsertion, ShortDeletion, ShortComplex];
+        debug_assert_eq!(TypeSet::from_iter(classes), TypeSet::SMALL);
+        classes.into_iter().all(|class| look_up_class(class) == expected).then_some(person_count)
     }
 
     /// Returns whether it lacks the callability for a variant of `types` that starts at `position`.

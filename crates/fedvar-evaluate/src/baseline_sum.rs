@@ -20,6 +20,8 @@ use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
 
 const NO_LINK: u32 = u32::MAX;
+/// The lists by offset grow by this many bases at a time.
+const GROWTH_LENGTH: usize = 512;
 
 struct SummedRow {
     /// Its certain interval, which decides who is covered.
@@ -54,6 +56,7 @@ impl RowIndex {
     }
 
     /// Returns the number of rows that start at or before `position`.
+    #[inline]
     fn count_rows_through(&self, position: u64) -> usize {
         let Some(offset) = position.checked_sub(self.rows[0].span.start) else { return 0 };
         self.ranks.get((offset as usize).saturating_add(1)).map_or(self.rows.len(), |&rank| rank as usize)
@@ -72,7 +75,7 @@ impl RowIndex {
         row..end.max(row + 1)
     }
 
-    /// Returns the last base that a row counts.
+    /// Returns an upper bound of the bases that the rows count.
     fn get_last_base(&self) -> u64 {
         self.rows[0].span.start + self.link_heads.len() as u64 - 1
     }
@@ -90,15 +93,18 @@ struct PeopleSum {
     coverages: Vec<VariantCoverage>,
     /// `None` for all people, whatever their callability.
     callability: Option<Callability>,
-    /// By row, the difference from the previous row's number.
-    differences: Vec<i32>,
+    /// By row, the difference from the previous row's number: once for the rows whose counted bases start at their
+    /// position, and once for those that have an anchor base.
+    differences: Vec<[i32; 2]>,
 }
 
 impl PeopleSum {
     #[inline]
     fn add_people(&mut self, rows: Range<usize>, person_count: i32) {
-        self.differences[rows.start] = self.differences[rows.start].wrapping_add(person_count);
-        self.differences[rows.end] = self.differences[rows.end].wrapping_sub(person_count);
+        for (row, change) in [(rows.start, person_count), (rows.end, person_count.wrapping_neg())] {
+            let [first, second] = self.differences[row];
+            self.differences[row] = [first.wrapping_add(change), second.wrapping_add(change)];
+        }
     }
 
     /// Adds `track` to `rows`, and advances it to the start of the last of them. Returns `None` if it is malformed.
@@ -109,22 +115,26 @@ impl PeopleSum {
         (track, tracks): (&mut TrackCursor, &Tracks),
         counts_all_bases: bool,
     ) -> Option<()> {
-        let [first_start, last_start] = [rows.start, rows.end - 1].map(|row| index.rows[row].span.start);
+        let (first_start, last_start) = (index.rows[rows.start].span.start, index.rows[rows.end - 1].span.start);
         let last_base =
             if counts_all_bases { index.get_last_base().min(last_start + MAX_COUNTED_BASE_COUNT) } else { last_start };
-        let select_spanning_rows =
-            |position| index.list_spanning_rows(position).filter(|row| counts_all_bases && rows.contains(row));
+        let select_spanning_rows = |position| index.list_spanning_rows(position).filter(|row| rows.contains(row));
         track.advance(tracks, first_start)?;
         self.add_people(rows.clone(), track.person_count);
+        let (differences, mut total_change) = (&mut self.differences[..=rows.end], 0i32);
+        let (origin, anchor_length) = (index.rows[0].span.start, usize::from(counts_all_bases));
         let mut add_step = |position: u64, change: i32| {
-            self.add_people(index.count_rows_through(position - 1).min(rows.end)..rows.end, change);
-            for row in select_spanning_rows(position).filter(|&row| position <= index.rows[row].bases.start) {
-                self.add_people(row..row + 1, change);
+            let offset = (position - origin) as usize;
+            for (lane, offset) in [offset, offset - anchor_length].into_iter().enumerate() {
+                let difference = &mut differences[(index.ranks[offset] as usize).clamp(rows.start, rows.end)][lane];
+                *difference = difference.wrapping_add(change);
             }
+            total_change = total_change.wrapping_add(change);
         };
         track.visit_steps(tracks, last_start, &mut add_step)?;
         // The counted bases of the last row can start after its anchor base.
         track.clone().visit_steps(tracks, last_base.min(last_start + 1), &mut add_step)?;
+        differences[rows.end].iter_mut().for_each(|difference| *difference = difference.wrapping_sub(total_change));
         if !counts_all_bases || index.links.is_empty() {
             return Some(());
         }
@@ -157,16 +167,22 @@ impl BaselineSum {
             let bases = find_counted_bases(&key, row_types, false);
             debug_assert!(bases.start <= span.start + 1, "only an anchor base precedes the counted bases");
             rows.push(SummedRow { span, bases, type_index });
-            let [offset, last_offset] =
-                [span.start, bases.end.max(bases.start)].map(|position| (position - rows[0].span.start) as usize);
-            ranks.resize(offset + 1, row_index as u32);
-            link_heads.resize(link_heads.len().max(last_offset + 1), NO_LINK);
+            let offset = (span.start - rows[0].span.start) as usize;
+            let last_offset = (bases.end.max(bases.start) - rows[0].span.start) as usize;
+            // Each base counts its rows here, and the rows before it afterwards.
+            if ranks.len() < last_offset + 2 {
+                ranks.resize((last_offset + 2).next_multiple_of(GROWTH_LENGTH), 0);
+                link_heads.resize(ranks.len(), NO_LINK);
+            }
+            ranks[offset] += 1;
             for head in &mut link_heads[offset + 1..=last_offset] {
                 links.push((row_index, std::mem::replace(head, links.len() as u32)));
             }
             *max_end = span.end.max(*max_end);
             long_rows.extend((span.end > span.start).then_some(row_index));
         }
+        let mut row_count = 0;
+        ranks.iter_mut().for_each(|rank| row_count += std::mem::replace(rank, row_count));
         Self { index, sums: Vec::new() }
     }
 
@@ -232,10 +248,20 @@ impl BaselineSum {
             if counts_by_type.iter().all(|&counts| counts == VariantCounts::default()) {
                 continue;
             }
-            let mut person_count = 0i32;
-            for ((row, summed_row), &difference) in rows.iter_mut().zip(&self.index.rows).zip(differences) {
-                person_count = person_count.wrapping_add(difference);
-                get_counts(row).add_multiple(&counts_by_type[summed_row.type_index], person_count);
+            // Consecutive rows mostly have the same type and the same people, and so the same counts.
+            let (mut person_counts, mut factors, mut counts) = ([0i32; 2], (0, 0), VariantCounts::default());
+            for ((row, summed_row), difference) in rows.iter_mut().zip(&self.index.rows).zip(differences) {
+                person_counts =
+                    [person_counts[0].wrapping_add(difference[0]), person_counts[1].wrapping_add(difference[1])];
+                let person_count = person_counts[usize::from(summed_row.bases.start > summed_row.span.start)];
+                if person_count == 0 {
+                    continue;
+                }
+                if std::mem::replace(&mut factors, (summed_row.type_index, person_count)) != factors {
+                    counts = VariantCounts::default();
+                    counts.add_multiple(&counts_by_type[summed_row.type_index], person_count);
+                }
+                *get_counts(row) += counts;
             }
         }
     }
@@ -267,7 +293,7 @@ fn find_sum<'s>(
 ) -> &'s mut PeopleSum {
     let index = sums.iter().position(|sum| sum.callability == callability && sum.coverages == coverages);
     let index = index.unwrap_or_else(|| {
-        sums.push(PeopleSum { coverages: coverages.to_vec(), callability, differences: vec![0; row_count + 1] });
+        sums.push(PeopleSum { coverages: coverages.to_vec(), callability, differences: vec![[0; 2]; row_count + 1] });
         sums.len() - 1
     });
     &mut sums[index]

@@ -37,6 +37,51 @@ pub fn unpack_bases(flags: u8) -> (&'static str, &'static str) {
     (BASES[usize::from(flags >> 4 & 3)], BASES[usize::from(flags >> 6)])
 }
 
+/// The REF and the ALT of an SNV, as indexes into `ACGT` in two bits each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bases(u8);
+
+impl Bases {
+    /// Only the low four bits of `code` count.
+    #[inline(always)]
+    pub(crate) fn from_code(code: u8) -> Self {
+        Self(code & 15)
+    }
+
+    #[inline(always)]
+    pub(crate) fn to_code(self) -> u8 {
+        self.0
+    }
+
+    /// Returns the [`RowKey::compute_code`] of the SNV.
+    #[inline(always)]
+    pub(crate) fn to_row_code(self) -> u64 {
+        let get_base = |index: u8| u64::from(u32::from_le_bytes(*b"ACGT") >> (8 * (index & 3)) & 0xff);
+        (get_base(self.0) << 8 | get_base(self.0 >> 2)) << 8 | 0x11
+    }
+
+    /// Does [`RowKey::decode`], or returns `None` unless the key is an SNV without attributes and row flags.
+    #[inline(always)]
+    pub(crate) fn decode_plain_key(input: &mut &[u8], position: &mut u64) -> Option<Self> {
+        let flags = *input.split_off_first().filter(|&&flags| flags & 15 == IS_SNV)?;
+        *position = position.checked_add(read_varint(input)?)?;
+        Some(Self(flags >> 4))
+    }
+}
+
+/// Returns `None` unless `input` starts with a string that is not empty.
+#[inline(always)]
+fn read_allele<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
+    match read_byte_string(input)? {
+        [] => None,
+        bytes if bytes.iter().fold(0, |bits, byte| bits | byte).is_ascii() => {
+            // SAFETY: ASCII is valid UTF-8. The general check takes several times as long for a short allele.
+            Some(unsafe { str::from_utf8_unchecked(bytes) })
+        }
+        bytes => str::from_utf8(bytes).ok(),
+    }
+}
+
 /// A variant that borrows its alleles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowKey<'a> {
@@ -50,6 +95,19 @@ impl<'a> RowKey<'a> {
     #[inline]
     pub fn new(variant: &'a Variant, attributes: VariantAttributes) -> Self {
         Self { span: variant.span(), reference: &variant.reference, alternate: &variant.alternate, attributes }
+    }
+
+    #[inline(always)]
+    pub(crate) fn from_bases(position: u64, bases: Bases) -> Self {
+        let (reference, alternate) = unpack_bases(bases.0 << 4);
+        Self { span: Interval::new(position, position), reference, alternate, attributes: VariantAttributes::default() }
+    }
+
+    /// Returns the bases from which [`Self::from_bases`] builds this key, if there are any.
+    #[inline(always)]
+    pub(crate) fn find_bases(&self) -> Option<Bases> {
+        let is_plain = self.span.start == self.span.end && self.attributes == VariantAttributes::default();
+        pack_bases(self.reference, self.alternate).filter(|_| is_plain).map(|flags| Bases(flags >> 4))
     }
 
     /// Returns the key that a record of the normalized `variant` has if its INFO is empty.
@@ -78,6 +136,12 @@ impl<'a> RowKey<'a> {
     pub fn to_variant(&self) -> Variant {
         let (reference, alternate) = (CompactString::new(self.reference), CompactString::new(self.alternate));
         Variant { position: self.span.start, reference, alternate, end: self.span.end }
+    }
+
+    /// Returns whether it has attributes from INFO, in which two records of the variant can differ.
+    #[inline]
+    pub(crate) fn has_info(&self) -> bool {
+        self.attributes != VariantAttributes::default() && !self.attributes.has_repeat()
     }
 
     /// Such a line stands for consecutive records with the ALT `.` and equal calls.
@@ -133,6 +197,15 @@ impl<'a> RowKey<'a> {
     #[inline]
     pub fn sort_key(&self) -> (u64, &'a str, &'a str, u64) {
         (self.span.start, self.reference, self.alternate, self.span.end)
+    }
+
+    /// Compares the [`Self::sort_key`]s, without a library call for short alleles.
+    #[inline]
+    pub(crate) fn compare(&self, other: &Self) -> std::cmp::Ordering {
+        (self.span.start.cmp(&other.span.start))
+            .then_with(|| self.reference.bytes().cmp(other.reference.bytes()))
+            .then_with(|| self.alternate.bytes().cmp(other.alternate.bytes()))
+            .then(self.span.end.cmp(&other.span.end))
     }
 
     /// Returns a number that identifies the variant among those at its position, or 0 if it is too long for that.
@@ -192,8 +265,7 @@ impl<'a> RowKey<'a> {
             let (reference, alternate) = unpack_bases(flags);
             (reference, alternate, *position)
         } else {
-            let mut read_allele = || str::from_utf8(read_byte_string(input)?).ok().filter(|text| !text.is_empty());
-            (read_allele()?, read_allele()?, position.checked_add(read_varint(input)?)?)
+            (read_allele(input)?, read_allele(input)?, position.checked_add(read_varint(input)?)?)
         };
         let attributes = match flags & HAS_ATTRIBUTES {
             0 => VariantAttributes::default(),

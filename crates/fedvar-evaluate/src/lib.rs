@@ -6,6 +6,7 @@
 
 mod answer;
 mod baseline;
+mod baseline_index;
 mod baseline_sum;
 mod block;
 mod build;
@@ -28,6 +29,8 @@ mod misses;
 mod operation;
 mod quality;
 mod row_batch;
+mod row_counts;
+mod row_keys;
 mod row_table;
 pub mod sample_set;
 mod shortcuts;
@@ -57,13 +60,14 @@ pub use keys::{EncodedKeyPage, KeyPage, Narrowing, Probe, encode_key_pages, sear
 pub use line_facts::LineFact;
 pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRIER};
 pub use lookup_results::LookupResults;
-pub use merged::composites::may_have_composite_at_edge;
-pub use merged::{MergedBlock, PartRows, PartSums, RegionCounts, RowSelection, RowTotals, count_region};
+pub use merged::lookup::BlockQuery;
+pub use merged::region::{MergedRegion, RegionCounts};
+pub use merged::{MergedBlock, PartRows};
 pub use misses::MissTotals;
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use quality::{CallFilter, CallQuality};
 pub use row_batch::{RowBatch, RowCursor};
-pub use row_table::{ROW_TABLE_LENGTH, RowTable};
+pub use row_table::{AddedRows, ROW_TABLE_LENGTH, RowTable, RowTotals};
 pub use sample_set::{PersonNumber, SampleSet};
 pub use shortcuts::{TotalsKey, Unsupported};
 pub use strata::{FileProfile, Group, Strata, StrataBuilder, StrataGaps};

@@ -1,235 +1,276 @@
-//! Sorted rows of one dataset, in the compact form that workers send.
+//! Sorted rows of one dataset, in the form that workers send and coordinators merge.
 //!
-//! A row is its key and its counts. Usual counts are *packed* into one word, which decodes without a loop. Others
-//! are a mask of the counts that differ from what the others predict, and those differences.
+//! Each row is a record of fixed size: the distance from the previous row, the bases of an SNV, and a
+//! [`CountsWord`]. Other keys and other counts follow each other in a second list.
 
 use bytes::Bytes;
-use fedvar_genome::varint::{read_varint, write_varint};
+use fedvar_genome::interval::MAX_POSITION;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::counts::{FIELD_COUNT, VariantCounts};
-use crate::key::{RowKey, decode_zigzag, encode_zigzag};
+use crate::counts::VariantCounts;
+use crate::key::{Bases, RowKey};
+use crate::row_counts::{CountsWord, RowCounts, decode_counts, encode_counts};
 
-/// The lowest bits of a packed word. A mask is shifted past the first.
-const IS_PACKED: u64 = 1;
-const IS_WIDE: u64 = 2;
-const HAS_ONLY_FILTERED_CARRIERS: u64 = 4;
-const HAS_ONLY_KNOWN_QUALITIES: u64 = 8;
-const FLAG_COUNT: u32 = 4;
-/// The widths of [`list_packed_values`] in the other bits of a word of 4 bytes, and of a wide one.
-const PACKED_WIDTHS: [[u32; 5]; 2] = [[6, 13, 5, 2, 2], [15, 19, 11, 10, 5]];
+/// A header of two bytes, and the word.
+const RECORD_SIZE: usize = 10;
+/// A header has the [`Bases`] below the distance.
+const DISTANCE_SHIFT: u32 = 4;
+const MAX_DISTANCE: u64 = (u16::MAX >> DISTANCE_SHIFT) as u64;
+/// The header of a key in [`RowBatch::other_values`]. No SNV has these bases, which are equal.
+const OTHER_KEY_HEADER: u16 = 0;
 
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
 ///
 /// The counts over several datasets are then the sum of their rows and of all their baselines.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct RowBatch {
-    /// Always a whole number of valid rows.
-    bytes: Vec<u8>,
+    records: Vec<u8>,
+    /// In row order, the keys and the counts that the records lack. Deserialization checks that they are all there.
+    other_values: Vec<u8>,
     last_position: u64,
 }
 
-/// Returns the usual values of the fields that follow from the others.
-#[inline]
-fn predict_counts(counts: &VariantCounts) -> VariantCounts {
-    VariantCounts {
-        allele_count: counts.carrier_count.wrapping_add(counts.homozygous_count),
-        allele_number: counts.called_sample_count.wrapping_mul(2),
-        unlisted_sample_count: counts.called_sample_count.wrapping_add(counts.missing_sample_count).wrapping_neg(),
-        ..VariantCounts::default()
-    }
+/// The key of a row of a batch.
+#[derive(Clone, Copy)]
+pub(crate) enum BatchKey<'a> {
+    Snv(Bases),
+    Other(&'a RowKey<'a>),
 }
 
-/// Returns `None` after the last row. `input` is from a batch, whose deserialization refuses damage.
-#[inline(always)]
-fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
-    if input.is_empty() {
-        return None;
-    }
-    let (key, _) = RowKey::decode(input, position).expect("`push_row` encoded the key");
-    Some((key, decode_counts(input).expect("`push_row` encoded the counts")))
-}
-
-/// Returns `None` unless `input` is a whole number of valid rows.
-fn find_last_position(mut input: &[u8]) -> Option<u64> {
-    let mut position = 0;
-    while !input.is_empty() {
-        RowKey::decode(&mut input, &mut position)?;
-        decode_counts(&mut input)?;
-    }
-    Some(position)
-}
-
-/// The missing people are in zigzag code, because a half call is missing in the baseline. The last value is the number
-/// of called people with only one called allele.
-#[inline(always)]
-fn list_packed_values(counts: &VariantCounts) -> [i32; 5] {
-    let single_allele_count = counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number);
-    [
-        counts.carrier_count,
-        counts.called_sample_count,
-        encode_zigzag(counts.missing_sample_count.into()) as i32,
-        counts.homozygous_count,
-        single_allele_count,
-    ]
-}
-
-#[inline(always)]
-fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
-    let (mut fields, mut bits) = ([0; FIELD_COUNT], word >> FLAG_COUNT);
-    for (field, width) in fields.iter_mut().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
-        (*field, bits) = ((bits & ((1 << width) - 1)) as i32, bits >> width);
-    }
-    fields[2] = decode_zigzag(fields[2] as u64) as i32;
-    let allele_number = -std::mem::take(&mut fields[4]);
-    let mut counts = VariantCounts { allele_number, ..VariantCounts::from_array(fields) };
-    counts.filtered_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_FILTERED_CARRIERS != 0);
-    counts.unknown_quality_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_KNOWN_QUALITIES == 0);
-    counts += predict_counts(&counts);
-    counts
-}
-
-/// Returns `None` unless the word decodes to `counts`.
-#[inline(always)]
-fn pack_counts(mut counts: VariantCounts, is_wide: bool) -> Option<u64> {
-    let filter_flag = HAS_ONLY_FILTERED_CARRIERS * u64::from(counts.filtered_carrier_count != 0);
-    let quality_flag = HAS_ONLY_KNOWN_QUALITIES * u64::from(counts.unknown_quality_carrier_count == 0);
-    let (mut word, mut shift) = (IS_PACKED + IS_WIDE * u64::from(is_wide) + filter_flag + quality_flag, FLAG_COUNT);
-    for (field, width) in list_packed_values(&counts).into_iter().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
-        (word, shift) = (word | u64::from(field.cast_unsigned()) << shift, shift + width);
-    }
-    counts -= unpack_counts(word, is_wide);
-    (counts.to_array().iter().fold(0, |bits, residual| bits | residual) == 0).then_some(word)
-}
-
-#[inline(always)]
-pub(crate) fn decode_counts(input: &mut &[u8]) -> Option<VariantCounts> {
-    let counts;
-    (counts, *input) = match u64::from(*input.first()?) {
-        flags if flags & IS_PACKED == 0 => decode_differences(input)?,
-        flags if flags & IS_WIDE == 0 => {
-            let (bytes, rest) = input.split_first_chunk()?;
-            (unpack_counts(u32::from_le_bytes(*bytes).into(), false), rest)
+impl<'a> BatchKey<'a> {
+    #[inline]
+    pub fn to_row_key(self, position: u64) -> RowKey<'a> {
+        match self {
+            Self::Snv(bases) => RowKey::from_bases(position, bases),
+            Self::Other(key) => *key,
         }
-        _ => {
-            let (bytes, rest) = input.split_first_chunk()?;
-            (unpack_counts(u64::from_le_bytes(*bytes), true), rest)
-        }
-    };
-    Some(counts)
-}
-
-#[inline(never)]
-fn decode_differences(mut input: &[u8]) -> Option<(VariantCounts, &[u8])> {
-    let (mut fields, mut mask) = ([0; FIELD_COUNT], read_varint(&mut input)? >> 1);
-    while mask != 0 {
-        *fields.get_mut(mask.trailing_zeros() as usize)? = decode_zigzag(read_varint(&mut input)?) as i32;
-        mask &= mask - 1;
     }
-    let mut counts = VariantCounts::from_array(fields);
-    counts += predict_counts(&counts);
-    Some((counts, input))
 }
 
 #[inline(always)]
-pub(crate) fn encode_counts(counts: VariantCounts, output: &mut Vec<u8>) {
-    let excess_bits =
-        list_packed_values(&counts).iter().zip(PACKED_WIDTHS[0]).fold(0, |bits, (field, width)| bits | field >> width);
-    if excess_bits == 0
-        && let Some(word) = pack_counts(counts, false)
-    {
-        output.extend_from_slice(&(word as u32).to_le_bytes());
-    } else if let Some(word) = pack_counts(counts, true) {
-        output.extend_from_slice(&word.to_le_bytes());
-    } else {
-        encode_differences(counts, output);
-    }
+fn split_record(record: &[u8; RECORD_SIZE]) -> (u16, CountsWord) {
+    let [low_byte, high_byte, word @ ..] = *record;
+    (u16::from_le_bytes([low_byte, high_byte]), CountsWord(u64::from_le_bytes(word)))
 }
 
-#[inline(never)]
-fn encode_differences(mut counts: VariantCounts, output: &mut Vec<u8>) {
-    counts -= predict_counts(&counts);
-    let fields = counts.to_array();
-    write_varint(fields.iter().rev().fold(0, |mask, &field| (mask | u64::from(field != 0)) << 1), output);
-    for field in fields {
-        if field != 0 {
-            write_varint(encode_zigzag(field.into()), output);
+/// The unread rows of a batch.
+#[derive(Clone, Copy)]
+struct RowReader<'a> {
+    records: &'a [[u8; RECORD_SIZE]],
+    other_values: &'a [u8],
+    /// That of the last row that was read.
+    position: u64,
+}
+
+impl<'a> RowReader<'a> {
+    /// Returns `None` after the last row, and if the next one is malformed.
+    fn read_row(&mut self) -> Option<(RowKey<'a>, VariantCounts)> {
+        let (header, word) = split_record(self.records.split_off_first()?);
+        let key = match header {
+            OTHER_KEY_HEADER => RowKey::decode(&mut self.other_values, &mut self.position)?.0,
+            _ => {
+                self.position += u64::from(header >> DISTANCE_SHIFT);
+                RowKey::from_bases(self.position, Bases::from_code(header as u8))
+            }
+        };
+        Some((key, if word.is_packed() { word.unpack() } else { decode_counts(&mut self.other_values)? }))
+    }
+
+    /// Visits and consumes the rows before position `end`. Returns the position of the next row, if there is one, or
+    /// `None` if a row is malformed.
+    #[inline(always)]
+    fn visit_rows_before(
+        &mut self,
+        end: u64,
+        mut visit: impl FnMut(u64, BatchKey<'_>, RowCounts<'_>),
+    ) -> Option<Option<u64>> {
+        while let Some((record, later_records)) = self.records.split_first() {
+            let ((header, word), mut other_values) = (split_record(record), self.other_values);
+            let (mut position, other_key, other_counts);
+            position = self.position;
+            let key = if header == OTHER_KEY_HEADER {
+                other_key = RowKey::decode(&mut other_values, &mut position)?.0;
+                BatchKey::Other(&other_key)
+            } else {
+                position += u64::from(header >> DISTANCE_SHIFT);
+                BatchKey::Snv(Bases::from_code(header as u8))
+            };
+            if position >= end {
+                return Some(Some(position));
+            }
+            let counts = if word.is_packed() {
+                RowCounts::Packed(word)
+            } else {
+                other_counts = decode_counts(&mut other_values)?;
+                RowCounts::Other(&other_counts)
+            };
+            visit(position, key, counts);
+            *self = Self { records: later_records, other_values, position };
         }
+        Some(None)
     }
 }
 
 impl RowBatch {
     /// # Panics
     /// If `key` starts before the last row.
-    #[inline(always)]
+    #[inline]
     pub fn push_row(&mut self, key: &RowKey<'_>, counts: VariantCounts) {
+        self.push_counts(key, CountsWord::pack(&counts).map_or(RowCounts::Other(&counts), RowCounts::Packed));
+    }
+
+    pub(crate) fn push_counts(&mut self, key: &RowKey<'_>, counts: RowCounts<'_>) {
+        let word = if let RowCounts::Packed(word) = counts { word } else { CountsWord::from_index(0) };
+        match key.find_bases() {
+            Some(bases) => self.push_snv(key.span.start, bases, word),
+            None => self.push_other_key(key, word),
+        }
+        if let RowCounts::Other(counts) = counts {
+            encode_counts(*counts, &mut self.other_values);
+        }
+    }
+
+    /// # Panics
+    /// If `position` is before the last row.
+    #[inline(always)]
+    pub(crate) fn push_snv(&mut self, position: u64, bases: Bases, word: CountsWord) {
+        let distance = position.wrapping_sub(self.last_position);
+        if distance > MAX_DISTANCE || u16::from(bases.to_code()) == OTHER_KEY_HEADER {
+            return self.push_other_key(&RowKey::from_bases(position, bases), word);
+        }
+        self.last_position = position;
+        self.push_record((distance as u16) << DISTANCE_SHIFT | u16::from(bases.to_code()), word);
+    }
+
+    #[inline(never)]
+    fn push_other_key(&mut self, key: &RowKey<'_>, word: CountsWord) {
         assert!(key.span.start >= self.last_position, "the row at position {} is out of order", key.span.start);
-        key.encode(0, &mut self.last_position, &mut self.bytes);
-        encode_counts(counts, &mut self.bytes);
+        key.encode(0, &mut self.last_position, &mut self.other_values);
+        self.push_record(OTHER_KEY_HEADER, word);
+    }
+
+    #[inline(always)]
+    fn push_record(&mut self, header: u16, word: CountsWord) {
+        let mut record = [0; RECORD_SIZE];
+        record[..2].copy_from_slice(&header.to_le_bytes());
+        record[2..].copy_from_slice(&word.0.to_le_bytes());
+        self.records.extend_from_slice(&record);
+    }
+
+    pub(crate) fn reserve_rows(&mut self, row_count: usize) {
+        self.records.reserve(row_count * RECORD_SIZE);
+        self.other_values.reserve(2 * row_count);
     }
 
     /// Appends rows that follow this batch's rows. Only the first is encoded again.
     pub fn append(&mut self, other: &Self) {
-        let mut input = &*other.bytes;
-        if let Some((key, counts)) = decode_row(&mut input, &mut 0) {
+        let mut reader = other.create_reader();
+        if let Some((key, counts)) = reader.read_row() {
             self.push_row(&key, counts);
-            self.bytes.extend_from_slice(input);
+            self.records.extend_from_slice(reader.records.as_flattened());
+            self.other_values.extend_from_slice(reader.other_values);
             self.last_position = other.last_position;
         }
     }
 
+    pub fn count_rows(&self) -> usize {
+        self.records.len() / RECORD_SIZE
+    }
+
     pub fn byte_count(&self) -> usize {
-        self.bytes.len()
+        self.records.len() + self.other_values.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (RowKey<'_>, VariantCounts)> {
-        let (mut input, mut position) = (&*self.bytes, 0);
-        std::iter::from_fn(move || decode_row(&mut input, &mut position))
+        let mut reader = self.create_reader();
+        std::iter::from_fn(move || reader.read_row())
+    }
+
+    fn create_reader(&self) -> RowReader<'_> {
+        RowReader { records: self.records.as_chunks().0, other_values: &self.other_values, position: 0 }
+    }
+
+    fn is_valid(&self) -> bool {
+        let mut reader = self.create_reader();
+        reader.visit_rows_before(MAX_POSITION + 1, |_, _, _| {}) == Some(None)
+            && (reader.position, reader.other_values) == (self.last_position, &[])
+            && self.records.len().is_multiple_of(RECORD_SIZE)
     }
 }
 
 /// Consumes the rows of a [`RowBatch`] in steps.
 #[derive(Default)]
 pub struct RowCursor {
-    bytes: Vec<u8>,
+    batch: RowBatch,
+    row_index: usize,
+    /// In [`RowBatch::other_values`].
     offset: usize,
     position: u64,
 }
 
 impl RowCursor {
     pub fn new(batch: RowBatch) -> Self {
-        Self { bytes: batch.bytes, offset: 0, position: 0 }
+        Self { batch, ..Self::default() }
+    }
+
+    #[inline(always)]
+    fn create_reader(&self) -> RowReader<'_> {
+        let RowReader { records, other_values, .. } = self.batch.create_reader();
+        RowReader {
+            records: &records[self.row_index..],
+            other_values: &other_values[self.offset..],
+            position: self.position,
+        }
+    }
+
+    /// Returns the remaining rows, and does not consume them.
+    pub fn iter(&self) -> impl Iterator<Item = (RowKey<'_>, VariantCounts)> {
+        let mut reader = self.create_reader();
+        std::iter::from_fn(move || reader.read_row())
     }
 
     /// Visits and consumes the rows before position `end`, and returns the position of the next row.
-    #[inline]
-    pub fn visit_rows_before(&mut self, end: u64, mut visit: impl FnMut(&RowKey<'_>, VariantCounts)) -> Option<u64> {
-        loop {
-            let (mut input, mut position) = (&self.bytes[self.offset..], self.position);
-            let (key, counts) = decode_row(&mut input, &mut position)?;
-            if position >= end {
-                return Some(position);
-            }
-            visit(&key, counts);
-            (self.offset, self.position) = (self.bytes.len() - input.len(), position);
-        }
+    #[inline(always)]
+    pub(crate) fn visit_rows_before(
+        &mut self,
+        end: u64,
+        visit: impl FnMut(u64, BatchKey<'_>, RowCounts<'_>),
+    ) -> Option<u64> {
+        let mut reader = self.create_reader();
+        let next_position = reader.visit_rows_before(end, visit).expect("a batch has only valid rows");
+        (self.row_index, self.offset, self.position) = (
+            self.batch.count_rows() - reader.records.len(),
+            self.batch.other_values.len() - reader.other_values.len(),
+            reader.position,
+        );
+        next_position
+    }
+}
+
+/// Serializes as a byte string, and not as a list of bytes.
+struct ByteString<'a>(&'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
     }
 }
 
 impl Serialize for RowBatch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.last_position, Bytes::copy_from_slice(&self.bytes)).serialize(serializer)
+        (self.last_position, ByteString(&self.records), ByteString(&self.other_values)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for RowBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (last_position, bytes): (u64, Bytes) = Deserialize::deserialize(deserializer)?;
-        if find_last_position(&bytes) != Some(last_position) {
-            return Err(D::Error::custom(format!("the row batch that ends at position {last_position} is damaged")));
+        let (last_position, records, other_values): (u64, Bytes, Bytes) = Deserialize::deserialize(deserializer)?;
+        let batch = Self { records: records.into(), other_values: other_values.into(), last_position };
+        match batch.is_valid() {
+            true => Ok(batch),
+            false => Err(D::Error::custom(format!("the row batch that ends at position {last_position} is damaged"))),
         }
-        Ok(Self { bytes: bytes.into(), last_position })
     }
 }
 
@@ -246,21 +287,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn counts_at_the_limits_of_the_packed_form_are_preserved() {
-        let [narrow, wide] = [false, true].map(|is_wide| unpack_counts(u64::MAX, is_wide));
-        assert_eq!(pack_counts(wide, true), Some(u64::MAX));
-        for (counts, change) in [(narrow, 0), (narrow, 1), (wide, 0), (wide, 1), (VariantCounts::default(), -1)] {
-            for index in 0..FIELD_COUNT {
-                let (mut fields, mut bytes) = (counts.to_array(), Vec::new());
-                fields[index] += change;
-                encode_counts(VariantCounts::from_array(fields), &mut bytes);
-                assert_eq!(decode_counts(&mut &bytes[..]), Some(VariantCounts::from_array(fields)));
-                assert_eq!(decode_counts(&mut &bytes[..bytes.len() - 1]), None);
-            }
-        }
-    }
-
-    #[test]
     fn appended_batches_preserve_every_field() {
         let create_row = |position, reference: &str, alternate: &str, end, factor: i32| {
             let counts = VariantCounts::from_array(std::array::from_fn(|index| factor.wrapping_mul(index as i32 - 3)));
@@ -268,20 +294,29 @@ mod tests {
         };
         let rows = [
             create_row(0, "N", "<DEL>", 900, 0),
+            create_row(7, "A", "A", 7, 0),
             create_row(7, "G", "T", 7, 1),
+            create_row(7 + MAX_DISTANCE, "T", "G", 7 + MAX_DISTANCE, 0),
+            create_row(8 + 2 * MAX_DISTANCE, "C", "A", 8 + 2 * MAX_DISTANCE, 0),
             create_row(1 << 40, "A", "AC", 1 << 40, i32::MAX),
         ];
-        let mut batches = [RowBatch::default(), RowBatch::default()];
-        for (index, (variant, counts)) in rows.iter().enumerate() {
-            batches[index.min(1)].push_row(&RowKey::new(variant, Default::default()), *counts);
-        }
-        let [mut batch, suffix] = batches;
-        batch.append(&suffix);
-        assert_eq!(batch.iter().map(|(key, counts)| (key.to_variant(), counts)).collect::<Vec<_>>(), rows);
-        for size in 0..=batch.bytes.len() {
-            let mut encoded = Vec::new();
-            postcard::to_extend(&(batch.last_position, &batch.bytes[..size]), &mut encoded).unwrap();
-            assert_eq!(postcard::from_bytes::<RowBatch>(&encoded).is_ok(), size == batch.bytes.len(), "{size} bytes");
+        for split_index in 0..=rows.len() {
+            let mut batches = [RowBatch::default(), RowBatch::default()];
+            for (index, (variant, counts)) in rows.iter().enumerate() {
+                batches[usize::from(index >= split_index)].push_row(&RowKey::new(variant, Default::default()), *counts);
+            }
+            let [mut batch, suffix] = batches;
+            batch.append(&suffix);
+            assert_eq!(batch.iter().map(|(key, counts)| (key.to_variant(), counts)).collect::<Vec<_>>(), rows);
+            let RowBatch { records, other_values, last_position } = &batch;
+            let truncated_records = (0..=records.len()).map(|size| (&records[..size], &other_values[..]));
+            let truncated_values = (0..=other_values.len()).map(|size| (&records[..], &other_values[..size]));
+            for (records, other_values) in truncated_records.chain(truncated_values) {
+                let mut encoded = Vec::new();
+                postcard::to_extend(&(last_position, records, other_values), &mut encoded).unwrap();
+                let is_whole = records.len() + other_values.len() == batch.byte_count();
+                assert_eq!(postcard::from_bytes::<RowBatch>(&encoded).ok(), is_whole.then(|| batch.clone()));
+            }
         }
     }
 }

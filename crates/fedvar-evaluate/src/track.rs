@@ -296,18 +296,23 @@ impl TrackCursor {
     /// Does [`Self::advance`], and visits the position and the change of each step that it takes.
     #[inline]
     pub fn visit_steps(&mut self, tracks: &Tracks, position: u64, mut visit: impl FnMut(u64, i32)) -> Option<u64> {
-        let mut input = &tracks.bytes[self.steps.clone()];
+        let (mut input, mut next_position) = (&tracks.bytes[self.steps.clone()], u64::MAX);
+        let (mut last_position, mut person_count) = (self.position, self.person_count);
         while !input.is_empty() {
-            let code = read_varint(&mut input)?;
-            let step_position = self.position.checked_add(if code & 1 == 1 { read_varint(&mut input)? } else { 1 })?;
+            let mut later_steps = input;
+            let code = read_varint(&mut later_steps)?;
+            let step_position =
+                last_position.checked_add(if code & 1 == 1 { read_varint(&mut later_steps)? } else { 1 })?;
             if step_position > position {
-                return Some(step_position);
+                next_position = step_position;
+                break;
             }
             let change = decode_zigzag(code >> 1) as i32;
             visit(step_position, change);
-            self.person_count = self.person_count.wrapping_add(change);
-            (self.position, self.steps.start) = (step_position, self.steps.end - input.len());
+            (input, last_position, person_count) = (later_steps, step_position, person_count.wrapping_add(change));
         }
-        Some(u64::MAX)
+        (self.position, self.person_count, self.steps.start) =
+            (last_position, person_count, self.steps.end - input.len());
+        Some(next_position)
     }
 }

@@ -15,35 +15,43 @@ pub struct Interval {
 impl Interval {
     pub const WHOLE_CONTIG: Self = Self::new(0, MAX_POSITION);
 
+    #[inline]
     pub const fn new(start: u64, end: u64) -> Self {
         Self { start, end }
     }
 
+    #[inline]
     pub const fn base_count(self) -> u64 {
         self.end - self.start + 1
     }
 
+    #[inline]
     pub const fn overlaps(self, other: Self) -> bool {
         self.start <= other.end && other.start <= self.end
     }
 
+    #[inline]
     pub const fn contains(self, other: Self) -> bool {
         self.start <= other.start && other.end <= self.end
     }
 
     /// Returns the smallest interval that contains both.
+    #[inline]
     pub fn enclose(self, other: Self) -> Self {
         Self::new(self.start.min(other.start), self.end.max(other.end))
     }
 
+    #[inline]
     pub const fn extend_left(self, base_count: u64) -> Self {
         Self::new(self.start.saturating_sub(base_count), self.end)
     }
 
+    #[inline]
     pub const fn extend_right(self, base_count: u64) -> Self {
         Self::new(self.start, self.end.saturating_add(base_count))
     }
 
+    #[inline]
     pub fn intersect(self, other: Self) -> Option<Self> {
         self.overlaps(other).then(|| Self::new(self.start.max(other.start), self.end.min(other.end)))
     }

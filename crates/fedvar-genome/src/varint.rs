@@ -42,6 +42,7 @@ pub fn read_varint_u32(input: &mut &[u8]) -> Option<u32> {
     read_varint(input)?.try_into().ok()
 }
 
+#[inline]
 pub fn write_byte_string(bytes: &[u8], output: &mut Vec<u8>) {
     write_varint(bytes.len() as u64, output);
     output.extend_from_slice(bytes);

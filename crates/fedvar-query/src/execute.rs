@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
+use fedvar_evaluate::RowKey;
 use fedvar_protocol::task::TaskAnswer;
 use fedvar_results::{ChunkWriter, LeasedRows, RowLease};
 use itertools::Itertools;
@@ -504,15 +505,17 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             let mut encoder =
                 self.row_merge.map_or_else(|| RowEncoder::new(self.plan.target.clone()), |(_, encoder)| encoder);
             if let Some(view) = &self.hot_rows {
-                view.emit_rows(&mut self.merger, |contig_index, variant, totals| {
-                    encoder.push_row(contig_index, variant, totals)
+                view.emit_rows(&mut self.merger, |contig_index, key, totals| {
+                    encoder.push_row(contig_index, key, totals)
                 });
             }
             // A symbolic ALT and its subtype can both be in a list.
             let mut merged_rows: Vec<_> = variants.iter().flat_map(|variant| &variant.rows).collect();
             merged_rows.sort_by_key(|row| (row.contig_index, &row.variant));
             merged_rows.dedup_by_key(|row| (row.contig_index, &row.variant));
-            merged_rows.iter().for_each(|row| encoder.push_row(row.contig_index, &row.variant, row.totals));
+            for row in merged_rows {
+                encoder.push_row(row.contig_index, &RowKey::new(&row.variant, Default::default()), row.totals);
+            }
             let chunks;
             (rows, chunks) = encoder.finish();
             for chunk in chunks {
@@ -678,11 +681,11 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let (row_merger, encoder) = self
             .row_merge
             .get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::new(self.plan.target.clone())));
-        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
+        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, key, totals| {
             if self.plan.max_rare_frequency.is_none() {
-                encoder.push_row(contig_index, variant, totals);
-            } else if is_common(self.plan, &variant.alternate, &totals) {
-                self.common_variants.push((contig_index, variant.clone()));
+                encoder.push_row(contig_index, key, totals);
+            } else if is_common(self.plan, key.alternate, &totals) {
+                self.common_variants.push((contig_index, key.to_variant()));
             }
         });
         let step = match step {

@@ -6,7 +6,7 @@ use super::{Detail, Totals};
 use crate::EvaluateError;
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::callability::Callability;
-use crate::key::RowKey;
+use crate::key::{Bases, RowKey};
 use crate::line_facts::LineFact;
 use crate::sample_set::{Members, PersonNumber, SampleSet, SetDecoder};
 use crate::strata::{Group, NO_STRATUM, Strata};
@@ -14,13 +14,42 @@ use crate::strata::{Group, NO_STRATUM, Strata};
 /// In place of a set, the people of the class's stratum who are in no earlier class.
 pub(crate) const REMAINDER_MARKER: u8 = 0;
 
+#[derive(Clone, Copy)]
 pub struct RowReader<'a> {
     pub(super) input: &'a [u8],
     pub(super) position: u64,
     pub(super) detail: Detail,
 }
 
+/// The row of an SNV that has no attributes, and no line without GT.
+pub(crate) struct SnvRow<'a> {
+    pub position: u64,
+    pub bases: Bases,
+    pub classes: &'a [u8],
+}
+
 impl<'a> RowReader<'a> {
+    /// Returns the next row and a reader of the later ones, or `None` unless it is a valid [`SnvRow`].
+    #[inline(always)]
+    pub(crate) fn split_snv(mut self) -> Option<(SnvRow<'a>, Self)> {
+        let bases = Bases::decode_plain_key(&mut self.input, &mut self.position)?;
+        let classes = read_byte_string(&mut self.input)?;
+        if self.detail > Detail::Counts {
+            read_byte_string(&mut self.input)?;
+        }
+        Some((SnvRow { position: self.position, bases, classes }, self))
+    }
+
+    /// Skips the next rows, as long as they are [`SnvRow`]s before `position`.
+    #[inline(always)]
+    pub(crate) fn skip_snvs_before(&mut self, position: u64) {
+        while self.position < position
+            && let Some((_, later_rows)) = self.split_snv().filter(|(row, _)| row.position < position)
+        {
+            *self = later_rows;
+        }
+    }
+
     /// Returns `None` after the last row.
     #[inline(always)]
     pub fn read_row(&mut self) -> Result<Option<Row<'a>>, EvaluateError> {

@@ -6,6 +6,7 @@ mod keys;
 mod lookup;
 mod possible_intervals;
 mod region;
+mod rows;
 mod table;
 mod witness;
 
@@ -19,7 +20,7 @@ use fedvar_genome::variant_type::TypeSet;
 pub(crate) use self::keys::{KeyBits, KeyWindow, ListedKey};
 pub use self::possible_intervals::OpenTarget;
 use crate::answer::TaskAnswer;
-use crate::block::{Block, Detail, Row};
+use crate::block::{Block, Detail, Row, RowReader};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
 use crate::counts::VariantCounts;
 use crate::coverage::{ContigCoverage, VariantCoverage};
@@ -315,18 +316,45 @@ pub fn visit_rows<'a>(
 #[inline]
 pub fn visit_all_rows<'a>(
     blocks: &'a [Block],
-    mut selection: Selection,
+    selection: Selection,
     mut visit: impl FnMut(Row<'a>) -> Result<ControlFlow<()>, EvaluateError>,
 ) -> Result<(), EvaluateError> {
+    scan_rows(blocks, selection, &mut visit)
+}
+
+trait RowVisitor<'a> {
+    /// Can consume the next rows of `reader`, as long as they are SNVs that start in `starts`.
+    #[inline(always)]
+    fn take_snvs(&mut self, _reader: &mut RowReader<'a>, _starts: Interval) {}
+
+    fn visit_row(&mut self, row: Row<'a>) -> Result<ControlFlow<()>, EvaluateError>;
+}
+
+impl<'a, F: FnMut(Row<'a>) -> Result<ControlFlow<()>, EvaluateError>> RowVisitor<'a> for F {
+    #[inline(always)]
+    fn visit_row(&mut self, row: Row<'a>) -> Result<ControlFlow<()>, EvaluateError> {
+        self(row)
+    }
+}
+
+/// Does [`visit_all_rows`] for a visitor that can have a faster way through SNVs.
+#[inline(always)]
+fn scan_rows<'a>(
+    blocks: &'a [Block],
+    mut selection: Selection,
+    visitor: &mut impl RowVisitor<'a>,
+) -> Result<(), EvaluateError> {
     for block in blocks {
-        let mut rows = block.read_rows()?;
-        while let Some(row) = rows.read_row()?
-            && row.key.span.start <= selection.interval.end
-        {
+        let (mut rows, Interval { start, end }) = (block.read_rows()?, selection.interval);
+        let starts = Interval::new(start.max(selection.min_position), end.min(block.interval.end));
+        loop {
+            rows.skip_snvs_before(starts.start.min(block.interval.end));
+            visitor.take_snvs(&mut rows, starts);
+            let Some(row) = rows.read_row()?.filter(|row| row.key.span.start <= end) else { break };
             if row.key.span.start > block.interval.end {
                 return Err(block.describe_malformed());
             }
-            if selection.selects(row.key.get_certain_interval()) && visit(row)?.is_break() {
+            if selection.selects(row.key.get_certain_interval()) && visitor.visit_row(row)?.is_break() {
                 return Ok(());
             }
         }

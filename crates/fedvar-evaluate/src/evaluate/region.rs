@@ -4,11 +4,9 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::interval::{Interval, intersect_intervals};
 
-use super::table::CallTable;
 use super::{Evaluator, select_blocks, visit_rows};
 use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
 use crate::block::{Block, ClassMembers, Detail, Row, Totals};
-use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::dosages::RegionDosages;
 use crate::operation::{Operation, Selection};
@@ -290,61 +288,13 @@ impl Evaluator<'_> {
         })
     }
 
-    fn distribute_carriers(&self, carriers: &SampleSet, answer: &mut RegionAnswer) {
+    pub(super) fn distribute_carriers(&self, carriers: &SampleSet, answer: &mut RegionAnswer) {
         for (group, totals) in self.list_groups().zip(&mut answer.groups) {
             match group {
                 Some(group) => totals.carriers.insert_all(&carriers.intersect(&group.people)),
                 None => totals.carriers.insert_all(carriers),
             }
         }
-    }
-
-    /// Uses as much of the baseline's margin as `blocks` hold. A row is exact if some tracks hold its position.
-    fn list_rows(
-        &self,
-        selection: Selection,
-        blocks: &[Block],
-        answer: &mut RegionAnswer,
-    ) -> Result<(), EvaluateError> {
-        let interval = self.add_baseline_margin(selection);
-        let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
-        let mut table = CallTable::new(self);
-        let has_uncovered_stratum = self.has_uncovered_stratum(selection.interval);
-        let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
-        let keeps_every_variant = self.options.keeps_every_variant();
-        visit_rows(blocks, selection, |row| {
-            if !keeps_every_variant && !self.options.keeps_variant(&row.key, self.sequence) {
-                return Ok(ControlFlow::Continue(()));
-            }
-            let result = table.as_mut().and_then(|table| table.count_row(&row));
-            let (counts, is_listed) = match result {
-                Some(result) => result,
-                None => {
-                    // Also beside a hit, so that the rows do not become a hot block.
-                    if self.has_withdrawn_evidence(&row, &mut decoder)? {
-                        answer.evidence.reasons |= Reason::RelatedVariants;
-                    }
-                    self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
-                }
-            };
-            // A hot block must know of a line that `pass_only` hides.
-            if is_listed
-                || counts != VariantCounts::default()
-                || row.sites_only_evidence.is_visible(false)
-                || row.has_uncounted_evidence(false)?
-            {
-                answer.rows.push_row(&row.key, counts);
-            }
-            answer.evidence.counts.has_carrier |= counts.carrier_count > 0;
-            answer.evidence.counts.has_uncounted_evidence |= counts.has_uncounted_evidence();
-            if has_uncovered_stratum && counts.carrier_count > 0 {
-                self.insert_carriers(&row, &mut decoder, &mut carriers)?;
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        self.distribute_carriers(&carriers, answer);
-        answer.baseline.tracks.extend(self.list_tracks(blocks, interval)?);
-        Ok(())
     }
 
     /// Applies the rules of a variant without a hit to the variants of a protein target: each base of its codons needs a

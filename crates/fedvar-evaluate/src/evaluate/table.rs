@@ -5,16 +5,24 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
-use crate::block::Row;
+use crate::block::{Row, RowReader};
 use crate::call::{CallClass, ClassCode};
-use crate::counts::{FIELD_COUNT, VariantCounts};
+use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
-
-/// The counts of one person, padded to whole vectors. The last element is 1 if the person is on a visible line.
-type Factors = [i32; (FIELD_COUNT + 1).next_multiple_of(4)];
+use crate::row_batch::RowBatch;
+use crate::row_counts::{CountsWord, WordFactor, WordSum};
 
 /// A class, and an index into [`CallTable::coverages`].
 type FactorKey = (ClassCode, u8);
+
+/// What one person of a class adds to a row.
+struct Factors {
+    key: FactorKey,
+    word: WordFactor,
+    /// The person is on a line that the query sees.
+    is_listed: bool,
+    counts: VariantCounts,
+}
 
 /// Remembers what [`RowCounter`] adds for one person of each class that it has met.
 pub(super) struct CallTable<'a> {
@@ -23,10 +31,12 @@ pub(super) struct CallTable<'a> {
     coverages: Vec<VariantCoverage>,
     /// By stratum, the index into `coverages` for every SNV up to `coverage_end`.
     snv_coverage_indexes: Vec<Option<u8>>,
+    /// The same for other types, each with its stratum.
+    other_coverage_indexes: Vec<((u32, TypeSet), u8)>,
     coverage_end: u64,
     /// By a hash of the key, an index into `entries` plus 1. Equal hashes take the following slots.
     slots: [u8; 256],
-    entries: Vec<(FactorKey, Factors)>,
+    entries: Vec<Factors>,
 }
 
 impl<'a> CallTable<'a> {
@@ -36,28 +46,91 @@ impl<'a> CallTable<'a> {
             evaluator,
             coverages: Vec::new(),
             snv_coverage_indexes: vec![None; evaluator.strata.person_counts().len()],
+            other_coverage_indexes: Vec::new(),
             coverage_end: 0,
             slots: [0; _],
-            entries: Vec::new(),
+            entries: Vec::with_capacity(16),
         })
     }
 
-    /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if those depend on more than the
-    /// numbers of people. Rows come in ascending order.
-    #[inline(always)]
-    pub fn count_row(&mut self, row: &Row<'_>) -> Option<(VariantCounts, bool)> {
-        let (span, types) = (row.key.get_certain_interval(), row.key.classify());
+    /// Moves the next rows of `reader` to `batch`, as long as they are SNVs that start in `starts` and have packed
+    /// counts. Returns whether one has a carrier.
+    #[inline(never)]
+    pub fn pack_snvs(&mut self, reader: &mut RowReader<'_>, starts: Interval, batch: &mut RowBatch) -> bool {
+        let (mut carrier_counts, mut unread_rows) = (0, *reader);
+        while let Some((row, later_rows)) = unread_rows.split_snv() {
+            let span = Interval::new(row.position, row.position);
+            let Some(word) =
+                starts.contains(span).then(|| self.pack_classes(row.classes, span, VariantClass::Snv.into())).flatten()
+            else {
+                break;
+            };
+            batch.push_snv(row.position, row.bases, word);
+            (carrier_counts, unread_rows) = (carrier_counts | word.get_carrier_count(), later_rows);
+        }
+        *reader = unread_rows;
+        carrier_counts != 0
+    }
+
+    /// Returns the counts of [`Evaluator::count_row`], if the row is listed and they are packed.
+    pub fn pack_row(&mut self, row: &Row<'_>) -> Option<CountsWord> {
         if row.sites_only_evidence != SitesOnlyEvidence::None {
             return None;
         }
-        if span.start > self.coverage_end {
-            self.coverage_end = self.evaluator.coverage.find_next_edge(span.start);
-            self.snv_coverage_indexes.fill(None);
+        self.pack_classes(row.classes, row.key.get_certain_interval(), row.key.classify())
+    }
+
+    /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if those depend on more than the
+    /// numbers of people.
+    pub fn count_row(&mut self, row: &Row<'_>) -> Option<(VariantCounts, bool)> {
+        if row.sites_only_evidence != SitesOnlyEvidence::None {
+            return None;
         }
-        let (mut input, mut sums, mut stratum, mut coverage) = (row.classes, Factors::default(), 0, None);
-        while !input.is_empty() {
-            let (class_bytes, previous_stratum) = (input, stratum);
-            let (code, person_count) = CallClass::decode_code(&mut input, &mut stratum)?;
+        let (mut counts, mut is_listed) = (VariantCounts::default(), false);
+        self.visit_factors(
+            row.classes,
+            row.key.get_certain_interval(),
+            row.key.classify(),
+            |factors, person_count| {
+                counts.add_multiple(&factors.counts, person_count as i32);
+                is_listed |= factors.is_listed && person_count > 0;
+            },
+        )?;
+        Some((counts, is_listed))
+    }
+
+    #[inline(always)]
+    fn pack_classes(&mut self, classes: &[u8], span: Interval, types: TypeSet) -> Option<CountsWord> {
+        let (mut sum, mut is_listed) = (WordSum::default(), false);
+        self.visit_factors(
+            classes,
+            span,
+            types,
+            #[inline(always)]
+            |factors, person_count| {
+                sum.add_people(factors.word, person_count);
+                is_listed |= factors.is_listed & (person_count > 0);
+            },
+        )?;
+        sum.finish().filter(|_| is_listed)
+    }
+
+    /// Visits the factors and the number of people of each of the encoded `classes`. Rows come in ascending order.
+    #[inline(always)]
+    fn visit_factors(
+        &mut self,
+        mut classes: &[u8],
+        span: Interval,
+        types: TypeSet,
+        mut visit: impl FnMut(&Factors, u32),
+    ) -> Option<()> {
+        if span.start > self.coverage_end {
+            self.start_coverage_run(span.start);
+        }
+        let (mut stratum, mut coverage) = (0, None);
+        while !classes.is_empty() {
+            let (class_bytes, previous_stratum) = (classes, stratum);
+            let (code, person_count) = CallClass::decode_code(&mut classes, &mut stratum)?;
             let coverage_index = match coverage {
                 Some(index) if stratum == previous_stratum => index,
                 _ => *coverage.insert(self.find_coverage(stratum, span, types)?),
@@ -65,37 +138,50 @@ impl<'a> CallTable<'a> {
             let entry_index = match self.find_entry((code, coverage_index)) {
                 Ok(index) => index,
                 Err(slot) => {
-                    let (class, _) = CallClass::decode(&mut { class_bytes }, previous_stratum)?;
-                    self.insert_entry(slot, (code, coverage_index), class, (span, types))?
+                    self.insert_entry(slot, (code, coverage_index), (class_bytes, previous_stratum), (span, types))?
                 }
             };
-            for (sum, factor) in sums.iter_mut().zip(&self.entries[entry_index].1) {
-                *sum = sum.wrapping_add(factor.wrapping_mul(person_count as i32));
-            }
+            visit(&self.entries[entry_index], person_count);
         }
-        Some((VariantCounts::from_array(*sums.first_chunk()?), *sums.last()? != 0))
+        Some(())
+    }
+
+    #[cold]
+    fn start_coverage_run(&mut self, position: u64) {
+        self.coverage_end = self.evaluator.coverage.find_next_edge(position);
+        self.snv_coverage_indexes.fill(None);
+        self.other_coverage_indexes.clear();
     }
 
     #[inline(always)]
     fn find_coverage(&mut self, stratum: u32, span: Interval, types: TypeSet) -> Option<u8> {
-        if types != VariantClass::Snv.into() || span.start != span.end {
-            return self.compute_coverage(stratum, span, types);
-        }
-        self.snv_coverage_indexes.get(stratum as usize)?.or_else(|| {
-            self.snv_coverage_indexes[stratum as usize] = self.compute_coverage(stratum, span, types);
-            self.snv_coverage_indexes[stratum as usize]
-        })
+        let is_snv = types == VariantClass::Snv.into() && span.start == span.end;
+        let index = self.snv_coverage_indexes.get(stratum as usize).copied().flatten();
+        index.filter(|_| is_snv).or_else(|| self.compute_coverage(stratum, span, types))
     }
 
     /// Returns `None` if whether a call is on target depends on the row's other classes.
     #[inline(never)]
     fn compute_coverage(&mut self, stratum: u32, span: Interval, types: TypeSet) -> Option<u8> {
+        /// A dataset with many strata would search longer than it computes.
+        const MAX_OTHER_INDEX_COUNT: usize = 16;
+        let is_in_run = span.end <= self.coverage_end;
+        let mut known_indexes = self.other_coverage_indexes.iter().filter(|_| is_in_run);
+        if let Some(&(_, index)) = known_indexes.find(|(key, _)| *key == (stratum, types)) {
+            return Some(index);
+        }
         let coverage = self.evaluator.coverage.cover_variant(stratum, span, types);
         let index = self.coverages.iter().position(|&other| other == coverage).unwrap_or_else(|| {
             self.coverages.push(coverage);
             self.coverages.len() - 1
         });
-        index.try_into().ok().filter(|_| coverage.other_type_profiles == 0)
+        let index = u8::try_from(index).ok().filter(|_| coverage.other_type_profiles == 0)?;
+        if is_in_run && types == VariantClass::Snv.into() {
+            *self.snv_coverage_indexes.get_mut(stratum as usize)? = Some(index);
+        } else if is_in_run && self.other_coverage_indexes.len() < MAX_OTHER_INDEX_COUNT {
+            self.other_coverage_indexes.push(((stratum, types), index));
+        }
+        Some(index)
     }
 
     /// Returns the index into `entries`, or else the free slot for `key`.
@@ -104,7 +190,7 @@ impl<'a> CallTable<'a> {
         let mut slot = key.0.compute_hash().wrapping_add(key.1.wrapping_mul(67));
         loop {
             match usize::from(self.slots[usize::from(slot)]).checked_sub(1) {
-                Some(index) if self.entries[index].0 == key => return Ok(index),
+                Some(index) if self.entries[index].key == key => return Ok(index),
                 Some(_) => slot = slot.wrapping_add(1),
                 None => return Err(slot),
             }
@@ -113,21 +199,21 @@ impl<'a> CallTable<'a> {
 
     /// Returns `None` once half of the slots are used.
     #[cold]
+    #[inline(never)]
     fn insert_entry(
         &mut self,
         slot: u8,
         key: FactorKey,
-        class: CallClass,
+        (mut class_bytes, previous_stratum): (&[u8], u32),
         (span, types): (Interval, TypeSet),
     ) -> Option<usize> {
         if self.entries.len() == self.slots.len() / 2 {
             return None;
         }
-        let (mut counter, mut factors) = (RowCounter::new(self.evaluator, span, types), Factors::default());
-        counter.add_class(class, 1);
-        factors[..FIELD_COUNT].copy_from_slice(&counter.counts.to_array());
-        factors[factors.len() - 1] = counter.is_listed.into();
-        self.entries.push((key, factors));
+        let mut counter = RowCounter::new(self.evaluator, span, types);
+        counter.add_class(CallClass::decode(&mut class_bytes, previous_stratum)?.0, 1);
+        let RowCounter { counts, is_listed, .. } = counter;
+        self.entries.push(Factors { key, word: WordFactor::new(&counts), is_listed, counts });
         self.slots[usize::from(slot)] = self.entries.len() as u8;
         Some(self.entries.len() - 1)
     }

@@ -74,6 +74,11 @@ impl Allele {
         Interval::new(positions.start.saturating_sub(1), positions.end).overlaps(interval)
     }
 
+    /// Returns whether it replaces one of the four bases by another.
+    pub(super) fn is_snv(&self) -> bool {
+        matches!((self.variant.reference.as_bytes(), self.variant.alternate.as_bytes()), (&[old], &[new]) if is_base(old) && is_base(new))
+    }
+
     pub(super) fn keeps_length(&self) -> bool {
         self.variant.reference.len() == self.variant.alternate.len()
     }

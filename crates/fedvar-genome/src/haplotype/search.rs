@@ -96,7 +96,15 @@ impl<'a> CompositeSearch<'a> {
     /// Returns false only if [`Self::find_related_alleles`] finds nothing for anybody, so that it does not matter who
     /// carries which allele.
     pub fn may_find_alleles(&mut self) -> bool {
-        let members = (0..self.alleles.len()).map(|allele_index| CarriedAllele { allele_index, phase: None });
+        self.may_find_among(0..self.alleles.len())
+    }
+
+    /// Does [`Self::may_find_alleles`] for people who have no alleles but those at `allele_indexes`.
+    pub fn may_find_among(&mut self, allele_indexes: impl ExactSizeIterator<Item = usize>) -> bool {
+        if allele_indexes.len() < self.get_min_size() {
+            return false;
+        }
+        let members = allele_indexes.map(|allele_index| CarriedAllele { allele_index, phase: None });
         self.list_clusters(members.collect()).into_iter().any(|cluster| match cluster.len() {
             0..=MAX_COMPOSITE_SIZE => !self.search_cluster(&cluster).is_empty(),
             _ => self.may_be_related(&cluster),
@@ -139,12 +147,20 @@ impl<'a> CompositeSearch<'a> {
 
     fn may_be_related(&self, members: &[CarriedAllele]) -> bool {
         match self.target {
+            // Two gaps cost more than two mismatches and the tolerance, less the query's own mismatch.
+            Target::Variant(query) if members.len() <= 2 && self.has_only_other_snvs(members, query) => false,
             // The subsets of fewer alleles are compared sooner than their graph.
             Target::Variant(query) if members.len() > 3 => {
                 may_contain_allele(&self.select_alleles(members), query, self.sequence)
             }
             _ => true,
         }
+    }
+
+    /// Returns whether `query` and all `members` are SNVs, and none of those is the query.
+    fn has_only_other_snvs(&self, members: &[CarriedAllele], query: &Allele) -> bool {
+        let mut alleles = members.iter().map(|member| &self.alleles[member.allele_index]);
+        query.is_snv() && alleles.all(|allele| allele.is_snv() && allele.placements != query.placements)
     }
 
     fn search_cluster(&mut self, cluster: &[CarriedAllele]) -> Vec<usize> {

@@ -155,3 +155,16 @@ fn pair_of_substitutions_is_related_only_at_its_stated_positions() {
     }
     assert!(related_count > 100, "{related_count}");
 }
+
+#[test]
+fn snv_is_in_no_composite_of_two_other_snvs() {
+    let sequence = b"GGGGAAACACCAGGGG".to_vec();
+    let snvs = (5..=12).flat_map(|position| "ACG".chars().map(move |base| (position, base)));
+    let snvs = snvs.map(|(position, base)| (position, char::from(sequence[position - 1]), base));
+    let texts = snvs.filter(|(_, old, new)| old != new).map(|(position, old, new)| format!("{position} {old} {new}"));
+    let alleles = Vec::from_iter(texts.map(|text| parse_allele(&text, &sequence)));
+    for triple in itertools::Itertools::permutations(alleles.iter(), 3) {
+        let (query, pair) = (triple[0], &triple[1..]);
+        assert!(!Composite::list_placements(pair).any(|composite| composite.contains_allele(query, Some(&sequence))));
+    }
+}

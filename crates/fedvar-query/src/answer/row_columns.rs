@@ -4,8 +4,7 @@
 //! gives it its own entropy code (journal/result-segments.md).
 
 use bytes::Bytes;
-use fedvar_evaluate::key::{decode_zigzag, encode_zigzag, pack_bases, unpack_bases};
-use fedvar_genome::variant::Variant;
+use fedvar_evaluate::key::{RowKey, decode_zigzag, encode_zigzag, pack_bases, unpack_bases};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
 use super::document_codec::{COMPRESSOR, DECOMPRESSOR};
@@ -89,7 +88,7 @@ impl ColumnEncoder {
     }
 
     #[inline]
-    pub fn push_row(&mut self, contig_index: u32, variant: &Variant, totals: &VariantTotals) {
+    pub fn push_row(&mut self, contig_index: u32, key: &RowKey<'_>, totals: &VariantTotals) {
         let (columns, missing_count) = (&mut self.columns, totals.missing_sample_count.unwrap_or(0));
         let context = [
             contig_index.into(),
@@ -102,16 +101,16 @@ impl ColumnEncoder {
         }
         let changes: Context = std::array::from_fn(|index| encode_difference(context[index], self.context[index]));
         let mut flags = CHANGES_CONTEXT * u8::from(write_sparse(changes, &mut columns[OTHER]));
-        write_varint(variant.position - self.position, &mut columns[POSITIONS]);
-        (self.context, self.position) = (context, variant.position);
+        write_varint(key.span.start - self.position, &mut columns[POSITIONS]);
+        (self.context, self.position) = (context, key.span.start);
 
-        match pack_bases(&variant.reference, &variant.alternate).filter(|_| variant.position == variant.end) {
+        match pack_bases(key.reference, key.alternate).filter(|_| key.span.start == key.span.end) {
             Some(bits) => flags |= IS_SNV | bits,
             None => {
-                write_byte_string(variant.reference.as_bytes(), &mut columns[ALLELES]);
-                write_byte_string(variant.alternate.as_bytes(), &mut columns[ALLELES]);
-                let reference_end = variant.position + variant.reference.len() as u64;
-                write_varint(encode_difference(variant.end + 1, reference_end), &mut columns[ALLELES]);
+                write_byte_string(key.reference.as_bytes(), &mut columns[ALLELES]);
+                write_byte_string(key.alternate.as_bytes(), &mut columns[ALLELES]);
+                let reference_end = key.span.start + key.reference.len() as u64;
+                write_varint(encode_difference(key.span.end + 1, reference_end), &mut columns[ALLELES]);
             }
         }
         // 0 announces a new pair, which gets the next number.
@@ -261,6 +260,7 @@ impl<'a> ColumnDecoder<'a> {
 
 #[cfg(test)]
 mod tests {
+    use fedvar_genome::variant::Variant;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -298,7 +298,9 @@ mod tests {
         };
         let (rows, mut encoder) = (Vec::from_iter((0..3000).map(create_row)), ColumnEncoder::default());
         for rows in [&rows[..1], &rows[1..]] {
-            rows.iter().for_each(|(contig_index, variant, totals)| encoder.push_row(*contig_index, variant, totals));
+            rows.iter().for_each(|(contig_index, variant, totals)| {
+                encoder.push_row(*contig_index, &RowKey::new(variant, Default::default()), totals)
+            });
             let plain_chunk = encoder.take_chunk();
             for chunk in [compress_chunk(&plain_chunk), plain_chunk] {
                 let columns = read_columns(&chunk).unwrap().0;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_api::query::{RecordPage, Row, VariantConsequence};
-use fedvar_genome::variant::Variant;
+use fedvar_evaluate::RowKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::hash::mix_hash;
 use serde::{Deserialize, Serialize};
@@ -56,9 +56,10 @@ impl RowEncoder {
         }
     }
 
-    pub fn push_row(&mut self, contig_index: u32, variant: &Variant, totals: VariantTotals) {
-        let is_boundary = mix_hash(0, variant.position).is_multiple_of(MEAN_SHARED_ROW_COUNT)
-            && variant.position != self.columns.get_last_position()
+    #[inline]
+    pub fn push_row(&mut self, contig_index: u32, key: &RowKey<'_>, totals: VariantTotals) {
+        let is_boundary = mix_hash(0, key.span.start).is_multiple_of(MEAN_SHARED_ROW_COUNT)
+            && key.span.start != self.columns.get_last_position()
             && self.chunk_ends.len() < MAX_SHARED_CHUNK_COUNT;
         if is_boundary
             || self.columns.count_rows() >= MAX_CHUNK_ROW_COUNT
@@ -66,7 +67,7 @@ impl RowEncoder {
         {
             self.close_chunk();
         }
-        self.columns.push_row(contig_index, variant, &totals);
+        self.columns.push_row(contig_index, key, &totals);
         self.row_count += 1;
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{PartSums, RegionCounts, RowSelection, Unsupported, count_region, may_have_composite_at_edge};
+use fedvar_evaluate::{BlockQuery, MergedRegion, RowKey, Unsupported};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
@@ -34,9 +34,6 @@ struct UsableBlock {
     unavailable_sites: Vec<usize>,
     /// A dataset that it could hold was registered after its load.
     lacks_dataset: bool,
-    rows: RowSelection,
-    /// By part, for a region.
-    sums: Vec<PartSums>,
 }
 
 /// The blocks that hold all of a plan's one locus.
@@ -45,6 +42,8 @@ pub(crate) struct HotView<'a> {
     cache: &'a HotBlocks,
     interval: Interval,
     blocks: Vec<UsableBlock>,
+    /// For rows, the variants of each dataset.
+    variant_counts: Vec<u64>,
 }
 
 /// Returns the interval of the plan's only locus.
@@ -118,7 +117,13 @@ impl HotBlocks {
             timeout(MAX_LOAD_WAIT.min(plan.timeout / 8), join_all(loads)).await.ok()?;
         }
         let blocks = blocks.into_iter().zip(first_index..).map(|(block, index)| block.or_else(|| open_block(index)));
-        Some(HotView { plan, cache: self, interval, blocks: blocks.collect::<Option<_>>()? })
+        Some(HotView {
+            plan,
+            cache: self,
+            interval,
+            blocks: blocks.collect::<Option<_>>()?,
+            variant_counts: Vec::new(),
+        })
     }
 
     fn open_block(&self, plan: &Plan, key: BlockKey, interval: Interval) -> Option<UsableBlock> {
@@ -151,9 +156,7 @@ impl HotBlocks {
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
         }
         let block = block.filter(|block| block.interval.contains(needed_interval))?;
-        let rows = block.merged.select_rows(interval);
-        let sums = if plan.target.loci[0].variant.is_none() { block.merged.sum_rows(&rows) } else { Vec::new() };
-        Some(UsableBlock { rows, sums, block, part_indexes, data_ages_ms, unavailable_sites, lacks_dataset })
+        Some(UsableBlock { block, part_indexes, data_ages_ms, unavailable_sites, lacks_dataset })
     }
 }
 
@@ -179,7 +182,7 @@ impl HotView<'_> {
 
     /// Completes in `merger` each dataset whose answer the blocks decide. Returns the view if the query's rows
     /// must be taken from it, unless a dataset that it [`Self::lacks_rows`] of answers.
-    pub fn answer_datasets(self, merger: &mut Merger) -> Option<Self> {
+    pub fn answer_datasets(mut self, merger: &mut Merger) -> Option<Self> {
         let (plan, has_rows) = (self.plan, self.plan.has_row_tasks());
         let lacks_rows = |(index, planned): (usize, &PlannedDataset)| {
             let adds_rows = merger.is_open(index) && planned.adds_counts && !plan.sites[planned.site_index].site.paused;
@@ -190,7 +193,7 @@ impl HotView<'_> {
         }
         match &plan.target.loci[0].variant {
             Some(variant) => self.look_up(variant, merger),
-            None => self.count_region(merger),
+            None => self.variant_counts = self.count_region(merger),
         }
         for index in 0..plan.datasets.len() {
             if !merger.is_open(index) && self.has_parts(index) {
@@ -211,57 +214,54 @@ impl HotView<'_> {
 
     fn look_up(&self, variant: &Variant, merger: &mut Merger) {
         let [UsableBlock { block, part_indexes, .. }] = &self.blocks[..] else { return };
-        let contig = &self.plan.target.contigs[self.plan.target.loci[0].contig_index as usize].key;
-        let Some(mut results) = block.merged.look_up(contig, self.get_sequence(), variant, self.plan.echo.pass_only)
-        else {
-            return;
+        let (plan, locus) = (self.plan, &self.plan.target.loci[0]);
+        let query = BlockQuery {
+            contig: &plan.target.contigs[locus.contig_index as usize].key,
+            sequence: self.get_sequence(),
+            variant,
+            neighborhood: locus.surroundings.map(|surroundings| surroundings.neighborhood),
+            pass_only: plan.echo.pass_only,
+            is_existence_test: plan.echo.kind == QueryKind::Exists,
         };
-        for (dataset_index, part_index) in part_indexes.iter().enumerate() {
-            if let Some(part_index) = *part_index {
-                merger.accept_lookup(dataset_index, std::mem::take(&mut results[part_index]));
-            }
-        }
+        let parts = part_indexes.iter().enumerate().filter_map(|(index, &part_index)| Some((index, part_index?)));
+        block.merged.look_up(&query, parts, |dataset_index, result| merger.accept_lookup(dataset_index, result));
     }
 
-    fn count_region(&self, merger: &mut Merger) {
-        let mut answers = Vec::with_capacity(self.plan.datasets.len());
-        for dataset_index in
-            (0..self.plan.datasets.len()).filter(|&index| merger.is_open(index) && self.has_parts(index))
-        {
-            let parts = self.blocks.iter().filter_map(|usable| {
-                usable.part_indexes[dataset_index].map(|index| (&*usable.block.merged, index, usable.sums[index]))
-            });
-            let block_parts = parts.clone().map(|(block, part_index, _)| (block, part_index));
-            let is_exact = |counts: &RegionCounts| {
-                counts.variant_count > 0 || !may_have_composite_at_edge(self.interval, block_parts, self.get_sequence())
-            };
-            answers.extend(count_region(self.interval, parts).filter(is_exact).map(|counts| (dataset_index, counts)));
-        }
-        for (dataset_index, counts) in answers {
-            if counts.carrier_count.is_some() || self.plan.echo.kind != QueryKind::Count {
+    /// Returns the variants of each dataset that has parts.
+    fn count_region(&self, merger: &mut Merger) -> Vec<u64> {
+        let blocks = self.blocks.iter().map(|usable| &*usable.block.merged);
+        let region = MergedRegion::new(self.interval, blocks, self.get_sequence());
+        let (mut variant_counts, mut part_indexes) = (vec![0; self.plan.datasets.len()], Vec::new());
+        for dataset_index in (0..self.plan.datasets.len()).filter(|&index| self.has_parts(index)) {
+            part_indexes.clear();
+            part_indexes.extend(self.blocks.iter().filter_map(|usable| usable.part_indexes[dataset_index]));
+            variant_counts[dataset_index] = region.count_variants(&part_indexes);
+            let counts = merger.is_open(dataset_index).then(|| region.count_dataset(&part_indexes)).flatten();
+            if let Some(counts) = counts
+                && (counts.carrier_count.is_some() || self.plan.echo.kind != QueryKind::Count)
+            {
                 merger.accept_region_counts(dataset_index, counts);
             }
         }
+        variant_counts
     }
 
     /// Emits the region's rows in order, totalled over the complete sites, and counts those of each dataset.
-    pub fn emit_rows(&self, merger: &mut Merger, mut emit: impl FnMut(u32, &Variant, VariantTotals)) {
+    pub fn emit_rows(&self, merger: &mut Merger, mut emit: impl FnMut(u32, &RowKey<'_>, VariantTotals)) {
         let (plan, contig_index) = (self.plan, self.plan.target.loci[0].contig_index);
         let is_complete: Vec<_> = (0..plan.sites.len()).map(|site_index| merger.is_complete(site_index)).collect();
-        for dataset_index in 0..plan.datasets.len() {
-            let count_variants =
-                |usable: &UsableBlock| Some(u64::from(usable.sums[usable.part_indexes[dataset_index]?].variant_count));
-            merger.set_variant_count(dataset_index, self.blocks.iter().filter_map(count_variants).sum());
+        for (dataset_index, &variant_count) in self.variant_counts.iter().enumerate() {
+            merger.set_variant_count(dataset_index, variant_count);
         }
         let ploidy = plan.get_ploidy(contig_index);
-        for UsableBlock { block, part_indexes, rows, .. } in &self.blocks {
+        for UsableBlock { block, part_indexes, .. } in &self.blocks {
             let mut is_counted = vec![false; block.part_count];
             for (planned, part_index) in plan.datasets.iter().zip(part_indexes) {
                 part_index.iter().for_each(|&index| is_counted[index] = is_complete[planned.site_index]);
             }
-            block.merged.visit_rows(rows, &is_counted, |variant, totals| {
-                let has_unknown_ploidy = ploidy.is_unknown(variant.position);
-                emit(contig_index, variant, VariantTotals::new(&totals.counts, totals.site_count, has_unknown_ploidy));
+            block.merged.visit_rows(self.interval, &is_counted, |key, totals| {
+                let has_unknown_ploidy = ploidy.is_unknown(key.span.start);
+                emit(contig_index, key, VariantTotals::new(&totals.counts, totals.site_count, has_unknown_ploidy));
             });
         }
     }

@@ -7,13 +7,12 @@ use std::ops::Range;
 
 use fedvar_api::query::DatasetRow;
 use fedvar_evaluate::{
-    BaselineCursor, BaselineSum, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, VariantCounts,
+    BaselineCursor, BaselineSum, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, RowTotals, VariantCounts,
 };
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::{Variant, VariantAttributes};
 
-use super::totals::{TotalsBuilder, VariantTotals};
+use super::totals::VariantTotals;
 use super::{Merger, TaskRows};
 use crate::MAX_PAGE_ROW_COUNT;
 use crate::plan::{Locus, Plan};
@@ -57,9 +56,9 @@ pub(crate) struct RowMerger<'a> {
     plan: &'a Plan,
     /// The datasets with row tasks, of the sites that had not failed at the start, grouped by site.
     cursors: Vec<Cursor>,
-    table: RowTable<TotalsBuilder>,
-    /// The existing variants of `table`, in order.
-    window_rows: Vec<(Variant, VariantAttributes, TotalsBuilder)>,
+    table: RowTable,
+    /// The existing variants of `table` in order, each with the index of its entry.
+    window_rows: Vec<(u32, RowTotals)>,
     /// The first cursor whose rows are not all in the table.
     next_cursor_index: usize,
     /// `None` before the first contig.
@@ -114,7 +113,7 @@ impl<'a> RowMerger<'a> {
         &mut self,
         merger: &mut Merger,
         row_budget: usize,
-        mut emit: impl FnMut(u32, &Variant, VariantTotals),
+        mut emit: impl FnMut(u32, &RowKey<'_>, VariantTotals),
     ) -> Result<MergeStep, BaselineError> {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
@@ -127,10 +126,10 @@ impl<'a> RowMerger<'a> {
             }
             self.next_cursor_index = 0;
             if let Some((contig_index, positions)) = self.contig_index.zip(self.table.get_positions()) {
-                self.drain_table(contig_index, positions, &mut emit)?;
+                self.emit_window(contig_index, positions, &mut emit)?;
             }
             let next_position = self.cursors.iter().filter_map(|cursor| cursor.next_position).min();
-            self.table.start = next_position.unwrap_or(0);
+            self.table.reset(next_position.unwrap_or(0));
             if next_position.is_none() && !self.start_next_contig() {
                 return self.finish(merger);
             }
@@ -151,30 +150,30 @@ impl<'a> RowMerger<'a> {
     }
 
     /// Emits the existing variants of the table, which start in `positions`.
-    fn drain_table(
+    fn emit_window(
         &mut self,
         contig_index: u32,
         positions: Interval,
-        emit: &mut impl FnMut(u32, &Variant, VariantTotals),
+        emit: &mut impl FnMut(u32, &RowKey<'_>, VariantTotals),
     ) -> Result<(), BaselineError> {
         let (rows, first_early_index) = (&mut self.window_rows, self.early_positions.len());
         rows.clear();
-        self.table.drain_entries(|variant, attributes, totals| {
-            if !totals.exists() {
+        self.table.visit_entries(|entry_index, totals| {
+            if totals.site_count == 0 {
                 return;
             }
-            let position = (contig_index, variant.position);
+            let position = (contig_index, self.table.get_key(entry_index).span.start);
             while self.loci.len() > 1 && (self.loci[0].contig_index, self.loci[0].interval.end) < position {
                 self.loci = &self.loci[1..];
             }
-            self.early_positions.extend((variant.position < self.loci[0].interval.start).then_some(position));
-            rows.push((variant.clone(), attributes, *totals));
+            self.early_positions.extend((position.1 < self.loci[0].interval.start).then_some(position));
+            rows.push((entry_index, totals));
         });
         // The rows are discarded, and the merge goes on only to find all early ones.
         if self.lacks_early_baseline {
             return Ok(());
         }
-        let mut sum = BaselineSum::new(rows.iter().map(|(variant, attributes, _)| RowKey::new(variant, *attributes)));
+        let mut sum = BaselineSum::new(rows.iter().map(|&(entry_index, _)| self.table.get_key(entry_index)));
         for cursor in &mut self.cursors {
             let is_early = |position| self.early_positions[first_early_index..].contains(&(contig_index, position));
             match cursor.add_baselines(&mut sum, positions) {
@@ -190,8 +189,9 @@ impl<'a> RowMerger<'a> {
         }
         sum.add_to_rows(rows, |(.., totals)| &mut totals.counts);
         let ploidy = self.plan.get_ploidy(contig_index);
-        for (variant, _, totals) in rows {
-            emit(contig_index, variant, totals.finish(ploidy.is_unknown(variant.position)));
+        for (entry_index, RowTotals { counts, site_count }) in rows {
+            let key = self.table.get_key(*entry_index);
+            emit(contig_index, &key, VariantTotals::new(counts, *site_count, ploidy.is_unknown(key.span.start)));
         }
         Ok(())
     }
@@ -251,7 +251,7 @@ impl Cursor {
     /// Adds the dataset's rows in `table`, and returns their number, or else the task that is missing.
     fn fill_table(
         &mut self,
-        table: &mut RowTable<TotalsBuilder>,
+        table: &mut RowTable,
         merger: &mut Merger,
         contig_index: Option<u32>,
         dataset_row_budget: &mut u32,
@@ -259,17 +259,16 @@ impl Cursor {
         let (plan, end, mut row_count) = (merger.plan, table.start + ROW_TABLE_LENGTH, 0);
         let dataset_limit = u64::from(plan.echo.dataset_limit.unwrap_or(0));
         while self.next_position.is_some_and(|position| position < end) {
-            let next_position = self.rows.visit_rows_before(end, |key, counts| {
-                row_count += 1;
-                let totals = table.find_totals(key);
-                if self.variant_count < dataset_limit && *dataset_row_budget > 0 && counts.exists() {
-                    let baseline = self.baselines.back().map(|(_, baseline)| baseline);
-                    self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (key, counts), baseline));
-                    *dataset_row_budget -= 1;
-                }
-                self.variant_count += u64::from(counts.exists());
-                totals.add_counts(counts, self.site_index);
-            });
+            let missing_row_count = dataset_limit.saturating_sub(self.variant_count).min((*dataset_row_budget).into());
+            let rows = self.rows.iter().take_while(|(key, _)| key.span.start < end).filter(|row| row.1.exists());
+            for (key, counts) in rows.take(missing_row_count as usize) {
+                let baseline = self.baselines.back().map(|(_, baseline)| baseline);
+                self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (&key, counts), baseline));
+                *dataset_row_budget -= 1;
+            }
+            let added = table.add_rows(&mut self.rows, self.site_index);
+            (row_count, self.variant_count) = (row_count + added.row_count, self.variant_count + added.variant_count);
+            let next_position = added.next_position;
             let next_task =
                 plan.tasks[self.tasks.clone()].first().filter(|task| Some(task.contig_index) == contig_index);
             match next_task.and_then(|task| task.work.get_selection()).filter(|_| next_position.is_none()) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::{CombinedPeople, Group, RowBatch, RowCursor, SampleSet, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Group, RowBatch, RowKey, SampleSet, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_protocol::task::{
@@ -305,12 +305,8 @@ impl Execution<'_> {
 }
 
 fn check_allele_sizes(rows: &RowBatch) -> Result<(), DataFailure> {
-    let mut max_size = 0;
-    if rows.byte_count() > MAX_ROW_ALLELE_SIZE {
-        RowCursor::new(rows.clone())
-            .visit_rows_before(u64::MAX, |key, _| max_size = max_size.max(key.reference.len() + key.alternate.len()));
-    }
-    if max_size <= MAX_ROW_ALLELE_SIZE {
+    let is_small = |(key, _): (RowKey<'_>, _)| key.reference.len() + key.alternate.len() <= MAX_ROW_ALLELE_SIZE;
+    if rows.byte_count() <= MAX_ROW_ALLELE_SIZE || rows.iter().all(is_small) {
         return Ok(());
     }
     let cause = format!("the alleles of a row exceed {MAX_ROW_ALLELE_SIZE} bases; leave it out with filter.max_length");

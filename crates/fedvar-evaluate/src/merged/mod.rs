@@ -1,0 +1,317 @@
+//! The rows of one interval, merged across datasets once, so that later queries need no evaluation.
+//!
+//! A merged block holds counts and no people. It declines each question that counts cannot decide exactly, for one
+//! dataset at a time, and the caller then asks an [`crate::Evaluator`].
+
+mod composites;
+pub(crate) mod lookup;
+pub(crate) mod region;
+
+use std::ops::Range;
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::possible_interval::PossibleInterval;
+use fedvar_genome::variant_type::TypeSet;
+
+use self::region::{Checkpoint, PartSums};
+use crate::answer::RegionAnswer;
+use crate::baseline::{Baseline, BaselineCursor};
+use crate::baseline_index::BaselineIndex;
+use crate::baseline_sum::sum_baselines;
+use crate::key::RowKey;
+use crate::row_batch::{BatchKey, RowBatch, RowCursor};
+use crate::row_counts::{CountsWord, RowCounts, decode_counts, encode_counts};
+use crate::row_keys::RowKeys;
+use crate::row_table::{RowTable, RowTotals};
+use crate::{EvaluateError, Selection};
+
+/// A row with a longer certain interval is found in a list, and a shorter one by its position.
+const MAX_SHORT_LENGTH: u64 = 32;
+/// A checkpoint follows this many entries for each part, and so adds 2 bytes to an entry.
+const CHECKPOINT_PERIOD: usize = 8;
+
+/// One dataset's answer to [`crate::Operation::Rows`] for all variants that overlap the block, without a filter.
+pub struct PartRows {
+    /// The parts of one site are consecutive.
+    pub site_index: u32,
+    pub answer: RegionAnswer,
+}
+
+struct Part {
+    site_index: u32,
+    baseline: Baseline,
+    saturated_intervals: Vec<Interval>,
+    possible_intervals: Vec<(PossibleInterval, u32)>,
+}
+
+impl Part {
+    fn find_possible_intervals(&self, interval: Interval) -> impl Iterator<Item = &PossibleInterval> {
+        self.possible_intervals
+            .iter()
+            .map(|(possible, _)| possible)
+            .filter(move |possible| possible.interval.overlaps(interval))
+    }
+}
+
+/// One part's counts of one row, minus its baseline.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct Entry {
+    part_index: u32,
+    /// Unless it is packed, it has an offset into [`MergedBlock::other_counts`].
+    word: CountsWord,
+}
+
+pub struct MergedBlock {
+    interval: Interval,
+    parts: Vec<Part>,
+    baselines: BaselineIndex,
+    /// The parts with possible intervals.
+    possible_part_indexes: Vec<u32>,
+    /// By row, in ascending order.
+    keys: RowKeys,
+    /// By row, over all parts.
+    totals: Vec<RowTotals>,
+    long_row_indexes: Vec<u32>,
+    structural_row_indexes: Vec<u32>,
+    /// By row, the index of its first entry. One more follows the last row.
+    entry_starts: Vec<u32>,
+    /// Those of one row ascend by part.
+    entries: Vec<Entry>,
+    other_counts: Vec<u8>,
+    /// The first is at row 0, and the last after all rows.
+    checkpoints: Vec<Checkpoint>,
+}
+
+/// The rows of a block that a selection has.
+struct RowSelection {
+    /// The ascending indexes of those that start before its interval.
+    earlier_indexes: Vec<u32>,
+    indexes: Range<u32>,
+}
+
+impl RowSelection {
+    fn iter_indexes(&self) -> impl Iterator<Item = usize> + Clone {
+        self.earlier_indexes.iter().copied().chain(self.indexes.clone()).map(|index| index as usize)
+    }
+}
+
+impl MergedBlock {
+    /// Fails with [`EvaluateError::MissingBlock`] if a baseline lacks the position of a row.
+    pub fn new(interval: Interval, part_rows: Vec<PartRows>) -> Result<Self, EvaluateError> {
+        let (mut parts, mut batches) = (Vec::new(), Vec::new());
+        for PartRows {
+            site_index,
+            answer: RegionAnswer { rows, baseline, saturated_intervals, possible_intervals, .. },
+        } in part_rows
+        {
+            parts.push(Part { site_index, baseline, saturated_intervals, possible_intervals });
+            batches.push(rows);
+        }
+        let possible_parts = (0..).zip(&parts).filter(|(_, part)| !part.possible_intervals.is_empty());
+        let mut block = Self {
+            interval,
+            baselines: BaselineIndex::new(interval, parts.iter().map(|part| &part.baseline)),
+            possible_part_indexes: possible_parts.map(|(index, _)| index).collect(),
+            parts,
+            keys: RowKeys::default(),
+            totals: Vec::new(),
+            long_row_indexes: Vec::new(),
+            structural_row_indexes: Vec::new(),
+            entry_starts: vec![0],
+            entries: Vec::with_capacity(batches.iter().map(RowBatch::count_rows).sum()),
+            other_counts: Vec::new(),
+            checkpoints: Vec::new(),
+        };
+        block.merge_batches(batches);
+        block.place_checkpoints();
+        let mut totals = std::mem::take(&mut block.totals);
+        block.add_baselines(0..totals.len(), |_| true, &mut totals)?;
+        block.totals = totals;
+        block.totals.shrink_to_fit();
+        block.keys.shrink_to_fit();
+        Ok(block)
+    }
+
+    /// Returns the parts that were merged. A variant has the attributes that all of them give it.
+    pub fn split_parts(&self) -> Vec<RegionAnswer> {
+        let copy_part = |part: &Part| RegionAnswer {
+            baseline: part.baseline.clone(),
+            saturated_intervals: part.saturated_intervals.clone(),
+            possible_intervals: part.possible_intervals.clone(),
+            ..RegionAnswer::default()
+        };
+        let mut answers = Vec::from_iter(self.parts.iter().map(copy_part));
+        for row_index in 0..self.keys.count_keys() {
+            let key = self.keys.get_key(row_index);
+            self.visit_entries(row_index, |part_index, counts| answers[part_index].rows.push_counts(&key, counts));
+        }
+        answers
+    }
+
+    /// Returns the variants that start before the block.
+    pub fn list_early_keys(&self) -> impl Iterator<Item = RowKey<'_>> {
+        (0..self.keys.count_keys_before(self.interval.start)).map(|index| self.keys.get_key(index))
+    }
+
+    fn merge_batches(&mut self, batches: Vec<RowBatch>) {
+        // Each has the position of its next row, and its part.
+        let mut cursors = Vec::from_iter((0..).zip(batches).map(|(index, batch)| (0, index, RowCursor::new(batch))));
+        let (mut table, mut window_entries) = (RowTable::default(), Vec::new());
+        while let Some(start) = cursors.iter().map(|cursor| cursor.0).min() {
+            table.reset(start);
+            cursors.retain_mut(|(position, part_index, cursor)| {
+                let site_index = self.parts[*part_index as usize].site_index;
+                let added = table.add_and_visit_rows(cursor, site_index, |table_index, counts| {
+                    let word = match counts {
+                        RowCounts::Packed(word) => word,
+                        RowCounts::Other(counts) => {
+                            let offset = self.other_counts.len() as u32;
+                            encode_counts(*counts, &mut self.other_counts);
+                            CountsWord::from_index(offset)
+                        }
+                    };
+                    window_entries.push((table_index, Entry { part_index: *part_index, word }));
+                });
+                added.next_position.map(|next_position| *position = next_position).is_some()
+            });
+            self.push_rows(&table, &window_entries);
+            window_entries.clear();
+        }
+    }
+
+    /// Appends the rows of `table`, and sorts `window_entries`, which have their index in it, by row.
+    fn push_rows(&mut self, table: &RowTable, window_entries: &[(u32, Entry)]) {
+        // By index in the table, first the number of entries, and then the index for the next one.
+        let mut entry_indexes = vec![0; table.count_entries()];
+        window_entries.iter().for_each(|&(table_index, _)| entry_indexes[table_index as usize] += 1);
+        let mut entry_count = self.entries.len() as u32;
+        table.visit_entries(|table_index, totals| {
+            let (key, row_index) = (table.get_key(table_index), self.totals.len() as u32);
+            entry_count += std::mem::replace(&mut entry_indexes[table_index as usize], entry_count);
+            self.long_row_indexes
+                .extend((key.get_certain_interval().base_count() > MAX_SHORT_LENGTH).then_some(row_index));
+            self.structural_row_indexes.extend(TypeSet::STRUCTURAL.contains(key.classify()).then_some(row_index));
+            self.keys.push_key(key.span.start, BatchKey::Other(&key));
+            self.entry_starts.push(entry_count);
+            self.totals.push(totals);
+        });
+        self.entries.resize(entry_count as usize, Entry::default());
+        for &(table_index, entry) in window_entries {
+            let entry_index = &mut entry_indexes[table_index as usize];
+            self.entries[*entry_index as usize] = entry;
+            *entry_index += 1;
+        }
+    }
+
+    fn place_checkpoints(&mut self) {
+        let (mut sums, row_count) = (vec![PartSums::default(); self.parts.len()], self.totals.len() as u32);
+        let mut row_index = 0;
+        loop {
+            self.checkpoints.push(Checkpoint { row_index, sums: sums.clone() });
+            if row_index == row_count {
+                return;
+            }
+            let entry_index = self.entry_starts[row_index as usize] as usize + CHECKPOINT_PERIOD * sums.len();
+            let next_index = self.entry_starts.partition_point(|&start| (start as usize) < entry_index) as u32;
+            let row_indexes = row_index..next_index.clamp(row_index + 1, row_count);
+            row_index = row_indexes.end;
+            self.add_rows(row_indexes, &mut sums);
+        }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        let measure_part = |part: &Part| {
+            2 * size_of::<Part>() + size_of::<PartSums>() * self.checkpoints.len() + part.baseline.byte_count()
+        };
+        let rows_size = self.keys.memory_size() + size_of_val(&*self.totals) + size_of_val(&*self.entry_starts);
+        let entries_size = size_of_val(&*self.entries) + self.other_counts.len();
+        rows_size + entries_size + self.baselines.memory_size() + self.parts.iter().map(measure_part).sum::<usize>()
+    }
+
+    /// Visits the index and the counts, minus its baseline, of each part that lists the row.
+    #[inline(always)]
+    fn visit_entries(&self, row_index: usize, visit: impl FnMut(usize, RowCounts<'_>)) {
+        self.visit_entries_of_rows(row_index..row_index + 1, visit);
+    }
+
+    #[inline(always)]
+    fn visit_entries_of_rows(&self, row_indexes: Range<usize>, mut visit: impl FnMut(usize, RowCounts<'_>)) {
+        let indexes = self.entry_starts[row_indexes.start] as usize..self.entry_starts[row_indexes.end] as usize;
+        for &Entry { part_index, word } in &self.entries[indexes] {
+            if word.is_packed() {
+                visit(part_index as usize, RowCounts::Packed(word));
+            } else {
+                let counts =
+                    decode_counts(&mut &self.other_counts[word.get_index()..]).expect("they were encoded here");
+                visit(part_index as usize, RowCounts::Other(&counts));
+            }
+        }
+    }
+
+    /// Adds the baselines of the parts for which `is_counted` is true to the `totals` of the ascending `row_indexes`.
+    fn add_baselines(
+        &self,
+        row_indexes: impl Iterator<Item = usize>,
+        is_counted: impl Fn(usize) -> bool,
+        totals: &mut [RowTotals],
+    ) -> Result<(), EvaluateError> {
+        let counted_parts = self.parts.iter().enumerate().filter(|&(index, _)| is_counted(index));
+        let mut cursors: Vec<_> = counted_parts.map(|(_, part)| BaselineCursor::new(part.baseline.clone())).collect();
+        let keys = Vec::from_iter(row_indexes.map(|row_index| self.keys.get_key(row_index)));
+        totals.iter_mut().zip(sum_baselines(&keys, &mut cursors)?).for_each(|(totals, counts)| totals.counts += counts);
+        Ok(())
+    }
+
+    /// Returns the totals of the selected rows over some parts. `is_counted` is by part.
+    fn sum_parts(&self, selection: &RowSelection, is_counted: &[bool]) -> Vec<RowTotals> {
+        let sum_entries = |row_index| {
+            let (mut totals, mut last_site_index) = (RowTotals::default(), None);
+            self.visit_entries(row_index, |part_index, counts| {
+                if is_counted[part_index] {
+                    let site_index = Some(self.parts[part_index].site_index);
+                    totals.counts += counts.to_counts();
+                    totals.site_count +=
+                        u32::from(counts.exists() && std::mem::replace(&mut last_site_index, site_index) != site_index);
+                }
+            });
+            totals
+        };
+        let mut totals = Vec::from_iter(selection.iter_indexes().map(sum_entries));
+        self.add_baselines(selection.iter_indexes(), |index| is_counted[index], &mut totals)
+            .expect("`new` has summed every row");
+        totals
+    }
+
+    /// Returns the rows of the region `interval` that belong to this block, and not to an earlier one that the
+    /// region overlaps.
+    fn select_rows(&self, interval: Interval) -> RowSelection {
+        let count_before = |position: u64| self.keys.count_keys_before(position) as u32;
+        let first_index = count_before(interval.start.max(self.interval.start));
+        let indexes = first_index..count_before(interval.end + 1).max(first_index);
+        let mut earlier_indexes = Vec::new();
+        if interval.start >= self.interval.start {
+            let first_near_index = count_before(interval.start.saturating_sub(MAX_SHORT_LENGTH));
+            let long_indexes = self.long_row_indexes.iter().copied().take_while(|&index| index < first_near_index);
+            let selection = Selection::overlapping(interval);
+            let is_selected =
+                |&index: &u32| selection.selects(self.keys.get_key(index as usize).get_certain_interval());
+            earlier_indexes.extend(long_indexes.chain(first_near_index..indexes.start).filter(is_selected));
+        }
+        RowSelection { earlier_indexes, indexes }
+    }
+
+    /// Visits the block's variants of the region `interval` that exist in a part for which `is_counted` is true, with
+    /// their totals over those.
+    #[inline]
+    pub fn visit_rows(&self, interval: Interval, is_counted: &[bool], mut visit: impl FnMut(&RowKey<'_>, &RowTotals)) {
+        let selection = self.select_rows(interval);
+        let partial_totals = is_counted.contains(&false).then(|| self.sum_parts(&selection, is_counted));
+        for (offset, row_index) in selection.iter_indexes().enumerate() {
+            let totals = partial_totals.as_ref().map_or(&self.totals[row_index], |totals| &totals[offset]);
+            if totals.site_count > 0 {
+                visit(&self.keys.get_key(row_index), totals);
+            }
+        }
+    }
+}
