@@ -70,6 +70,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [read-cost](read-cost.md): The workers' cost of a query
 - [record-decoder](record-decoder.md): Decoding records in pieces, and merging them by sample
 - [recovery-faults](recovery-faults.md): Faults in recovery and operation
+- [region-cost](region-cost.md): The cost of regions and of hot data
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
 - [resident-counts](resident-counts.md): Resident counts

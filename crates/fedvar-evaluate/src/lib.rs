@@ -60,9 +60,9 @@ pub use keys::{EncodedKeyPage, KeyPage, Narrowing, Probe, encode_key_pages, sear
 pub use line_facts::LineFact;
 pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRIER};
 pub use lookup_results::LookupResults;
-pub use merged::lookup::BlockQuery;
+pub use merged::lookup::{BlockLookup, BlockQuery};
 pub use merged::region::{MergedRegion, RegionCounts};
-pub use merged::{MergedBlock, PartRows};
+pub use merged::{MergedBlock, PartRows, RowSelection};
 pub use misses::MissTotals;
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection, Surroundings};
 pub use quality::{CallFilter, CallQuality};

@@ -149,11 +149,10 @@ pub(crate) async fn probe_outline(
     context: &CallContext,
 ) -> Result<Plan, QueryError> {
     let start_time = Instant::now();
-    let probes = match outline.has_small_scope(&directory.tuning) && directory.hot_blocks.is_hot(outline) {
-        true => Vec::new(),
-        false => probe_sites(outline, directory, context).await,
-    };
-    outline.plan_datasets(probes, start_time.elapsed(), &directory.tuning)
+    let mut probes = directory.hot_blocks.probe_sites(outline);
+    let has_called_workers = probe_sites(outline, directory, context, &mut probes).await;
+    let duration = if has_called_workers { start_time.elapsed() } else { Duration::ZERO };
+    outline.plan_datasets(probes, duration, &directory.tuning)
 }
 
 /// Returns the answer without the sites of `failures`, at the latest shortly after `context.deadline`.
@@ -505,9 +504,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             let mut encoder =
                 self.row_merge.map_or_else(|| RowEncoder::new(self.plan.target.clone()), |(_, encoder)| encoder);
             if let Some(view) = &self.hot_rows {
-                view.emit_rows(&mut self.merger, |contig_index, key, totals| {
-                    encoder.push_row(contig_index, key, totals)
-                });
+                view.push_rows(&mut self.merger, &mut encoder);
             }
             // A symbolic ALT and its subtype can both be in a list.
             let mut merged_rows: Vec<_> = variants.iter().flat_map(|variant| &variant.rows).collect();

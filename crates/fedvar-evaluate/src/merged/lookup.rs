@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::haplotype::CompositeSearch;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
@@ -41,7 +42,8 @@ enum Finding {
     Unknown,
 }
 
-struct BlockLookup<'a> {
+/// What all parts share of a lookup.
+struct LookupTarget<'a> {
     block: &'a MergedBlock,
     query: &'a BlockQuery<'a>,
     key: RowKey<'a>,
@@ -51,54 +53,66 @@ struct BlockLookup<'a> {
     tiles: Range<usize>,
 }
 
+/// One query's lookup in a block.
+pub struct BlockLookup<'a> {
+    target: LookupTarget<'a>,
+    /// Sorted by part.
+    findings: Vec<(usize, Finding)>,
+    parts_with_findings: SampleSet,
+    nearby: &'a NearbyAlleles,
+    parts_with_alleles: SampleSet,
+    search: Option<CompositeSearch<'a>>,
+}
+
 impl MergedBlock {
-    /// Visits each of `part_indexes` with its result, unless that depends on individual people: on who has a witness,
-    /// a related variant, another spelling or uncounted evidence.
-    ///
-    /// Visits none unless the query is a small, spelled variant inside the block.
-    pub fn look_up<T>(
-        &self,
-        query: &BlockQuery<'_>,
-        part_indexes: impl Iterator<Item = (T, usize)>,
-        mut visit: impl FnMut(T, LookupResult),
-    ) {
+    /// Calls `use_lookup` and returns true if the query is a small, spelled variant inside the block.
+    pub fn prepare_lookup(&self, query: &BlockQuery<'_>, use_lookup: impl FnOnce(&mut BlockLookup<'_>)) -> bool {
         let &BlockQuery { contig, sequence, variant, neighborhood, .. } = query;
         let key = RowKey::from_query(variant, sequence);
         let matcher = VariantMatcher::new(contig, variant, None, sequence).with_neighborhood(neighborhood);
         let (types, affected_bases) = (key.classify(), compute_affected_bases(variant, sequence));
         let is_small = TypeSet::SMALL.contains(types) && classify_allele(key.alternate) == AlleleKind::Sequence;
         if !is_small || !self.interval.contains(matcher.get_interval().extend_right(1)) {
-            return;
+            return false;
         }
-        let Some(tiles) = self.baselines.find_tiles(key.get_certain_interval().enclose(affected_bases)) else { return };
-        let lookup = BlockLookup { block: self, query, key, types, affected_bases, tiles };
-        let (findings, own_index) = lookup.list_findings(&matcher);
+        let Some(tiles) = self.baselines.find_tiles(key.get_certain_interval().enclose(affected_bases)) else {
+            return false;
+        };
+        let target = LookupTarget { block: self, query, key, types, affected_bases, tiles };
+        let (findings, own_index) = target.list_findings(&matcher);
         let composite_query = CompositeQuery::from_variant(&matcher, sequence);
-        let nearby = composite_query.map(|query| NearbyAlleles::new(self, query, own_index)).unwrap_or_default();
-        let mut search = composite_query.map(|query| query.create_search(&nearby.alleles));
-        let [parts_with_findings, parts_with_alleles]: [SampleSet; 2] = [
-            findings.iter().map(|finding| finding.0 as u32).collect(),
-            nearby.list_part_indexes().map(|index| index as u32).collect(),
-        ];
-        for (value, part_index) in part_indexes {
-            let mut own_findings = &findings[..0];
-            if parts_with_findings.contains(part_index as u32) {
-                own_findings = &findings[findings.partition_point(|finding| finding.0 < part_index)..];
-            }
-            let own_findings = own_findings.iter().take_while(|finding| finding.0 == part_index);
-            let Some(result) = lookup.compute_result(part_index, own_findings.map(|finding| &finding.1)) else {
-                continue;
-            };
-            let is_decided = query.is_existence_test && result.counts.exists();
-            let search = search.as_mut().filter(|_| !is_decided && parts_with_alleles.contains(part_index as u32));
-            if !search.is_some_and(|search| nearby.may_have_composite(search, part_index)) {
-                visit(value, result);
-            }
-        }
+        let nearby = &composite_query.map(|query| NearbyAlleles::new(self, query, own_index)).unwrap_or_default();
+        use_lookup(&mut BlockLookup {
+            target,
+            parts_with_findings: findings.iter().map(|finding| finding.0 as u32).collect(),
+            findings,
+            nearby,
+            parts_with_alleles: nearby.list_part_indexes().map(|index| index as u32).collect(),
+            search: composite_query.map(|query| query.create_search(&nearby.alleles)),
+        });
+        true
     }
 }
 
 impl BlockLookup<'_> {
+    /// Returns the result of a part, unless that depends on individual people: on who has a witness, a related variant,
+    /// another spelling or uncounted evidence.
+    #[inline]
+    pub fn look_up_part(&mut self, part_index: usize) -> Option<LookupResult> {
+        let mut findings = &self.findings[..0];
+        if self.parts_with_findings.contains(part_index as u32) {
+            findings = &self.findings[self.findings.partition_point(|finding| finding.0 < part_index)..];
+        }
+        let findings = findings.iter().take_while(|finding| finding.0 == part_index);
+        let result = self.target.compute_result(part_index, findings.map(|finding| &finding.1))?;
+        let is_decided = self.target.query.is_existence_test && result.counts.exists();
+        let search =
+            self.search.as_mut().filter(|_| !is_decided && self.parts_with_alleles.contains(part_index as u32));
+        (!search.is_some_and(|search| self.nearby.may_have_composite(search, part_index))).then_some(result)
+    }
+}
+
+impl LookupTarget<'_> {
     /// Returns the findings with their parts, sorted by part and then by row, and the index of the query's own row.
     fn list_findings(&self, matcher: &VariantMatcher<'_>) -> (Vec<(usize, Finding)>, Option<usize>) {
         let (block, interval, mut findings, mut own_index) = (self.block, matcher.get_interval(), Vec::new(), None);

@@ -84,10 +84,16 @@ pub struct MergedBlock {
 }
 
 /// The rows of a block that a selection has.
-struct RowSelection {
+pub struct RowSelection {
     /// The ascending indexes of those that start before its interval.
     earlier_indexes: Vec<u32>,
-    indexes: Range<u32>,
+    pub indexes: Range<u32>,
+}
+
+impl From<Range<u32>> for RowSelection {
+    fn from(indexes: Range<u32>) -> Self {
+        Self { earlier_indexes: Vec::new(), indexes }
+    }
 }
 
 impl RowSelection {
@@ -220,6 +226,10 @@ impl MergedBlock {
         }
     }
 
+    pub fn count_rows(&self) -> u32 {
+        self.totals.len() as u32
+    }
+
     pub fn memory_size(&self) -> usize {
         let measure_part = |part: &Part| {
             2 * size_of::<Part>() + size_of::<PartSums>() * self.checkpoints.len() + part.baseline.byte_count()
@@ -285,7 +295,7 @@ impl MergedBlock {
 
     /// Returns the rows of the region `interval` that belong to this block, and not to an earlier one that the
     /// region overlaps.
-    fn select_rows(&self, interval: Interval) -> RowSelection {
+    pub fn select_rows(&self, interval: Interval) -> RowSelection {
         let count_before = |position: u64| self.keys.count_keys_before(position) as u32;
         let first_index = count_before(interval.start.max(self.interval.start));
         let indexes = first_index..count_before(interval.end + 1).max(first_index);
@@ -301,12 +311,19 @@ impl MergedBlock {
         RowSelection { earlier_indexes, indexes }
     }
 
-    /// Visits the block's variants of the region `interval` that exist in a part for which `is_counted` is true, with
+    /// Visits the variants of `selection` that exist in a part for which `is_counted` is true, with
     /// their totals over those.
     #[inline]
-    pub fn visit_rows(&self, interval: Interval, is_counted: &[bool], mut visit: impl FnMut(&RowKey<'_>, &RowTotals)) {
-        let selection = self.select_rows(interval);
-        let partial_totals = is_counted.contains(&false).then(|| self.sum_parts(&selection, is_counted));
+    pub fn visit_rows(
+        &self,
+        selection: &RowSelection,
+        is_counted: &[bool],
+        mut visit: impl FnMut(&RowKey<'_>, &RowTotals),
+    ) {
+        if selection.iter_indexes().next().is_none() {
+            return;
+        }
+        let partial_totals = is_counted.contains(&false).then(|| self.sum_parts(selection, is_counted));
         for (offset, row_index) in selection.iter_indexes().enumerate() {
             let totals = partial_totals.as_ref().map_or(&self.totals[row_index], |totals| &totals[offset]);
             if totals.site_count > 0 {

@@ -123,7 +123,8 @@ pub struct MergedRegion<'a> {
 }
 
 impl<'a> MergedRegion<'a> {
-    /// `blocks` are consecutive. Each method takes one dataset's `part_indexes`, which has an index for each block.
+    /// `blocks` are consecutive. Each method takes one dataset's `part_indexes`, which has an entry for each block.
+    /// That is `None` where the dataset has no row, track or coverage.
     pub fn new(
         interval: Interval,
         blocks: impl Iterator<Item = &'a MergedBlock>,
@@ -134,14 +135,14 @@ impl<'a> MergedRegion<'a> {
     }
 
     /// Returns the variants that exist in the dataset.
-    pub fn count_variants(&self, part_indexes: &[usize]) -> u64 {
-        self.blocks.iter().zip(part_indexes).map(|(block, &index)| u64::from(block.sums[index].variant_count)).sum()
+    pub fn count_variants(&self, part_indexes: &[Option<usize>]) -> u64 {
+        self.list_blocks(part_indexes).map(|(block, index)| u64::from(block.sums[index].variant_count)).sum()
     }
 
     /// Returns the dataset's answer, or `None` if more than its `carrier_count` depends on individual people.
-    pub fn count_dataset(&self, part_indexes: &[usize]) -> Option<RegionCounts> {
+    pub fn count_dataset(&self, part_indexes: &[Option<usize>]) -> Option<RegionCounts> {
         let (mut counts, interval) = (RegionCounts::default(), self.interval);
-        for (block, &index) in self.blocks.iter().zip(part_indexes) {
+        for (block, index) in self.list_blocks(part_indexes) {
             counts.variant_count += u64::from(block.sums[index].variant_count);
             counts.allele_count += block.sums[index].allele_count;
             counts.has_uncounted_evidence |= block.sums[index].uncounted_row_count > 0;
@@ -150,7 +151,9 @@ impl<'a> MergedRegion<'a> {
             self.examine_miss(part_indexes, &mut counts)?;
         }
         let mut parts = self.list_parts(part_indexes);
-        let baseline = &parts.next()?.baseline;
+        let Some(Part { baseline, .. }) = parts.next() else {
+            return Some(RegionCounts { carrier_count: Some(0), ..counts });
+        };
         let mut coverage = Cow::Borrowed(&baseline.coverage);
         for Part { baseline: next_baseline, .. } in parts {
             if !coverage.ends_like(&next_baseline.coverage) {
@@ -174,13 +177,17 @@ impl<'a> MergedRegion<'a> {
         Some(counts)
     }
 
-    fn list_parts(&self, part_indexes: &[usize]) -> impl Iterator<Item = &'a Part> {
-        self.blocks.iter().zip(part_indexes).map(|(sums, &index)| &sums.block.parts[index])
+    fn list_blocks(&self, part_indexes: &[Option<usize>]) -> impl Iterator<Item = (&BlockSums<'a>, usize)> {
+        self.blocks.iter().zip(part_indexes).filter_map(|(block, &index)| Some((block, index?)))
+    }
+
+    fn list_parts(&self, part_indexes: &[Option<usize>]) -> impl Iterator<Item = &'a Part> {
+        self.list_blocks(part_indexes).map(|(sums, index)| &sums.block.parts[index])
     }
 
     /// Sets the witnesses of a dataset without a hit. Returns `None` if it can have a variant that no row shows.
-    fn examine_miss(&self, part_indexes: &[usize], counts: &mut RegionCounts) -> Option<()> {
-        for (BlockSums { block, structural_part_indexes, .. }, &index) in self.blocks.iter().zip(part_indexes) {
+    fn examine_miss(&self, part_indexes: &[Option<usize>], counts: &mut RegionCounts) -> Option<()> {
+        for (BlockSums { block, structural_part_indexes, .. }, index) in self.list_blocks(part_indexes) {
             let part = &block.parts[index];
             // The verdict depends on whether anybody has a call on a structural row.
             let needs_calls = structural_part_indexes.binary_search(&index).is_ok();
@@ -194,8 +201,8 @@ impl<'a> MergedRegion<'a> {
         }
         for Edge { query, alleles } in self.edges.get_or_init(|| self.list_edges()) {
             let (block_index, nearby) = alleles.as_ref()?;
-            let part_index = part_indexes[*block_index];
-            if nearby.has_alleles(part_index)
+            if let Some(part_index) = part_indexes[*block_index]
+                && nearby.has_alleles(part_index)
                 && nearby.may_have_composite(&mut query.create_search(&nearby.alleles), part_index)
             {
                 return None;

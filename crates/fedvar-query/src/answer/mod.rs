@@ -33,7 +33,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
-pub(crate) use self::row_store::{RowEncoder, RowIndex};
+pub(crate) use self::row_store::{EncodedRows, RowEncoder, RowIndex};
 use self::sites::{SiteBuilder, list_sites};
 use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals};
 use crate::plan::{Plan, TargetForm};

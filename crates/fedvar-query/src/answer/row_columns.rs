@@ -158,7 +158,11 @@ impl ColumnEncoder {
 }
 
 /// Each column becomes its plain size, and its compressed bytes unless those would be no fewer.
+/// A compressed chunk stays as it is.
 pub(crate) fn compress_chunk(plain_chunk: &Bytes) -> Bytes {
+    if plain_chunk[0] == COMPRESSED_FORM {
+        return plain_chunk.clone();
+    }
     let (mut input, mut chunk) = (&plain_chunk[1..], vec![COMPRESSED_FORM]);
     while let Some(column) = read_byte_string(&mut input) {
         let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(column));

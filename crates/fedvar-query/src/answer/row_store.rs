@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::consequence_columns::{ConsequenceDecoder, append_consequences};
 use super::counts::build_row;
 use super::row_codec::{DecodedRow, RowCodec};
-use super::row_columns::{ColumnDecoder, ColumnEncoder, read_columns};
+use super::row_columns::{ColumnDecoder, ColumnEncoder, compress_chunk, read_columns};
 use crate::QueryError;
 use crate::merge::VariantTotals;
 use crate::plan::Target;
@@ -37,8 +37,24 @@ pub(crate) struct RowIndex {
     inline_chunk: Option<Bytes>,
 }
 
+/// Compressed chunks that several results can have.
+pub(crate) struct EncodedRows {
+    index: RowIndex,
+    chunks: Vec<Bytes>,
+}
+
+impl EncodedRows {
+    pub fn new(target: Arc<Target>, push_rows: impl FnOnce(&mut RowEncoder)) -> Self {
+        let mut encoder = RowEncoder { max_shared_chunk_count: 0, ..RowEncoder::new(target) };
+        push_rows(&mut encoder);
+        let (index, chunks) = encoder.finish();
+        Self { index, chunks: chunks.iter().map(compress_chunk).collect() }
+    }
+}
+
 pub(crate) struct RowEncoder {
     target: Arc<Target>,
+    max_shared_chunk_count: usize,
     columns: ColumnEncoder,
     row_count: u64,
     chunk_ends: Vec<u64>,
@@ -49,6 +65,7 @@ impl RowEncoder {
     pub fn new(target: Arc<Target>) -> Self {
         Self {
             target,
+            max_shared_chunk_count: MAX_SHARED_CHUNK_COUNT,
             columns: ColumnEncoder::default(),
             row_count: 0,
             chunk_ends: Vec::new(),
@@ -60,7 +77,7 @@ impl RowEncoder {
     pub fn push_row(&mut self, contig_index: u32, key: &RowKey<'_>, totals: VariantTotals) {
         let is_boundary = mix_hash(0, key.span.start).is_multiple_of(MEAN_SHARED_ROW_COUNT)
             && key.span.start != self.columns.get_last_position()
-            && self.chunk_ends.len() < MAX_SHARED_CHUNK_COUNT;
+            && self.chunk_ends.len() < self.max_shared_chunk_count;
         if is_boundary
             || self.columns.count_rows() >= MAX_CHUNK_ROW_COUNT
             || self.columns.get_allele_size() >= MAX_CHUNK_ALLELE_SIZE
@@ -69,6 +86,13 @@ impl RowEncoder {
         }
         self.columns.push_row(contig_index, key, &totals);
         self.row_count += 1;
+    }
+
+    pub fn push_encoded_rows(&mut self, rows: &EncodedRows) {
+        self.close_chunk();
+        self.full_chunks.extend_from_slice(&rows.chunks);
+        self.chunk_ends.extend(rows.index.chunk_ends.iter().map(|end| self.row_count + end));
+        self.row_count += rows.index.row_count();
     }
 
     fn close_chunk(&mut self) {

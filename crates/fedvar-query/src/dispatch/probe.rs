@@ -43,24 +43,30 @@ struct Prober<'a> {
     target: &'a ProbeTarget,
     /// By site index.
     versions: Vec<&'a [DatasetVersion]>,
-    probes: Vec<Option<SiteProbe>>,
+    probes: &'a mut [Option<SiteProbe>],
     calls: Vec<Call>,
     responses: FuturesUnordered<BoxFuture<'static, Response>>,
 }
 
-/// Returns, by site index, the first valid probe of each site of the outline `plan`.
+/// Adds to `probes`, by site index, the first valid probe of each site of the outline `plan` that has none.
+/// Returns whether it has called a worker.
 pub(crate) async fn probe_sites(
     plan: &Plan,
     directory: &ReaderDirectory,
     context: &CallContext,
-) -> Vec<Option<SiteProbe>> {
+    probes: &mut [Option<SiteProbe>],
+) -> bool {
+    if probes.iter().all(Option::is_some) {
+        return false;
+    }
     let (target, versions) = plan.list_probed_versions().expect("the plan is an outline");
     let (versions, start_time) = (Vec::from_iter(versions), Instant::now());
     let deadline = start_time + MAX_PROBE_DURATION.min(context.deadline.saturating_duration_since(start_time) / 4);
-    let (probes, responses) = (vec![None; versions.len()], FuturesUnordered::new());
+    let responses = FuturesUnordered::new();
     let mut prober = Prober { plan, directory, target, versions, probes, calls: Vec::new(), responses };
     let is_skipped = |index: usize| plan.echo.skipped_sites.iter().flatten().any(|id| *id == plan.sites[index].site.id);
-    let site_indexes = (0..plan.sites.len()).filter(|&index| !prober.versions[index].is_empty() && !is_skipped(index));
+    let lacks_probe = |index: usize| !prober.versions[index].is_empty() && prober.probes[index].is_none();
+    let site_indexes = (0..plan.sites.len()).filter(|&index| lacks_probe(index) && !is_skipped(index));
     prober.start_calls(site_indexes.collect(), None);
     let mut check_time = start_time + CHECK_INTERVAL;
     while prober.has_awaited_call() {
@@ -73,7 +79,7 @@ pub(crate) async fn probe_sites(
             }
         }
     }
-    prober.probes
+    !prober.calls.is_empty()
 }
 
 impl Prober<'_> {

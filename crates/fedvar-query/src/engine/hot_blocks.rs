@@ -78,12 +78,10 @@ impl QueryEngine {
         let catalog = self.0.ledger.get_local_catalog();
         let load = BlockLoad::new(request, previous_block, &catalog);
         let plan = self.plan_query(&load.build_request(&catalog)?, &catalog).await.ok()?;
-        let mut plan = plan.plan_without_probe(&self.0.tuning).ok()?;
-        plan.lists_possible_intervals = true;
         let reference = match &catalog.assemblies.get(plan.echo.assembly.as_str())?.reference {
             Some(pinned_reference) => Some(self.0.references.open_reference(pinned_reference).await.ok()?),
             None => None,
         };
-        load.load_block(&plan, &self.0.directory, self.0.ledger.create_query_id().to_u128(), reference).await
+        load.load_block(plan, &self.0.directory, self.0.ledger.create_query_id().to_u128(), reference).await
     }
 }

@@ -20,6 +20,8 @@ use super::{BlockKey, HotBlock};
 
 /// A load costs about as much as five queries without the block, and lasts for 30 to 54 s.
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
+/// The score of a query that needs tasks. A variant that a probe answers costs much less, and has the score 1.
+pub(super) const TASK_QUERY_SCORE: u32 = 16;
 /// A block that could not be loaded or kept is tried again after this many load intervals.
 const REJECTION_INTERVAL_COUNT: u32 = 16;
 /// A block keeps the unused part of a replaced dataset for at most this long, while it waits for its next load.
@@ -67,8 +69,9 @@ pub(crate) struct HotBlocks {
 impl HotBlocks {
     /// `capacity` is in bytes.
     pub fn new(capacity: usize, tuning: &QueryTuning, registry: &mut Registry) -> Self {
-        let (min_score, load_interval) =
-            (tuning.hot_block_query_count, Duration::from_millis(tuning.hot_block_load_interval_ms));
+        let min_score =
+            tuning.hot_block_query_count.saturating_sub(1).saturating_mul(TASK_QUERY_SCORE).saturating_add(1);
+        let load_interval = Duration::from_millis(tuning.hot_block_load_interval_ms);
         let ((load_sender, load_receiver), size, answer_count) =
             (mpsc::channel(MAX_QUEUED_LOAD_COUNT), Gauge::default(), Counter::default());
         registry.register("hot_block_bytes", "Memory of the merged counts of frequent loci", size.clone());
@@ -95,23 +98,18 @@ impl HotBlocks {
         self.capacity > 0
     }
 
-    /// Returns whether `key` has a block, or gets one after another query. It counts no query.
-    pub(super) fn is_hot_block(&self, key: &BlockKey) -> bool {
-        let state = self.state.lock();
-        let slot = state.slots.get(key);
-        let can_load = slot.is_none_or(|slot| slot.next_load_time <= Some(Instant::now()));
-        slot.is_some_and(|slot| slot.block.is_some())
-            || (can_load && slot.map_or(0, |slot| slot.score).saturating_add(1) >= state.min_new_score)
+    pub(super) fn find_block(&self, key: &BlockKey) -> Option<Arc<HotBlock>> {
+        self.state.lock().slots.get(key)?.block.clone()
     }
 
     /// Counts one query of `key`. Returns its block, and whether a load may start.
-    pub(super) fn record_query(&self, key: BlockKey, now: Instant) -> (Option<Arc<HotBlock>>, bool) {
+    pub(super) fn record_query(&self, key: BlockKey, score: u32, now: Instant) -> (Option<Arc<HotBlock>>, bool) {
         let State { slots, min_new_score, .. } = &mut *self.state.lock();
         if slots.len() >= MAX_SLOT_COUNT && !slots.contains_key(&key) {
             return (None, false);
         }
         let slot = slots.entry(key).or_default();
-        slot.score = slot.score.saturating_add(1);
+        slot.score = slot.score.saturating_add(score);
         let min_score = if slot.block.is_some() { self.min_score } else { *min_new_score };
         (slot.block.clone(), slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now))
     }

@@ -6,15 +6,17 @@ use std::time::Duration;
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer, TotalsKey};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::catalog::{Catalog, Principal, Role, Site};
 use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::probe::SiteProbe;
 use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
 use fedvar_reference::Reference;
 use itertools::{Either, Itertools};
 use tokio::time::Instant;
 
+use super::rows::RowSegments;
 use super::{BlockKey, HotBlock, LoadRequest, Source, SourcePart};
-use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash, probe_sites};
 use crate::plan::{Plan, PlannedDataset};
 use crate::request::StoredRequest;
 
@@ -45,7 +47,8 @@ struct FetchedRows {
 impl HotBlock {
     /// Returns the source of `dataset` with times that are relative to `now`, if its part need not be fetched again.
     fn find_fresh_source(&self, dataset: &Arc<Dataset>, catalog: &Catalog, now: Instant) -> Option<Source> {
-        let source = self.find_source(dataset, catalog.sites.get(&dataset.site)?, &mut 0)?;
+        let source =
+            &self.sources[self.find_source_index(dataset, catalog.sites.get(&dataset.site)?, &mut 0)? as usize];
         let (part, age_ms) = (source.part?, u32::try_from((now - self.load_time).as_millis() + 1).ok()?);
         if source.is_revoked(age_ms.into()) {
             return None;
@@ -99,27 +102,42 @@ impl<'a> BlockLoad<'a> {
     /// part lacks the start of another's row.
     pub async fn load_block(
         self,
-        plan: &Plan,
+        mut plan: Plan,
         directory: &ReaderDirectory,
         query_id: u128,
         reference: Option<Arc<Reference>>,
     ) -> Option<HotBlock> {
         let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
-        let all_rows = self.fetch_rows_with_baselines(plan, directory, query_id).await;
-        let create_source = |(planned, rows)| self.create_source(plan, planned, rows, directory);
-        let mut sources = Vec::from_iter(plan.datasets.iter().zip(all_rows).map(create_source));
+        let (interval, mut sources) = (locus.interval, Vec::new());
+        if plan.is_outline() {
+            let mut probes = vec![None; plan.sites.len()];
+            probe_sites(&plan, directory, &create_context(query_id), &mut probes).await;
+            sources
+                .extend(self.list_silent_sources(&plan, &probes, directory).into_iter().map(|source| (source, None)));
+            plan = plan.plan_datasets(probes, Duration::ZERO, &directory.tuning).ok()?;
+        }
+        plan.lists_possible_intervals = true;
+        for (planned, rows) in
+            plan.datasets.iter().zip(self.fetch_rows_with_baselines(&plan, directory, query_id).await)
+        {
+            let (answer, data_age) = rows.answer.unzip();
+            let source =
+                self.create_source(&planned.dataset, &plan.sites[planned.site_index].site, data_age, directory);
+            let part = source.part.map(|part| SourcePart { index: Some(0), ..part });
+            sources.push((Source { part, is_unavailable: rows.is_unavailable, ..source }, answer));
+        }
         sources.extend(self.kept_sources.iter().map(|source| (source.clone(), None)));
         sources.sort_by(|(left, _), (right, _)| {
             (&left.site.id, &left.dataset.id).cmp(&(&right.site.id, &right.dataset.id))
         });
-        let merged = self.merge_parts(locus.interval, &mut sources)?;
+        let (merged, row_segments) = self.merge_parts(interval, &mut sources)?;
         let mut sources = Vec::from_iter(sources.into_iter().map(|(source, _)| source));
         let mut part_count = 0;
-        for part in sources.iter_mut().filter_map(|source| source.part.as_mut()) {
-            (part.index, part_count) = (part_count, part_count + 1);
+        for index in sources.iter_mut().filter_map(|source| source.part.as_mut()?.index.as_mut()) {
+            (*index, part_count) = (part_count, part_count + 1);
         }
         // Blocks that were loaded together are refreshed at different times.
-        let refresh_percent = (mix_hash(locus.interval.start, query_id as u64) % 80) as u32;
+        let refresh_percent = (mix_hash(interval.start, query_id as u64) % 80) as u32;
         let compute_refresh_delay = |source: &Source| match source.part {
             Some(SourcePart { lifetime_ms, fresh_duration_ms, .. }) => Duration::from_millis(
                 (fresh_duration_ms + (lifetime_ms - fresh_duration_ms) / 100 * refresh_percent).into(),
@@ -130,9 +148,11 @@ impl<'a> BlockLoad<'a> {
         let lifetimes =
             sources.iter().filter_map(|source| Some(Duration::from_millis(source.part?.lifetime_ms.into())));
         Some(HotBlock {
-            interval: locus.interval,
-            memory_size: merged.memory_size() + 2 * sources.len() * size_of::<Source>(),
+            interval,
+            memory_size: merged.memory_size() + RowSegments::estimate_memory_size(&merged) + 3 * size_of_val(&*sources),
             merged,
+            row_segments,
+            scopes: Default::default(),
             part_count: part_count as usize,
             source_indexes: sources.iter().map(|source| source.dataset.version).zip(0..).collect(),
             reference,
@@ -176,28 +196,50 @@ impl<'a> BlockLoad<'a> {
         all_rows
     }
 
+    /// Returns the datasets of `outline` that its `probes` omit.
+    fn list_silent_sources(
+        &self,
+        outline: &Plan,
+        probes: &[Option<SiteProbe>],
+        directory: &ReaderDirectory,
+    ) -> Vec<Source> {
+        let (contig, mut sources) = (outline.scope.compile_contig(&self.key.contig), Vec::new());
+        for ((planned, compiled), probe) in outline.sites.iter().zip(&contig.sites).zip(probes) {
+            let Some(probe) = probe else { continue };
+            for (index, &scope_index) in (0..).zip(&contig.probed_indexes[compiled.probed_range.clone()]) {
+                if probe.datasets.binary_search_by_key(&index, |dataset| dataset.0).is_err() {
+                    let (dataset, data_age) =
+                        (&outline.scope.datasets[scope_index as usize], Duration::from_millis(probe.data_age_ms));
+                    sources.push(self.create_source(dataset, &planned.site, Some(data_age), directory));
+                }
+            }
+        }
+        sources
+    }
+
+    /// Returns a source that is silent, or that has no part if `data_age` is `None` or too high.
     fn create_source(
         &self,
-        plan: &Plan,
-        planned: &PlannedDataset,
-        rows: FetchedRows,
+        dataset: &Arc<Dataset>,
+        site: &Arc<Site>,
+        data_age: Option<Duration>,
         directory: &ReaderDirectory,
-    ) -> (Source, Option<RegionAnswer>) {
-        let (dataset, site) = (Arc::clone(&planned.dataset), plan.sites[planned.site_index].site.clone());
-        let mut source = Source { dataset, site, part: None, stale_health: None, is_unavailable: rows.is_unavailable };
-        let Some((answer, data_age)) = rows.answer else { return (source, None) };
+    ) -> Source {
+        let (dataset, site) = (dataset.clone(), site.clone());
+        let mut source = Source { dataset, site, part: None, stale_health: None, is_unavailable: false };
+        let Some(data_age) = data_age else { return source };
         let mut max_age = Duration::from_millis(source.site.cache_ttl_ms);
         if data_age > max_age {
             source.stale_health = directory.get_site_health(&source.site.id);
             max_age = Duration::from_millis(source.stale_health.as_ref().map_or(0, |_| source.site.stale_if_error_ms));
         }
         if data_age + self.start_time.elapsed() >= max_age {
-            return (source, None);
+            return source;
         }
         let (lifetime_ms, data_age_ms) =
             (MAX_PART_AGE.min(max_age - data_age).as_millis() as u32, data_age.as_millis() as u64);
-        source.part = Some(SourcePart { index: 0, lifetime_ms, fresh_duration_ms: lifetime_ms / 2, data_age_ms });
-        (source, Some(answer))
+        source.part = Some(SourcePart { index: None, lifetime_ms, fresh_duration_ms: lifetime_ms / 2, data_age_ms });
+        source
     }
 
     /// Takes the answers out of `sources`. A part without one is that of the previous block.
@@ -205,8 +247,8 @@ impl<'a> BlockLoad<'a> {
         &self,
         interval: Interval,
         sources: &mut [(Source, Option<RegionAnswer>)],
-    ) -> Option<Arc<MergedBlock>> {
-        let get_version = |source: &Source| source.part.map(|_| source.dataset.version);
+    ) -> Option<(Arc<MergedBlock>, Arc<RowSegments>)> {
+        let get_version = |source: &Source| source.part?.index.map(|_| source.dataset.version);
         let mut previous_answers = Vec::new();
         if let Some(block) = self.previous_block {
             // A version is immutable, so it has given the same rows again.
@@ -216,7 +258,7 @@ impl<'a> BlockLoad<'a> {
                 .filter_map(get_version)
                 .eq(sources.iter().filter_map(|(source, _)| get_version(source)))
             {
-                return Some(block.merged.clone());
+                return Some((block.merged.clone(), block.row_segments.clone()));
             }
             if !self.kept_sources.is_empty() {
                 previous_answers = block.merged.split_parts();
@@ -225,26 +267,29 @@ impl<'a> BlockLoad<'a> {
         let mut parts = Vec::new();
         for (site_index, sources) in (0..).zip(sources.chunk_by_mut(|left, right| left.0.site.id == right.0.site.id)) {
             for (source, answer) in sources {
-                let Some(part) = source.part else { continue };
-                let answer =
-                    answer.take().unwrap_or_else(|| std::mem::take(&mut previous_answers[part.index as usize]));
+                let Some(index) = source.part.and_then(|part| part.index) else { continue };
+                let answer = answer.take().unwrap_or_else(|| std::mem::take(&mut previous_answers[index as usize]));
                 parts.push(PartRows { site_index, answer });
             }
         }
-        MergedBlock::new(interval, parts).ok().map(Arc::new)
+        Some((Arc::new(MergedBlock::new(interval, parts).ok()?), Arc::default()))
     }
 }
 
-/// Returns the rows of each dataset whose tasks all succeed.
-async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<FetchedRows> {
-    let context = CallContext {
+fn create_context(query_id: u128) -> CallContext {
+    CallContext {
         query_id,
         // As one user, all loads would share one turn in the workers' queues just when they are most needed.
         user: UserKey(mix_hash((query_id >> 64) as u64, query_id as u64)),
         deadline: Instant::now() + LOAD_TIMEOUT,
         task_class: WorkClass::Interactive,
         max_site_silence: Duration::ZERO,
-    };
+    }
+}
+
+/// Returns the rows of each dataset whose tasks all succeed.
+async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<FetchedRows> {
+    let context = create_context(query_id);
     let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
     let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);
     let mut has_site_failed = vec![false; plan.sites.len()];

@@ -7,20 +7,29 @@
 
 mod cache;
 mod load;
+mod probe;
+mod rows;
+mod scope;
 mod view;
 
 use std::sync::Arc;
 
-use fedvar_evaluate::{MergedBlock, TotalsKey};
+use fedvar_api::query::QueryKind;
+use fedvar_evaluate::{BlockQuery, MergedBlock, TotalsKey};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_reference::Reference;
+use parking_lot::RwLock;
 use tokio::time::Instant;
 
+use self::rows::RowSegments;
+use self::scope::ScopeSources;
 use crate::dispatch::SiteHealth;
+use crate::plan::Plan;
 
 pub(crate) use self::cache::{HotBlocks, LoadRequest};
 pub(crate) use self::load::BlockLoad;
@@ -56,9 +65,10 @@ struct Source {
 }
 
 /// The times are relative to the block's `load_time`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct SourcePart {
-    index: u32,
+    /// Its index in [`HotBlock::merged`], or `None` if the dataset is silent in the block.
+    index: Option<u32>,
     lifetime_ms: u32,
     /// Half of the lifetime that it had at its own load. A load after this time fetches the part again.
     fresh_duration_ms: u32,
@@ -84,10 +94,13 @@ pub(crate) struct HotBlock {
     interval: Interval,
     /// A load that only confirms the parts keeps it.
     merged: Arc<MergedBlock>,
+    row_segments: Arc<RowSegments>,
     part_count: usize,
     /// In the order of a plan.
     sources: Vec<Source>,
     source_indexes: foldhash::HashMap<DatasetVersion, usize>,
+    /// The most recent is the first.
+    scopes: RwLock<Vec<Arc<ScopeSources>>>,
     reference: Option<Arc<Reference>>,
     load_time: Instant,
     /// A query after this time starts the next load.
@@ -99,12 +112,34 @@ pub(crate) struct HotBlock {
 
 impl HotBlock {
     /// Tries `next_index` first, and sets it to the index after the result's.
-    fn find_source(&self, dataset: &Arc<Dataset>, site: &Arc<Site>, next_index: &mut usize) -> Option<&Source> {
+    fn find_source_index(&self, dataset: &Arc<Dataset>, site: &Arc<Site>, next_index: &mut usize) -> Option<u32> {
         if self.sources.get(*next_index).is_none_or(|source| !Arc::ptr_eq(&source.dataset, dataset)) {
             *next_index = *self.source_indexes.get(&dataset.version)?;
         }
         *next_index += 1;
-        Some(&self.sources[*next_index - 1]).filter(|source| source.is_from(dataset, site))
+        self.sources[*next_index - 1].is_from(dataset, site).then_some(*next_index as u32 - 1)
+    }
+
+    fn get_age_ms(&self, now: Instant) -> u64 {
+        (now - self.load_time).as_millis() as u64
+    }
+
+    /// Returns the sequence of the contig of `plan`'s one locus.
+    fn get_sequence(&self, plan: &Plan) -> Option<&dyn ContigSequence> {
+        self.reference.as_ref()?.get_contig(&plan.target.contigs[plan.target.loci[0].contig_index as usize].key)
+    }
+
+    /// Returns `None` if the one locus of `plan` is a region.
+    fn build_query<'a>(&'a self, plan: &'a Plan) -> Option<BlockQuery<'a>> {
+        let locus = &plan.target.loci[0];
+        Some(BlockQuery {
+            contig: &plan.target.contigs[locus.contig_index as usize].key,
+            variant: locus.variant.as_ref()?,
+            sequence: self.get_sequence(plan),
+            neighborhood: locus.surroundings.map(|surroundings| surroundings.neighborhood),
+            pass_only: plan.echo.pass_only,
+            is_existence_test: plan.echo.kind == QueryKind::Exists,
+        })
     }
 
     fn has_part(&self, version: DatasetVersion) -> bool {

@@ -162,11 +162,6 @@ impl Plan {
         Some((target, contig.sites.iter().map(|site| &contig.versions[site.probed_range.clone()])))
     }
 
-    /// Returns the final plan of an outline, and any other plan as it is.
-    pub fn plan_without_probe(self, tuning: &QueryTuning) -> Result<Self, QueryError> {
-        if self.is_outline() { self.plan_datasets(Vec::new(), Duration::ZERO, tuning) } else { Ok(self) }
-    }
-
     /// Returns the final plan of this outline. `probes` are by site index, and took `probe_duration`.
     /// A site without one gets the tasks of all its datasets.
     pub fn plan_datasets(
