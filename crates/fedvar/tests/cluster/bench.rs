@@ -125,3 +125,18 @@ fn events_of_watches_equal_the_model() {
     assert_eq!((&watches["wrong_count"], &watches["registration_count"]), (&0.into(), &2.into()), "{watches}");
     assert!(watches["event_count"].as_u64() > Some(0), "{watches}");
 }
+
+#[test]
+fn annotations_of_the_consortium_equal_its_model() {
+    let directory = tempfile::tempdir().unwrap();
+    let synth = "synth --profile consortium --sites 4 --scale 0.002 --people-scale 0.004 --directory data";
+    let bench =
+        "bench --seed 1 --scenario consortium-annotate --rate 10 --duration-s 3 --scan-count 0 --annotator-count 2";
+    run_script(
+        directory.path(),
+        &format!("$0 {synth} && $0 {bench} --federation data --output report.json"),
+        EXECUTABLE,
+    );
+    let annotation = &read_json(&directory.path().join("report.json"))["annotation"];
+    assert!(annotation["checked_count"].as_u64() > Some(1000) && annotation["partial_count"] == 0, "{annotation}");
+}

@@ -266,7 +266,7 @@ pub(super) fn check_verdict(result: &QueryResult, evidence: Evidence, is_unverif
     Ok(())
 }
 
-fn is_autosome(contig: &Contig) -> bool {
+pub(super) fn is_autosome(contig: &Contig) -> bool {
     // The rule follows the name, although the X and Y of `full` are diploid.
     !matches!(contig.get_name(false), "X" | "Y")
 }

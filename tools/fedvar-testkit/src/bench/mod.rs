@@ -1,5 +1,6 @@
 //! Drives load against a cluster and checks every answer.
 
+pub mod annotation;
 pub mod check;
 mod classification;
 mod connections;
@@ -7,6 +8,7 @@ mod consortium_check;
 mod deployment;
 mod driver;
 pub mod fault;
+mod genomes;
 mod injection;
 mod outcome;
 pub mod question;

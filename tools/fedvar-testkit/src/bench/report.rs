@@ -9,6 +9,7 @@ use fedvar_site::Counters;
 use itertools::Itertools;
 use serde::Serialize;
 
+use super::annotation::AnnotationReport;
 use super::fault::{FAULTY_SITE_INDEX, Phase};
 use super::read_metrics::ReadMetrics;
 use super::resources::RoleUsage;
@@ -41,6 +42,7 @@ pub struct Report {
     pub election_count: u64,
     #[serde(flatten)]
     pub statistics: Statistics,
+    pub annotation: Option<AnnotationReport>,
     /// By site ID.
     pub sites: BTreeMap<String, Counters>,
     /// By site ID.
@@ -71,6 +73,7 @@ impl Report {
             && answers.wrong_count == 0
             && answers.lost_id_count == 0
             && self.count_over_cap_reads() == 0
+            && self.annotation.as_ref().is_none_or(|annotation| annotation.problems.is_empty())
     }
 
     fn count_queries(&self) -> usize {
@@ -129,6 +132,12 @@ impl Report {
         self.statistics.timeline.iter().rposition(is_disturbed).map_or(0, |index| index + 1)
     }
 
+    fn format_annotation(&self) -> Option<String> {
+        let sizes = self.sites.values().map(|counters| counters.byte_count).sorted().collect_vec();
+        let [median, max] = [sizes.get(sizes.len() / 2)?, sizes.last()?].map(|&size| size as f64 / 1e6);
+        Some(format!("{}; a site sent {median:.0} MB at the median and {max:.0} MB at most", self.annotation.as_ref()?))
+    }
+
     pub fn format_summary(&self) -> String {
         let Self { scenario, statistics: Statistics { answers, classes, phases, .. }, .. } = self;
         let find_p99 = |group| find_worst(classes, &[group], |latencies| latencies.p99_ms);
@@ -170,7 +179,7 @@ impl Report {
             .map(|(role, usage)| format!("{role:.5}={:.0}s/{}M", usage.cpu_time_s, usage.max_memory_mib));
         let (hedge_percent, read_ms) = self.compute_read_figures();
         format!(
-            "{}@{} {} reads={}k/{:.1}GB/{read_ms:.0}ms hedges={hedge_percent:.0}% cpu={:.3}ms {}",
+            "{}@{} {} reads={}k/{:.1}GB/{read_ms:.0}ms hedges={hedge_percent:.0}% cpu={:.3}ms {}{}",
             scenario.name,
             scenario.rate,
             latencies.chain(counts).format(" "),
@@ -178,6 +187,7 @@ impl Report {
             self.sum_sites(|counters| counters.byte_count) as f64 / 1e9,
             self.compute_service_cpu_ms(),
             roles.format(" "),
+            self.format_annotation().map(|text| format!("; {text}")).unwrap_or_default(),
         )
     }
 
@@ -305,6 +315,7 @@ impl Display for Report {
             answers.lost_id_count,
             answers.paged_row_count,
         )?;
+        self.format_annotation().iter().try_for_each(|text| writeln!(formatter, "Annotation: {text}"))?;
         answers.problems.iter().try_for_each(|problem| writeln!(formatter, "  {problem}"))?;
         writeln!(
             formatter,

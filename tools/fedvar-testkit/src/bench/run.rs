@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use tokio::time::{Instant, interval_at, sleep};
 
+use super::annotation::Annotators;
 use super::connections::Service;
 use super::deployment::{Peer, connect_service, count_leader_changes, take_site_counters, wait_until_loaded};
 use super::driver::Driver;
@@ -166,6 +167,12 @@ impl Benchmark<'_> {
             let federation = (self.federation, &*self.model);
             watches = Some(WatchRun::start(description, federation, load, scenario.duration_s, seed).await?);
         }
+        let mut annotators = None;
+        if let Some(load) = scenario.annotation {
+            self.progress.set_message("Writing genomes");
+            annotators =
+                Some(Annotators::prepare(load, &self.model, seed, description, &self.cluster_options.directory).await?);
+        }
         let idle_core_counts = self.measure_idle_core_counts(deployment).await?;
         self.progress.set_message(format!("Running {}", scenario.name));
         self.progress.set_length(scenario.streams.iter().map(Stream::estimate_query_count).sum());
@@ -202,6 +209,10 @@ impl Benchmark<'_> {
             let Some(watches) = &watches else { return Ok(Vec::new()) };
             watches.open_datasets(start_time).await
         };
+        let annotate_genomes = async {
+            let Some(annotators) = &annotators else { return Ok(None) };
+            annotators.run_commands(self.executable, description).await.map(Some)
+        };
         let sample_resources = async {
             let mut interval = interval_at(start_time + RESOURCE_SAMPLE_INTERVAL, RESOURCE_SAMPLE_INTERVAL);
             loop {
@@ -209,8 +220,8 @@ impl Benchmark<'_> {
                 monitor.update_samples(&deployment.list_processes()?);
             }
         };
-        let (outcomes, _, _version_directories, registration_times) = tokio::select! {
-            result = async { tokio::try_join!(driver.drive_load(), inject_faults, update_datasets, open_datasets) } => result?,
+        let (outcomes, _, _version_directories, registration_times, annotation) = tokio::select! {
+            result = async { tokio::try_join!(driver.drive_load(), inject_faults, update_datasets, open_datasets, annotate_genomes) } => result?,
             error = sample_resources => return error,
         };
         let run_time_s = start_time.elapsed().as_secs_f64();
@@ -235,6 +246,8 @@ impl Benchmark<'_> {
             self.progress.inc(1);
         };
         verifier.verify_outcomes(outcomes, record_query).await?;
+        let annotation =
+            annotators.zip(annotation).map(|(annotators, report)| annotators.check_outputs(&self.model, report));
         let mut sites = take_site_counters(description).await?;
         add_startup_violations(&mut sites, &startup_counters);
         let reads = if deployment.peer.is_none() { fetch_read_metrics(description).await? } else { BTreeMap::new() };
@@ -252,6 +265,7 @@ impl Benchmark<'_> {
             check_time_s: start_time.elapsed().as_secs_f64() - run_time_s,
             election_count,
             statistics: statistics.build(),
+            annotation,
             sites,
             reads,
             roles,

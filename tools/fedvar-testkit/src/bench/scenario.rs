@@ -8,6 +8,7 @@ use fedvar_api::query::{QueryKind, SiteDetail};
 use fedvar_cluster::federation::{Federation, FederationSite};
 use serde::Serialize;
 
+use super::annotation::AnnotationLoad;
 use super::fault::{Action, Disturbance, FAULTY_SITE_INDEX, Fault, ONSET_DURATION_S, SITE_ONSET_DURATION_S, Target};
 use super::traffic::{CHR22_INDEX, Content, MAX_FLOODING_USER_COUNT, Stream, Timing, USER_COUNT};
 use super::watches::WatchLoad;
@@ -103,6 +104,10 @@ pub enum ScenarioName {
     Consortium,
     /// `consortium` with --resident and `cache_ttl_s` 20, while a twentieth of the sites after another is down for 60 s
     ConsortiumOutages,
+    /// `peak` on `full` for 60 s, while one user runs `fedvar annotate` on a genome
+    Annotate,
+    /// `consortium` with --resident for 60 s, while each of 20 users runs `fedvar annotate` on a genome
+    ConsortiumAnnotate,
     /// 200 scans of the largest contig, with random bounds, and no other load
     Scans,
     /// One scan of the whole largest contig, without a stalling site
@@ -154,6 +159,12 @@ pub struct LoadOverrides {
     /// The users who own them [default: 1000]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub watch_user_count: Option<u16>,
+    /// Users who run `fedvar annotate` from the start [default: 1 in `annotate`, 20 in `consortium-annotate`]
+    #[arg(long)]
+    pub annotator_count: Option<usize>,
+    /// Genomes that each of those users annotates, one after another [default: 1]
+    #[arg(long)]
+    pub genome_count: Option<usize>,
     /// The rate of a surge or a flood, as a multiple of --rate [default: 3 and 10]
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub surge_factor: Option<u32>,
@@ -181,6 +192,7 @@ pub struct Scenario {
     pub duration_s: u32,
     pub scan_count: u64,
     pub streams: Vec<Stream>,
+    pub annotation: Option<AnnotationLoad>,
     pub faults: Vec<Fault>,
     pub surge_times_s: Option<Range<u32>>,
     pub small_caps: Vec<u32>,
@@ -206,12 +218,13 @@ impl ScenarioName {
             Peak | NoCache | Uneven | Questions => (PEAK_RATE, 120, 70, 200),
             Classification => (PEAK_RATE, 45, 70, 200),
             FollowUp => (PEAK_RATE, 180, 70, 200),
-            Panel | SlowSite => (PEAK_RATE, 60, 70, 200),
+            Panel | SlowSite | Annotate => (PEAK_RATE, 60, 70, 200),
             SitePaused | PowerLoss => (PEAK_RATE, 65, 70, 200),
             WorkerKilled | WorkerPaused | WorkerRestarted | WorkerAdded | WorkerCut | WorkersLost | LeaderKilled
             | LeaderPaused | LeaderIsolated | CoordinatorCut | SiteUnavailable | SiteSlow | SiteHung | SiteKilled
             | Flood | FloodOfFive | WeeklyUpdate => (PEAK_RATE, 45, 70, 200),
             Consortium | ConsortiumOutages => (1000, 120, 70, 200),
+            ConsortiumAnnotate => (1000, 60, 70, 200),
             CrashLoop => (20, 180, 70, 0),
             Surge | Overload => (2000, 35, 70, 0),
             Scans => (0, 1, 0, 200),
@@ -248,7 +261,7 @@ impl ScenarioName {
             LeaderIsolated => Fault::new(Action::CutFromCoordinators, Target::Leader, time_s),
             CoordinatorCut => Fault::new(Action::CutFromWorkers, Target::Leader, time_s),
             PowerLoss => Fault::new(Action::Kill, Target::Service, early_time_s).with_duration(0),
-            Consortium => registrations,
+            Consortium | ConsortiumAnnotate => registrations,
             ConsortiumOutages => {
                 let outages = Fault::new(Action::Unavailable, Target::SiteTwentieth, scale_time(10));
                 return vec![outages.with_duration(OUTAGE_DURATION_S).with_period(OUTAGE_DURATION_S), registrations];
@@ -346,8 +359,17 @@ impl Scenario {
         for stream in streams.iter_mut().filter(|stream| stream.user_indexes.start == 0) {
             stream.user_indexes.end = query_count.clamp(1, USER_COUNT);
         }
+        let annotator_count = overrides.annotator_count.unwrap_or(match name {
+            Annotate => 1,
+            ConsortiumAnnotate => 20,
+            _ => 0,
+        });
         Self {
             name,
+            annotation: (annotator_count > 0).then(|| AnnotationLoad {
+                user_count: annotator_count,
+                genome_count: overrides.genome_count.unwrap_or(1),
+            }),
             rate: normal_rate,
             duration_s,
             scan_count,
@@ -362,9 +384,9 @@ impl Scenario {
                 user_count: overrides.watch_user_count.map_or(WATCHES.user_count, usize::from),
             }),
             small_caps: overrides.small_caps.clone().unwrap_or(if name == CrashLoop { vec![2, 4] } else { Vec::new() }),
-            site_detail: (overrides.only_hits || matches!(name, Consortium | ConsortiumOutages))
+            site_detail: (overrides.only_hits || matches!(name, Consortium | ConsortiumOutages | ConsortiumAnnotate))
                 .then_some(SiteDetail::Hits),
-            is_resident: overrides.resident || name == ConsortiumOutages,
+            is_resident: overrides.resident || matches!(name, ConsortiumOutages | ConsortiumAnnotate),
             retries_busy: name == Overload,
             sends_idempotency_keys: !overrides.no_idempotency_keys,
         }

@@ -65,11 +65,8 @@ impl GenotypePool {
     pub fn get_entry(&self, entry_index: usize, dataset: &Dataset) -> &Record {
         self.entries[entry_index].get_or_init(|| {
             let kind = entry_index / ENTRY_COUNTS[0];
-            let rank = (entry_index % ENTRY_COUNTS[0]) as f64 / ENTRY_COUNTS[kind] as f64;
-            let exponent = ((rank - SINGLETON_ENTRY_FRACTION) / (1.0 - SINGLETON_ENTRY_FRACTION)).max(0.0);
-            let frequency = (self.compute_max_copy_count().powf(exponent) - 1.0) / f64::from(self.haplotype_count);
             let (mut random, mut record) = (self.random.derive(entry_index as u64), Record::default());
-            for (code, frequency) in (1..).zip([frequency, frequency / 8.0]).take(kind + 1) {
+            for (code, frequency) in (1..).zip(self.compute_frequencies(entry_index)).take(kind + 1) {
                 let first_haplotype = random.draw_below(self.haplotype_count.into()) as u32;
                 let other_haplotypes =
                     (frequency > 0.0).then(|| random.derive(0).select_values(0..self.haplotype_count, frequency));
@@ -79,6 +76,14 @@ impl GenotypePool {
             Model::build_calls(random, Inheritance::Autosomal, dataset, &mut record);
             record
         })
+    }
+
+    /// Returns the allele frequency of an entry's first ALT, and that of the second, if it has one.
+    pub fn compute_frequencies(&self, entry_index: usize) -> [f64; 2] {
+        let rank = (entry_index % ENTRY_COUNTS[0]) as f64 / ENTRY_COUNTS[entry_index / ENTRY_COUNTS[0]] as f64;
+        let exponent = ((rank - SINGLETON_ENTRY_FRACTION) / (1.0 - SINGLETON_ENTRY_FRACTION)).max(0.0);
+        let frequency = (self.compute_max_copy_count().powf(exponent) - 1.0) / f64::from(self.haplotype_count);
+        [frequency, frequency / 8.0]
     }
 
     fn compute_max_copy_count(&self) -> f64 {
