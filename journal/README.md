@@ -5,6 +5,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [ablation](ablation.md): What each switch gains alone
 - [admission](admission.md): Admission: who gets the 429
 - [ambiguity-intervals](ambiguity-intervals.md): Regions use certain and possible intervals
+- [annotating-files](annotating-files.md): Annotating files: batches, resident sums and two plans
 - [annotations](annotations.md): Annotations, transcript HGVS and chains
 - [answer-cost](answer-cost.md): The cost of answers with many datasets, long lists and exports
 - [baseline](baseline.md): The baseline

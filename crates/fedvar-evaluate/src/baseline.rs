@@ -126,13 +126,13 @@ impl BaselineView<'_> {
     }
 
     pub fn count_variant(&self, key: &RowKey<'_>, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
-        self.count_variant_from(TracksCursor::default(), key, types)
+        self.count_variant_from(&mut TracksCursor::default(), key, types)
     }
 
     /// Returns the result for a variant that no line lists, without its witness, or `None` if the tracks lack the start
     /// of `key`. `cursor` has not passed it.
-    pub fn look_up(&self, cursor: TracksCursor, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
-        let (coverage, counts) = (self.coverage, self.count_variant_from(cursor, key, types).ok()?);
+    pub fn look_up(&self, mut cursor: TracksCursor, key: &RowKey<'_>, types: TypeSet) -> Option<LookupResult> {
+        let (coverage, counts) = (self.coverage, self.count_variant_from(&mut cursor, key, types).ok()?);
         let is_covered =
             |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, key.get_certain_interval(), types).is_covered;
         Some(LookupResult {
@@ -143,20 +143,22 @@ impl BaselineView<'_> {
         })
     }
 
-    fn count_variant_from(
+    /// `cursor` has not passed `key`.
+    #[inline]
+    pub fn count_variant_from(
         &self,
-        mut cursor: TracksCursor,
+        cursor: &mut TracksCursor,
         key: &RowKey<'_>,
         types: TypeSet,
     ) -> Result<VariantCounts, EvaluateError> {
         let (position, mut total) = (key.span.start, VariantCounts::default());
         if self.coverage.needs_tracks(types) {
-            self.seek_position(&mut cursor, position)?;
+            self.seek_position(cursor, position)?;
         } else {
-            cursor = TracksCursor::default();
+            *cursor = TracksCursor::default();
         }
         let bases = find_counted_bases(key, types, self.coverage.has_version_4_blocks);
-        self.count_bases(&mut cursor, position, bases, (key.get_certain_interval(), types), |counts| total += counts)?;
+        self.count_bases(cursor, position, bases, (key.get_certain_interval(), types), |counts| total += counts)?;
         Ok(total)
     }
 

@@ -56,7 +56,10 @@ pub use evaluate::{Evaluator, OpenTarget, visit_all_rows, visit_rows};
 pub(crate) use evaluate::{KeyBits, ListedKey};
 pub use fedvar_evidence::{Decision, Evidence, HitCounts, ListedVariant, Reason, Reasons, Witnesses};
 pub use key::RowKey;
-pub use keys::{EncodedKeyPage, KeyPage, Narrowing, Probe, encode_key_pages, search_keys, unpack_block};
+pub use keys::{
+    EncodedKeyPage, KeyCounter, KeyList, KeyPage, KeySums, Narrowing, Probe, encode_key_pages, search_keys,
+    unpack_block,
+};
 pub use line_facts::LineFact;
 pub use long_intervals::{LongInterval, POSSIBLE_CARRIER, UNCALLED_POSSIBLE_CARRIER};
 pub use lookup_results::LookupResults;

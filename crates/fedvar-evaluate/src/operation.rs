@@ -220,6 +220,8 @@ pub struct EvaluationOptions {
     pub returns_carriers: bool,
     /// Only the verdict of a lookup is used, and the people who are covered.
     pub is_existence_test: bool,
+    /// Only the counts of a lookup are used, so it searches for no related variant and no witness.
+    pub is_count_only: bool,
 }
 
 impl EvaluationOptions {
@@ -237,6 +239,7 @@ impl EvaluationOptions {
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,
+            is_count_only: _,
         } = self;
         filter.is_none() && consequences.is_none() && excluded_variants.is_empty() && *min_end == 0
     }

@@ -21,7 +21,7 @@ impl EvaluationOptions {
     /// Selects the sums over all variants of an interval: those of a page index, of a block or of a shard, the
     /// dosages of each person, the saturated intervals, and the rows of a hot block.
     pub fn select_totals(&self) -> Result<TotalsKey, Unsupported> {
-        // No total has a possible row. The last two apply only to lookups, which use no totals.
+        // No total has a possible row. The last three apply only to lookups, which use no totals.
         let Self {
             pass_only,
             calls,
@@ -33,6 +33,7 @@ impl EvaluationOptions {
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,
+            is_count_only: _,
         } = self;
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
@@ -58,6 +59,7 @@ impl EvaluationOptions {
             lists_possible_intervals: _,
             returns_carriers: _,
             is_existence_test: _,
+            is_count_only: _,
         } = self;
         if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }

@@ -14,6 +14,7 @@ mod file_gaps;
 pub mod grants;
 pub mod hash;
 pub mod inspection;
+pub mod list_sums;
 pub mod method;
 pub mod monitoring;
 pub mod network;

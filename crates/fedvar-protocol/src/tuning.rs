@@ -163,6 +163,8 @@ pub struct QueryTuning {
     /// Asks the workers which datasets have anything to say before it plans their tasks. Turn it off only to measure
     /// it (journal/compiled-plans.md).
     pub probes_datasets: bool,
+    /// Workers sum the resident counts of an annotation. Turn it off only to measure it (journal/annotating-files.md).
+    pub sums_resident_counts: bool,
     /// A scope with at most this many datasets uses a hot block without a probe. Tests lower it.
     pub max_small_scope_dataset_count: usize,
     pub placement: Placement,
@@ -204,6 +206,7 @@ impl Default for QueryTuning {
             hot_block_load_interval_ms: 1000,
             negligible_plan_kib: 16 << 10,
             probes_datasets: true,
+            sums_resident_counts: true,
             max_small_scope_dataset_count: 256,
             placement: Placement::Window,
             balances_readers: true,

@@ -15,6 +15,7 @@ mod dispatch;
 mod engine;
 mod error;
 mod execute;
+mod execute_annotation;
 mod fallback;
 mod format_1;
 mod hot;

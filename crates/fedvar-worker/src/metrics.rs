@@ -24,6 +24,7 @@ pub(crate) struct WorkerMetrics {
     pub shard_joins: Counter,
     pub silent_datasets: Counter,
     pub answered_datasets: Counter,
+    pub summed_lookups: Counter,
     pub row_hits: Counter,
     pub short_reads: Counter,
     pub index_loads: Counter,
@@ -64,6 +65,12 @@ impl WorkerMetrics {
         let [silent_datasets, answered_datasets] =
             register_series(registry, description, "outcome", ["silent", "answered"]);
         let (row_hits, index_loads, cache_bytes) = (Counter::default(), Counter::default(), Gauge::default());
+        let summed_lookups = Counter::default();
+        registry.register(
+            "summed_lookups",
+            "Variants of annotations times the datasets whose resident counts were summed",
+            summed_lookups.clone(),
+        );
         let short_reads = Counter::default();
         registry.register(
             "short_reads",
@@ -109,6 +116,7 @@ impl WorkerMetrics {
             shard_joins,
             silent_datasets,
             answered_datasets,
+            summed_lookups,
             row_hits,
             short_reads,
             index_loads,

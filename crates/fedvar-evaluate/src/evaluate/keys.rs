@@ -8,6 +8,7 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use smallvec::SmallVec;
 
 use super::Evaluator;
+use super::cursors::TrackWindow;
 use crate::answer::{LookupDetails, LookupResult};
 use crate::baseline::BaselineView;
 use crate::block::Row;
@@ -214,7 +215,8 @@ impl Evaluator<'_> {
             if needs_blocks {
                 (result.counts, result.has_witness) = (self.count_certain_witness(&key, bases, &window.bases)?, true);
             } else {
-                self.count_matching_rows(lookup, &key, &[], &[], &mut result, &mut details).ok()?;
+                let baselines = TrackWindow::default().count_baselines(self, &key, &[], &[]).ok()?;
+                self.count_matching_rows(lookup, (&key, &baselines), &[], &[], &mut result, &mut details).ok()?;
                 result.has_witness = self.find_witness(&key, &result.counts, &[], &[], &[]).ok()?;
             }
             details.is_excluded = !self.options.can_keep_query(&lookup.variant);
@@ -256,6 +258,29 @@ impl Evaluator<'_> {
         (counts.has_genotypes() && (counts.called_sample_count > 0) == witnesses.are_called).then_some(counts)
     }
 
+    /// Adds to `sum` the counts of `own_rows`, which are at most one, and the baseline of the small variant `query`.
+    /// `people` are as in [`Self::look_up_in_rows`].
+    #[inline]
+    pub(crate) fn add_variant_counts(
+        &self,
+        (query, types): (&RowKey<'_>, TypeSet),
+        own_rows: &[Row<'_>],
+        people: &[(u32, Callability, i32)],
+        sum: &mut VariantCounts,
+    ) -> Option<()> {
+        match own_rows {
+            [] => {}
+            [row] => *sum += self.count_row(row, &mut SetDecoder::default()).ok()?.counts,
+            _ => return None,
+        }
+        let baseline =
+            BaselineView { coverage: self.coverage, person_counts: self.strata.person_counts(), tracks: &[] };
+        baseline
+            .count_strata(people.iter().copied(), query.get_certain_interval(), types)
+            .for_each(|counts| *sum += counts);
+        Some(())
+    }
+
     /// Answers a lookup of the small variant `query` that has no related variant outside `rows`. `people` has the
     /// stratum, the lowest callability and the number of people of each track over its counted bases, in that order.
     ///
@@ -288,11 +313,7 @@ impl Evaluator<'_> {
             }
         }
         self.add_variant_coverage(query, &mut result);
-        let baseline =
-            BaselineView { coverage: self.coverage, person_counts: self.strata.person_counts(), tracks: &[] };
-        baseline
-            .count_strata(people.iter().copied(), span, query.classify())
-            .for_each(|counts| result.counts += counts);
+        self.add_variant_counts((query, query.classify()), &[], people, &mut result.counts)?;
         result.has_witness = result.counts.has_genotypes();
         if result.counts.exists() {
             result.overlapping_variants.clear();

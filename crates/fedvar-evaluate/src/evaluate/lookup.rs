@@ -1,66 +1,78 @@
 //! Answers a lookup of one variant.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::Relation;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
+use smallvec::SmallVec;
 
-use super::{Evaluator, RowCounter, select_blocks, visit_all_rows};
+use super::cursors::{RowWindow, TrackWindow};
+use super::{Evaluator, RowCounter, select_blocks};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
-use crate::baseline::BaselineView;
 use crate::block::{Block, Row};
 use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
-use crate::operation::{Lookup, Selection};
+use crate::operation::Lookup;
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
 use crate::strata::Group;
 use crate::{EvaluateError, LineFact, Reason};
 
+/// What the lookups of one task share.
+#[derive(Default)]
+struct LookupState<'a> {
+    rows: RowWindow<'a>,
+    tracks: TrackWindow,
+    /// In a combination, those that earlier symbolic lookups have matched.
+    counted_variants: BTreeSet<Variant>,
+}
+
 impl Evaluator<'_> {
     pub(super) fn look_up_all(&self, mut lookups: &[Lookup], blocks: &[Block]) -> Result<LookupResults, EvaluateError> {
-        let (mut results, mut counted_variants) = (LookupResults::default(), BTreeSet::new());
-        while let Some(lookup) = lookups.first() {
-            let empty_interval = self.find_empty_interval(lookups, blocks)?;
+        let (mut results, mut state) = (LookupResults::default(), LookupState::default());
+        while let [lookup, later_lookups @ ..] = lookups {
+            let own_blocks = select_blocks(blocks, lookup.interval)?;
+            let empty_interval = self.find_empty_interval(lookups, own_blocks, &mut state.rows)?;
             let length = empty_interval.map_or(1, |interval| self.count_equal_lookups(lookups, interval));
-            results.push_run(length as u32, self.look_up(lookup, blocks, &mut counted_variants)?);
+            results.push_run(length as u32, self.look_up((lookup, later_lookups), own_blocks, &mut state)?);
             lookups = &lookups[length..];
         }
         Ok(results)
     }
 
     /// Returns an interval without rows that starts with the first of `lookups`, if the second is in the same block
-    /// and counts do not depend on callability.
-    fn find_empty_interval(&self, lookups: &[Lookup], blocks: &[Block]) -> Result<Option<Interval>, EvaluateError> {
-        let [first, second, ..] = lookups else { return Ok(None) };
-        let blocks @ [block] = select_blocks(blocks, first.interval)? else { return Ok(None) };
-        if !block.interval.contains(second.interval) || self.coverage.has_blocks() || block.has_tracks() {
+    /// and counts do not depend on callability. `blocks` are those of the first.
+    fn find_empty_interval<'b>(
+        &self,
+        lookups: &[Lookup],
+        blocks: &'b [Block],
+        rows: &mut RowWindow<'b>,
+    ) -> Result<Option<Interval>, EvaluateError> {
+        let ([first, second, ..], [block]) = (lookups, blocks) else { return Ok(None) };
+        if !block.interval.contains(second.interval) || block.has_tracks() || self.coverage.has_blocks() {
             return Ok(None);
         }
-        let (start, mut next_position) = (first.interval.start, block.interval.end + 1);
-        visit_all_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
-            next_position = row.key.span.start;
-            Ok(ControlFlow::Break(()))
-        })?;
-        Ok((next_position > first.interval.end).then(|| Interval::new(start, next_position - 1)))
+        if rows.select_rows(blocks, first.interval)?.next().is_some() {
+            return Ok(None);
+        }
+        let end = rows.get_first_position().map_or(block.interval.end, |position| position - 1);
+        Ok(Some(Interval::new(first.interval.start, end)))
     }
 
     pub(crate) fn look_up_in_blocks(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
-        self.look_up(lookup, blocks, &mut BTreeSet::new())
+        self.look_up((lookup, &[]), select_blocks(blocks, lookup.interval)?, &mut LookupState::default())
     }
 
-    /// In a combination, `counted_variants` are those that earlier symbolic lookups have matched.
-    fn look_up(
+    /// `blocks` are those of `lookup`.
+    fn look_up<'b>(
         &self,
-        lookup: &Lookup,
-        blocks: &[Block],
-        counted_variants: &mut BTreeSet<Variant>,
+        (lookup, later_lookups): (&Lookup, &[Lookup]),
+        blocks: &'b [Block],
+        LookupState { rows, tracks, counted_variants }: &mut LookupState<'b>,
     ) -> Result<LookupResult, EvaluateError> {
-        let blocks = select_blocks(blocks, lookup.interval)?;
         if let Some(region) = lookup.composite_region {
             return self.search_region_composites(region, blocks);
         }
@@ -73,17 +85,21 @@ impl Evaluator<'_> {
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
         let mut last_end = if lookup.is_spelled_structural() { 0 } else { span.end };
-        visit_all_rows(blocks, Selection::overlapping(lookup.interval), |row| {
+        let is_count_only = self.options.is_count_only;
+        for row in rows.select_rows(blocks, lookup.interval)? {
+            if is_count_only && (row.key.span.start != span.start || row.key.is_possible()) {
+                continue;
+            }
             if row.key.is_possible() {
                 if !is_mate_search && self.is_possible_match(&matcher, &row, blocks)? {
                     result.reasons |= Reason::RelatedVariants;
                 }
-                return Ok(ControlFlow::Continue(()));
+                continue;
             }
-            nearby_rows.extend((!is_mate_search).then_some(row));
+            nearby_rows.extend((!is_mate_search && !is_count_only).then_some(row));
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
-                has_withdrawn_evidence |= self.has_withdrawn_evidence(&row, &mut decoder)?;
+                has_withdrawn_evidence |= !is_count_only && self.has_withdrawn_evidence(&row, &mut decoder)?;
                 if variant.end > last_end && self.count_row(&row, &mut decoder)?.counts.exists() {
                     last_end = variant.end;
                 }
@@ -92,7 +108,10 @@ impl Evaluator<'_> {
                 } else if !is_filtered {
                     is_filtered = self.count_row(&row, &mut decoder)?.counts.exists();
                 }
-                return Ok(ControlFlow::Continue(()));
+                continue;
+            }
+            if is_count_only {
+                continue;
             }
             if row.key.span.overlaps(span) {
                 overlapping_rows.push(row);
@@ -112,8 +131,7 @@ impl Evaluator<'_> {
                     });
                 }
             }
-            Ok(ControlFlow::Continue(()))
-        })?;
+        }
         has_withdrawn_evidence |=
             self.relate_composites(lookup, &matcher, &nearby_rows, &mut details.related_variants)?;
         details.related_variants.truncate(MAX_RELATED_VARIANT_COUNT);
@@ -127,14 +145,15 @@ impl Evaluator<'_> {
         }
         if !is_mate_search {
             self.add_variant_coverage(&key, &mut result);
-            self.count_matching_rows(lookup, &key, blocks, &matching_rows, &mut result, &mut details)?;
+            let baselines = tracks.count_baselines(self, &key, blocks, later_lookups)?;
+            self.count_matching_rows(lookup, (&key, &baselines), blocks, &matching_rows, &mut result, &mut details)?;
         }
         if let Some(people) = &mut details.people
             && classify_allele(&lookup.variant.alternate) == AlleleKind::Symbolic
         {
             people.repeated_copies = self.list_repeated_copies(&matching_rows, counted_variants, &people.dosages)?;
         }
-        if !is_mate_search && !result.counts.exists() {
+        if !is_mate_search && !is_count_only && !result.counts.exists() {
             details.is_excluded = is_filtered;
             result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
             if self.has_filtered_call(&matching_rows, &result.counts)? {
@@ -183,7 +202,7 @@ impl Evaluator<'_> {
     pub(super) fn count_matching_rows(
         &self,
         lookup: &Lookup,
-        key: &RowKey<'_>,
+        (key, group_baselines): (&RowKey<'_>, &[VariantCounts]),
         blocks: &[Block],
         rows: &[Row<'_>],
         result: &mut LookupResult,
@@ -191,8 +210,8 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let (span, types, decoder) = (key.get_certain_interval(), key.classify(), &mut SetDecoder::default());
         let counters = self.count_lines(key, rows, decoder)?;
-        let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(key, blocks)?);
-        for (mut counter, &group_baseline) in counters.into_iter().zip(&group_baselines) {
+        let mut baseline = VariantCounts::default();
+        for (mut counter, &group_baseline) in counters.into_iter().zip(group_baselines) {
             counter.counts += group_baseline;
             baseline += group_baseline;
             result.counts += counter.counts;
@@ -227,7 +246,7 @@ impl Evaluator<'_> {
         key: &RowKey<'_>,
         rows: &[Row<'_>],
         decoder: &mut SetDecoder,
-    ) -> Result<Vec<RowCounter<'_>>, EvaluateError> {
+    ) -> Result<SmallVec<[RowCounter<'_>; 1]>, EvaluateError> {
         let merged_people = if rows.len() > 1 { self.merge_people(rows, decoder)? } else { Vec::new() };
         let count_group = |group: Option<&Group>| {
             let mut counter = RowCounter::new(self, key.get_certain_interval(), key.classify());
@@ -241,22 +260,6 @@ impl Evaluator<'_> {
             Ok(counter)
         };
         self.list_groups().map(count_group).collect()
-    }
-
-    /// Returns the baseline of `key` for each group. Without `blocks`, nobody has a callability.
-    fn count_baselines(&self, key: &RowKey<'_>, blocks: &[Block]) -> Result<Vec<VariantCounts>, EvaluateError> {
-        let (first_base, mut tracks_by_group) = (Interval::new(key.span.start, key.span.start), Vec::new());
-        if !blocks.is_empty() && self.coverage.needs_tracks(key.classify()) {
-            for block in select_blocks(blocks, first_base)? {
-                tracks_by_group = block.compute_tracks(first_base, self.strata, self.groups)?;
-            }
-        }
-        let count_group = |(index, group)| {
-            let (person_counts, tracks) =
-                (self.get_person_counts(group), tracks_by_group.get(index..=index).unwrap_or_default());
-            BaselineView { coverage: self.coverage, person_counts, tracks }.count_variant(key, key.classify())
-        };
-        self.list_groups().enumerate().map(count_group).collect()
     }
 
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.

@@ -2,6 +2,7 @@
 
 mod combination;
 mod composites;
+mod cursors;
 mod keys;
 mod lookup;
 mod possible_intervals;

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+use smallvec::SmallVec;
 
 use super::bits::PackedArray;
 use super::table::{ChunkTable, ChunkWriter};
@@ -122,6 +123,38 @@ fn encode_steps(page_start: u64, mut steps: &[TrackStep], output: &mut Vec<u8>) 
         }
         let Some(next_step) = steps.first() else { return writer.finish(output) };
         position = next_step.position;
+    }
+}
+
+/// The number of people of each track whose lowest callability over some bases is that of the track.
+pub(super) struct TrackSums {
+    bases: Interval,
+    people: SmallVec<[(u32, Callability, i32); 4]>,
+}
+
+impl TrackSums {
+    #[inline]
+    pub fn new(bases: Interval) -> Self {
+        Self { bases, people: SmallVec::new() }
+    }
+
+    #[inline]
+    pub fn add_step(&mut self, step: TrackStep) {
+        if !step.applies_to(self.bases) {
+            return;
+        }
+        let (track, person_count) = ((step.stratum, step.callability), step.person_count as i32);
+        match self.people.iter_mut().find(|entry| (entry.0, entry.1) == track) {
+            Some(entry) => entry.2 = entry.2.wrapping_add(person_count),
+            None => self.people.push((track.0, track.1, person_count)),
+        }
+    }
+
+    /// Returns the stratum, the callability and the number of people of each track, in that order.
+    #[inline]
+    pub fn list_people(&mut self) -> &[(u32, Callability, i32)] {
+        self.people.sort_unstable();
+        &self.people
     }
 }
 

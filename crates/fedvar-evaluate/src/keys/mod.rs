@@ -9,6 +9,7 @@ mod clusters;
 mod counts;
 mod encode;
 mod search;
+mod sums;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ use fedvar_genome::interval::Interval;
 pub(crate) use self::clusters::Cluster;
 pub use self::encode::{EncodedKeyPage, encode_key_pages};
 pub use self::search::{Narrowing, Probe, search_keys, unpack_block};
+pub use self::sums::{KeyCounter, KeyList, KeySums};
 pub(crate) use self::witnesses::BaseState;
 
 /// A Keys page in memory.

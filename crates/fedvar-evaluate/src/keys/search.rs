@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::KeyPage;
 use super::chunk::{Chunk, Key, split_plain_indel};
 use super::clusters::{visit_clusters, visit_pairs};
-use super::counts::CountsPage;
+use super::counts::{CountsPage, TrackSums};
 use super::table::ChunkTable;
 use super::witnesses::visit_runs;
 use crate::baseline::find_counted_bases;
@@ -238,15 +238,9 @@ impl<'p, F: Fn(u64) -> Option<KeyPage<'p>>> KeySearch<'_, 'p, F> {
     ) -> Option<LookupResult> {
         let (counts, query) =
             (self.open_counts(key_interval)?, RowKey::from_query(&lookup.variant, self.evaluator.sequence));
-        let (bases, mut people) = (find_counted_bases(&query, query.classify(), false), SmallVec::<[_; 4]>::new());
-        let mut add_step = |step: TrackStep| {
-            let (track, person_count) = ((step.stratum, step.callability), step.person_count as i32);
-            match people.iter_mut().find(|entry: &&mut (_, _, i32)| (entry.0, entry.1) == track) {
-                _ if !step.applies_to(bases) => {}
-                Some(entry) => entry.2 = entry.2.wrapping_add(person_count),
-                None => people.push((track.0, track.1, person_count)),
-            }
-        };
+        let bases = find_counted_bases(&query, query.classify(), false);
+        let mut tracks = TrackSums::new(bases);
+        let mut add_step = |step| tracks.add_step(step);
         let mut rows = SmallVec::<[Row<'_>; 2]>::new();
         for (key, &index) in keys.iter().zip(indexes) {
             let key = RowKey::new(&key.variant, key.attributes);
@@ -255,8 +249,7 @@ impl<'p, F: Fn(u64) -> Option<KeyPage<'p>>> KeySearch<'_, 'p, F> {
             }
         }
         counts.visit_residual_steps(bases, add_step)?;
-        people.sort_unstable();
-        self.evaluator.look_up_in_rows(lookup, &query, &rows, &people)
+        self.evaluator.look_up_in_rows(lookup, &query, &rows, tracks.list_people())
     }
 
     /// Evaluates the lookup as if the Counts pages had been read.

@@ -245,6 +245,65 @@ fn pages_in_memory_agree_with_blocks() {
 }
 
 #[test]
+fn results_of_a_list_equal_those_of_its_single_lookups() {
+    let contig = ContigKey::new("1");
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let dataset = TestDataset::generate(random, seed % 2 == 1);
+        let options = EvaluationOptions { pass_only: seed % 3 == 0, ..EvaluationOptions::default() };
+        let groups = [3..20, 20..PERSON_COUNT].map(|people| Group::new(people.collect(), &dataset.strata));
+        let groups = Some(&groups[..seed as usize % 5 % 3]).filter(|groups| !groups.is_empty());
+        let evaluator = Evaluator { groups, ..dataset.create_evaluator(&contig, &options) };
+        let mut lookups = dataset.draw_lookups(random, &contig);
+        lookups[100..].reverse();
+        lookups[50].interval = Interval::new(1, BASE_COUNT);
+        let expected =
+            Vec::from_iter(lookups.iter().map(|lookup| evaluator.look_up_in_blocks(lookup, &dataset.calls).unwrap()));
+        let evaluate_list = |options: &EvaluationOptions, blocks: &[Block]| match (Evaluator { options, ..evaluator })
+            .evaluate(&Operation::Lookup(lookups.clone()), blocks)
+            .unwrap()
+        {
+            TaskAnswer::Lookup(results) => results.into_vec(),
+            TaskAnswer::Region(_) => unreachable!("a lookup has results"),
+        };
+        assert!(evaluate_list(&options, &dataset.calls) == expected, "seed {seed}");
+        let blocks = if groups.is_some() { &dataset.calls } else { &dataset.counts };
+        let counted = evaluate_list(&EvaluationOptions { is_count_only: true, ..options.clone() }, blocks);
+        assert!(
+            counted.iter().map(|result| result.counts).eq(expected.iter().map(|result| result.counts)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn sums_of_a_list_equal_the_counts_of_its_lookups() {
+    let (contig, mut open_count) = (ContigKey::new("1"), 0);
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let dataset = TestDataset::generate(random, seed % 2 == 1);
+        let options = EvaluationOptions { pass_only: seed % 3 == 0, ..EvaluationOptions::default() };
+        let (evaluator, mut list) = (dataset.create_evaluator(&contig, &options), KeyList::default());
+        let lookups = dataset.draw_lookups(random, &contig);
+        lookups.iter().for_each(|lookup| list.push_key(&RowKey::from_query(&lookup.variant, evaluator.sequence)));
+        let counter = KeyCounter::new(&list).unwrap();
+        let (mut sums, footprint) = (counter.create_sums(), [Interval::new(0, 700), Interval::new(701, MAX_POSITION)]);
+        for has_counts in [true, false, true] {
+            let find_page = |position| Some(dataset.find_page(position, has_counts || position < 700));
+            let outcome = counter.add_dataset(&evaluator, &footprint, find_page, &mut sums);
+            assert_eq!(outcome.ok(), has_counts.then_some(lookups.len()));
+        }
+        for (lookup, sum) in lookups.iter().zip(sums) {
+            let mut expected = evaluator.look_up_in_blocks(lookup, &dataset.calls).unwrap().counts;
+            expected += expected;
+            assert_eq!(sum.unwrap_or(expected), expected, "seed {seed}, {lookup:?}");
+            open_count += usize::from(sum.is_none());
+        }
+    }
+    assert!(open_count < 60, "{open_count}");
+}
+
+#[test]
 fn unpacked_blocks_have_the_stored_rows_and_tracks() {
     for seed in 0..40 {
         let dataset = TestDataset::generate(&mut StdRng::seed_from_u64(seed), seed % 2 == 1);

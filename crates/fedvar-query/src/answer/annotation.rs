@@ -5,17 +5,19 @@ use fedvar_api::annotation::{AnnotationBatch, AnnotationStatus};
 use super::counts::build_annotation;
 use super::render::list_stale_sites;
 use super::{Answer, TargetAnswer};
-use crate::plan::Plan;
+use crate::plan::{Plan, TargetForm};
 
 impl Answer {
     /// `plan` is that of this answer, and a `count` of a list.
     pub fn to_annotations(&self, plan: &Plan) -> AnnotationBatch {
-        let TargetAnswer::VariantList { entries, variants } = &self.target else {
+        let (TargetAnswer::VariantList { variants, .. }, TargetForm::VariantList(entries)) =
+            (&self.target, &plan.target.form)
+        else {
             unreachable!("the target of an annotation is a list")
         };
         let rows = entries.iter().zip(plan.echo.variants.iter().flatten()).map(|((_, entry), text)| match entry {
             Ok(index) => Ok(build_annotation(&variants[*index as usize], text)),
-            Err(failure) => Err(failure.code.as_str().into()),
+            Err(failure) => Err(failure.code.into()),
         });
         let failures = self.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
         let status = AnnotationStatus {

@@ -3,6 +3,7 @@
 mod congestion;
 mod deferral;
 mod health;
+mod list_sums;
 mod placement;
 mod probe;
 mod reader_shares;
@@ -30,6 +31,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 pub(crate) use self::congestion::CongestedSite;
 use self::deferral::DeferredQueue;
 use self::health::Worker;
+pub(crate) use self::list_sums::sum_resident_counts;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::probe::probe_sites;

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::placement::{RunLayout, rank_reader};
@@ -82,6 +83,24 @@ pub(crate) async fn probe_sites(
     !prober.calls.is_empty()
 }
 
+/// Prefers the reader that holds the first copy of the site's resident data at `position`.
+pub(super) fn select_reader<'t>(
+    (directory, table): (&ReaderDirectory, &'t ReaderTable),
+    site: &Name,
+    (contig, position): (&ContigKey, u64),
+    last_worker: Option<&Worker>,
+) -> Option<&'t Arc<Worker>> {
+    let group = table.get_group(site)?;
+    let run_key = RunLayout::from(&directory.tuning).compute_range_key(site, contig, position);
+    let is_candidate = |worker: &&Arc<Worker>| {
+        !worker.is_avoided(WorkClass::Interactive) && last_worker.is_none_or(|last| last.id != worker.id)
+    };
+    group.workers.iter().filter(is_candidate).min_by_key(|worker| {
+        let is_ready = !group.is_loading(worker, site) && !group.is_warming_up(worker.id);
+        (group.health.is_failing(worker.id), !is_ready, Reverse(rank_reader(run_key, worker.id)))
+    })
+}
+
 impl Prober<'_> {
     fn has_awaited_call(&self) -> bool {
         let lacks_probe = |call: &Call| call.site_indexes.iter().any(|&index| self.probes[index].is_none());
@@ -91,9 +110,10 @@ impl Prober<'_> {
     /// Omits the sites without a healthy reader other than `last_worker`.
     fn start_calls(&mut self, site_indexes: Vec<usize>, last_worker: Option<&Worker>) {
         let (table, first_call_index) = (self.directory.get_table(), self.calls.len());
+        let position = (&self.target.contig, self.plan.target.loci[0].interval.start);
         for site_index in site_indexes {
             let site = &self.plan.sites[site_index].site.id;
-            let Some(worker) = self.select_reader(&table, site, last_worker) else {
+            let Some(worker) = select_reader((self.directory, &table), site, position, last_worker) else {
                 continue;
             };
             match self.calls[first_call_index..].iter_mut().find(|call| call.worker.id == worker.id) {
@@ -116,24 +136,6 @@ impl Prober<'_> {
             let channel = call.worker.get_channel(WorkClass::Interactive).clone();
             self.responses.push(async move { (call_index, channel.call(&request).await) }.boxed());
         }
-    }
-
-    /// Prefers the reader that holds the first copy of the site's resident data at the target.
-    fn select_reader<'t>(
-        &self,
-        table: &'t ReaderTable,
-        site: &Name,
-        last_worker: Option<&Worker>,
-    ) -> Option<&'t Arc<Worker>> {
-        let (group, position) = (table.get_group(site)?, self.plan.target.loci[0].interval.start);
-        let run_key = RunLayout::from(&self.directory.tuning).compute_range_key(site, &self.target.contig, position);
-        let is_candidate = |worker: &&Arc<Worker>| {
-            !worker.is_avoided(WorkClass::Interactive) && last_worker.is_none_or(|last| last.id != worker.id)
-        };
-        group.workers.iter().filter(is_candidate).min_by_key(|worker| {
-            let is_ready = !group.is_loading(worker, site) && !group.is_warming_up(worker.id);
-            (group.health.is_failing(worker.id), !is_ready, Reverse(rank_reader(run_key, worker.id)))
-        })
     }
 
     fn receive_response(&mut self, (call_index, response): Response) {

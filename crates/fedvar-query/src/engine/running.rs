@@ -23,6 +23,7 @@ use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, probe_outline};
+use crate::execute_annotation::execute_annotation;
 use crate::fallback::execute_with_fallback;
 use crate::plan::{Plan, Planner, UncoveredContigs};
 use crate::progress::{Progress, Timing};
@@ -331,17 +332,13 @@ impl QueryEngine {
                 progress = Progress::new(Arc::new(probe_outline(&progress.plan, directory, &context).await?));
                 *query.progress.lock() = progress.clone();
             }
-            match execute_with_fallback(
-                &progress,
-                directory,
-                &context,
-                &query.permit,
-                sink,
-                &mut earlier_results,
-                round,
-            )
-            .await
-            {
+            let permit = &query.permit;
+            let outcome = if progress.plan.is_annotation {
+                Box::pin(execute_annotation(&progress.plan, directory, &context, permit, sink)).await
+            } else {
+                execute_with_fallback(&progress, directory, &context, permit, sink, &mut earlier_results, round).await
+            };
+            match outcome {
                 // A default timeout does not count a pause of this process, so the query runs again for that long.
                 Ok(answer) if Instant::now() >= context.deadline && answer.has_incomplete_site() => {
                     let pauses = directory.pauses.get_total_duration();

@@ -18,7 +18,7 @@ use super::Merger;
 use super::dataset::count_samples;
 use super::runs::{UncoveredDatasets, UnlistedRuns, UnlistedTotals};
 use super::totals::{GroupAnswer, MergedRow, TotalsBuilder, VariantTotals};
-use crate::plan::{Plan, PlannedDataset, Work, format_variant};
+use crate::plan::{Plan, PlannedDataset, format_variant};
 
 /// Bounds the names in one field of all entries of a list.
 const MAX_NAMED_DATASET_COUNT: usize = 4_000_000;
@@ -99,10 +99,10 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let evidence = Evidence { reasons, ..Evidence::default() };
     let create_builder = |_| VariantBuilder { max_name_count, evidence: evidence.clone(), ..VariantBuilder::default() };
     let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
-    let get_loci = |task_index: usize| match &plan.tasks[task_index].work {
-        Work::Lookups(locus_indexes) => locus_indexes.start as usize..locus_indexes.end as usize,
-        Work::Selection(_) => 0..0,
-    };
+    for (builder, counts) in builders.iter_mut().zip(plan.summed_loci.iter().flat_map(|summed| &summed.sums)) {
+        builder.add_sum(counts.unwrap_or_default());
+    }
+    let get_loci = |task_index: usize| plan.tasks[task_index].work.get_loci();
     let (mut uncovered, mut unlisted) =
         (UncoveredDatasets::new(builders.len(), max_name_count), UnlistedRuns::default());
     for (site_index, site) in plan.sites.iter().enumerate() {
@@ -117,7 +117,7 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
             let queried_loci = plan.datasets[dataset_index].tasks.clone().map(get_loci);
             for loci in queried_loci.chain(std::iter::once(locus_count..locus_count)) {
                 // A dataset to whose assembly the variant does not lift is unconsulted, and not uncovered.
-                for index in next_index..loci.start {
+                for index in (next_index..loci.start).take_while(|_| !plan.is_annotation) {
                     if plan.target.get_locus(plan.datasets[dataset_index].lift_index, index as u32).is_some() {
                         uncovered.add_run(index..index + 1, dataset_index);
                     }
@@ -131,7 +131,7 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
                 merger.get_totals(dataset_index).visit_lookups(|task_index, offsets, result| {
                     let first_index = get_loci(task_index).start;
                     let loci = first_index + offsets.start..first_index + offsets.end;
-                    if !result.is_covered() {
+                    if !result.is_covered() && !plan.is_annotation {
                         uncovered.add_run(loci.clone(), dataset_index);
                     }
                     match (loci.len() > 1).then(|| total_unlisted_result(merger, dataset_index, result)).flatten() {
@@ -178,6 +178,14 @@ impl VariantBuilder {
         self.evidence.witnesses.merge(&misses.to_witnesses());
         self.sample_count += misses.sample_count;
         self.totals.counts += misses.counts;
+    }
+
+    /// Adds `counts`, the sum of any datasets, as if they were those of one more site.
+    fn add_sum(&mut self, counts: VariantCounts) {
+        let result = LookupResult { counts, ..LookupResult::default() };
+        self.evidence.merge(&result.to_evidence(false));
+        self.sample_count += u64::from(result.count_samples(false));
+        self.totals.add_counts(counts, u32::MAX);
     }
 
     fn add_unlisted_totals(&mut self, totals: UnlistedTotals) {

@@ -89,6 +89,16 @@ impl<'a> DatasetPlanner<'a> {
 
     /// Adds the dataset at `scope_index` to `plan`, as unconsulted if too little of the target lifts to its assembly.
     pub fn push_dataset(&self, plan: &mut Plan, scope_index: usize) -> Result<(), QueryError> {
+        self.push_dataset_loci(plan, scope_index, std::slice::from_ref(&(0..u32::MAX)))
+    }
+
+    /// As [`Self::push_dataset`], with tasks only for the ascending `ranges` of locus indexes.
+    pub fn push_dataset_loci(
+        &self,
+        plan: &mut Plan,
+        scope_index: usize,
+        mut ranges: &[Range<u32>],
+    ) -> Result<(), QueryError> {
         let dataset = &self.scope.datasets[scope_index];
         let lift_index = self.target.lifts.iter().position(|lift| lift.assembly == dataset.assembly);
         let groups = lift_index.map_or(&self.own_groups, |index| &self.lifted_groups[index]);
@@ -113,7 +123,13 @@ impl<'a> DatasetPlanner<'a> {
             covered_count += layout.map_or(0, |_| group.loci.len());
             let key = &self.target.contigs[group.loci[0].contig_index as usize].key;
             if let Some(layout) = layout.or_else(|| find_searched_contig(dataset, key, group.loci[0])) {
-                self.push_tasks(plan, &mut planned, group, layout)?;
+                let (start, end) = (group.first_index, group.first_index + group.loci.len() as u32);
+                ranges = &ranges[ranges.partition_point(|range| range.end <= start)..];
+                for range in ranges.iter().take_while(|range| range.start < end) {
+                    let (first_index, end_index) = (range.start.max(start), range.end.min(end));
+                    let loci = &group.loci[(first_index - start) as usize..(end_index - start) as usize];
+                    self.push_tasks(plan, &mut planned, (first_index, loci), layout)?;
+                }
             }
         }
         if covered_count > 0 {
@@ -127,7 +143,7 @@ impl<'a> DatasetPlanner<'a> {
         &self,
         plan: &mut Plan,
         planned: &mut PlannedDataset,
-        LocusGroup { first_index, loci, .. }: &LocusGroup<'_>,
+        (first_index, loci): (u32, &[&Locus]),
         layout: &DatasetContig,
     ) -> Result<(), QueryError> {
         let kind = if planned.adds_counts { plan.echo.kind } else { QueryKind::Exists };
@@ -137,7 +153,7 @@ impl<'a> DatasetPlanner<'a> {
         if loci[0].variant.is_some() {
             planned.cost.add_lookups(layout, loci);
             splitter.push_lookups(
-                *first_index,
+                first_index,
                 loci,
                 compute_lookups_per_task(&plan.echo, self.target, self.scope.datasets.len()),
             );

@@ -1,5 +1,6 @@
 //! Turns a request and a catalog snapshot into tasks. Planning reads no file and no index.
 
+mod annotation;
 mod annotator;
 mod compiled;
 mod cost;
@@ -29,9 +30,10 @@ use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::probe::ProbeTarget;
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
-use fedvar_reference::ReferenceStore;
+use fedvar_reference::{Reference, ReferenceStore};
 use parking_lot::RwLock;
 
+pub(crate) use self::annotation::{LocusRange, SummedLoci};
 pub(crate) use self::annotator::Annotator;
 use self::cost::{DatasetCost, classify_cost};
 use self::coverage::ContigPloidy;
@@ -112,6 +114,10 @@ pub(crate) struct Plan {
     pub checks_people_values: bool,
     /// See [`Self::prepare_annotation`].
     pub is_annotation: bool,
+    /// Set in the plan of an annotation that only counts.
+    pub summed_loci: Option<Arc<SummedLoci>>,
+    /// Set for a list of variants.
+    reference: Option<Arc<Reference>>,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
     /// See [`fedvar_protocol::task::EvaluationOptions::lists_possible_intervals`].
@@ -167,6 +173,7 @@ impl Planner<'_> {
         if self.fill_outline(&mut plan, reference.as_deref()) {
             return Ok(plan);
         }
+        plan.reference = reference.filter(|_| request.variants.is_some());
         if request.people.is_some() || request.group_by.is_some() {
             plan.people = Box::pin(self.build_people_query(request, scope)).await?;
         }
@@ -218,6 +225,8 @@ impl Planner<'_> {
             value_plan: None,
             checks_people_values: true,
             is_annotation: false,
+            summed_loci: None,
+            reference: None,
             max_rare_frequency: None,
             lists_possible_intervals: false,
             common_variants: RwLock::default(),
@@ -288,6 +297,8 @@ impl Plan {
             sites: Vec::new(),
             datasets: Vec::new(),
             probe_target: None,
+            summed_loci: self.summed_loci.clone(),
+            reference: self.reference.clone(),
             probed_results: Vec::new(),
             unconsulted_datasets: self.unconsulted_datasets.clone(),
             tasks: Vec::new(),
@@ -329,14 +340,6 @@ impl Plan {
     /// Returns whether the document has fields of datasets without a hit.
     pub fn names_all_datasets(&self) -> bool {
         self.echo.names_datasets() || self.echo.include_datasets
-    }
-
-    /// Makes the plan that of an annotation. A large one reads as a scan does: after other queries, and past their caches.
-    pub fn prepare_annotation(&mut self) {
-        self.is_annotation = true;
-        if self.class != WorkClass::Interactive {
-            self.class = WorkClass::Scan;
-        }
     }
 
     /// Returns whether the tasks return row batches.

@@ -26,6 +26,14 @@ pub(crate) enum Work {
 }
 
 impl Work {
+    /// Returns the indexes of its loci, which are none for a selection.
+    pub fn get_loci(&self) -> Range<usize> {
+        match self {
+            Self::Lookups(indexes) => indexes.start as usize..indexes.end as usize,
+            Self::Selection(_) => 0..0,
+        }
+    }
+
     pub fn get_selection(&self) -> Option<Selection> {
         match *self {
             Self::Lookups(_) => None,

@@ -134,6 +134,17 @@ impl Target {
         Self { lifts, ..Self::new(TargetForm::Regions, contigs, loci) }
     }
 
+    /// Returns a list without entries, of the loci at the ascending `indexes`.
+    pub fn select_loci(&self, indexes: &[u32]) -> Self {
+        fn select<T: Clone>(values: &[T], indexes: &[u32]) -> Vec<T> {
+            indexes.iter().map(|&index| values[index as usize].clone()).collect()
+        }
+        let select_lift =
+            |lift: &LiftedLoci| LiftedLoci { assembly: lift.assembly.clone(), loci: select(&lift.loci, indexes) };
+        let (form, lifts) = (TargetForm::VariantList(Vec::new()), self.lifts.iter().map(select_lift).collect());
+        Self { lifts, ..Self::new(form, self.contigs.clone(), select(&self.loci, indexes)) }
+    }
+
     /// Returns a locus in the query's assembly, or in that of one of `lifts` if it maps there.
     pub fn get_locus(&self, lift_index: Option<usize>, locus_index: u32) -> Option<&Locus> {
         match lift_index {

@@ -185,7 +185,7 @@ impl Plan {
         }
     }
 
-    pub(super) fn build_unfiltered_options(&self, is_existence_test: bool) -> EvaluationOptions {
+    pub fn build_unfiltered_options(&self, is_existence_test: bool) -> EvaluationOptions {
         EvaluationOptions {
             pass_only: self.echo.pass_only,
             min_dosage: self.echo.min_dosage.unwrap_or(1),
@@ -199,6 +199,7 @@ impl Plan {
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test,
+            is_count_only: self.summed_loci.is_some(),
             min_end: 0,
         }
     }

@@ -11,7 +11,7 @@ use super::people::ContigPeople;
 
 pub(crate) struct ContigFootprint {
     /// Sorted and disjoint. They contain every row and track, and every base that somebody covers.
-    intervals: Box<[Interval]>,
+    pub intervals: Box<[Interval]>,
     covers_structural_variants: bool,
     /// An answer anywhere on the contig can depend on the summary's table of long intervals.
     pub has_long_intervals: bool,

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, MissTotals, Probe};
-use fedvar_genome::interval::overlaps_any;
+use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::probe::{ProbeDatasets, ProbeTarget, SiteProbe, VariantProbe};
 
@@ -94,20 +94,8 @@ impl Prober<'_> {
         contig_number: u32,
         variant: &VariantProbe,
     ) -> Option<LookupResult> {
-        let contig = &dataset.contigs[contig_number as usize];
-        let people = contig.people.get()?;
-        let is_refined = people.refinement.iter().any(|(_, intervals)| overlaps_any(intervals, self.target.interval));
-        if is_refined || dataset.definition.hides_uncounted_evidence() {
-            return None;
-        }
-        let evaluator = Evaluator {
-            contig: &contig.key,
-            sequence: dataset.reference.as_ref().and_then(|reference| reference.get_contig(&contig.key)),
-            strata: &people.strata,
-            coverage: &people.coverage,
-            groups: people.remaining_people.as_deref(),
-            options: if adds_counts(dataset, variant) { &variant.options } else { &self.existence_options },
-        };
+        let options = if adds_counts(dataset, variant) { &variant.options } else { &self.existence_options };
+        let evaluator = create_evaluator(dataset, contig_number, self.target.interval, options)?;
         let (lookups, mut answer) = (std::slice::from_ref(&variant.lookup), None);
         probe_resident_pages(self.worker, (dataset, contig_number), &evaluator, lookups, |_, probe| {
             if let Probe::Answer(result) = probe {
@@ -128,13 +116,34 @@ impl Prober<'_> {
     }
 }
 
+/// Returns the evaluator of all remaining people, or `None` if an answer in `interval` needs a task's further steps.
+#[inline]
+pub(super) fn create_evaluator<'a>(
+    dataset: &'a LoadedDataset,
+    contig_number: u32,
+    interval: Interval,
+    options: &'a EvaluationOptions,
+) -> Option<Evaluator<'a>> {
+    let contig = &dataset.contigs[contig_number as usize];
+    let people = contig.people.get()?;
+    let is_refined = people.refinement.iter().any(|(_, intervals)| overlaps_any(intervals, interval));
+    (!is_refined && !dataset.definition.hides_uncounted_evidence()).then(|| Evaluator {
+        contig: &contig.key,
+        sequence: dataset.reference.as_ref().and_then(|reference| reference.get_contig(&contig.key)),
+        strata: &people.strata,
+        coverage: &people.coverage,
+        groups: people.remaining_people.as_deref(),
+        options,
+    })
+}
+
 fn adds_counts(dataset: &LoadedDataset, variant: &VariantProbe) -> bool {
     dataset.definition.max_detail >= variant.required_detail
 }
 
 /// Returns the age of the confirmation of the dataset's summary, or `None` if it is time for a task to renew that.
 #[inline]
-fn find_data_age_ms(site: &SiteAccess, dataset: &LoadedDataset, now: Instant) -> Option<u64> {
+pub(super) fn find_data_age_ms(site: &SiteAccess, dataset: &LoadedDataset, now: Instant) -> Option<u64> {
     if dataset.versions.has_changed_object() || !dataset.has_dataset_summary() {
         return None;
     }

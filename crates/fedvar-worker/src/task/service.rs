@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject, ReadPeople};
+use fedvar_protocol::list_sums::SumCounts;
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::probe::ProbeDatasets;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
@@ -20,13 +21,14 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object, read_people};
 use crate::resident::{send_head, send_pages};
 use crate::task::execute::execute_task;
+use crate::task::list_sums::sum_counts;
 use crate::task::probe::probe_datasets;
 use crate::worker::Worker;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let [pinged_worker, summary_worker, header_worker] = [(); 3].map(|()| worker.clone());
-    let [reporting_worker, copied_worker, probed_worker] = [(); 3].map(|()| worker.clone());
+    let [reporting_worker, copied_worker, probed_worker, summing_worker] = [(); 4].map(|()| worker.clone());
     let head_worker = worker.clone();
     let create_report = move || {
         let (worker, is_draining) = (reporting_worker.clone(), shutdown.is_cancelled());
@@ -42,6 +44,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
         .add_unary(move |FetchWorkerReport| create_report())
         .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
         .add_unary(move |request: ProbeDatasets| ready(probe_datasets(&probed_worker, &request)))
+        .add_unary(move |request: SumCounts| sum_counts(summing_worker.clone(), request))
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))

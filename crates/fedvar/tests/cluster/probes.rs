@@ -3,8 +3,10 @@
 use std::fmt::Write;
 use std::fs;
 
-use fedvar_api::admin::SiteUpdate;
-use fedvar_api::query::QueryState;
+use fedvar_annotate::fetch_batch;
+use fedvar_api::admin::{Resident, SiteUpdate};
+use fedvar_api::annotation::{Annotation, AnnotationOptions};
+use fedvar_api::query::{QueryState, Verdict};
 use fedvar_cluster::{ClusterOptions, Role, Signal};
 use fedvar_site::Behavior;
 use itertools::iproduct;
@@ -12,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, format_vcf, run_script, wait_until};
 use crate::worker_cache::sum_worker_metric;
 
 const SILENT_DATASETS: &str = "probed_datasets_total{outcome=\"silent\"";
@@ -200,4 +202,39 @@ async fn probe_of_a_lost_worker_goes_to_another_reader() {
         assert_eq!((document.state, document.result.unwrap().carrier_count), (QueryState::Complete, Some(Some(3))));
         cluster.cluster.send_signal(node_index, Signal::SIGCONT);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn annotation_sums_resident_counts_and_has_no_part_of_an_incomplete_site() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    let (cluster, options) = (&network.cluster, AnnotationOptions { assembly: "test".into(), ..Default::default() });
+    let annotate = async |options: &AnnotationOptions, positions: &[u64]| -> Vec<Annotation> {
+        let lines = positions.iter().map(|position| format!("chr1:{position}:A:C\n"));
+        let batch = fetch_batch(&cluster.client, options, lines.collect()).await.unwrap();
+        batch.rows.into_iter().map(Result::unwrap).collect()
+    };
+    let positions = [10_100, 10_200, 10_300, 10_400, 30_000, 40_100, 40_200, 66_100, 80_000, 90_000];
+    let expected = annotate(&options, &positions).await;
+    assert_eq!(sum_worker_metric(cluster, "summed_lookups_total").await, 0);
+    for site in ["a", "b"] {
+        let update = SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() };
+        cluster.client.update_site(site, &update).await.unwrap();
+    }
+    // The dataset that allows only `exists` is not summed.
+    wait_until("the hits need one task", async || {
+        let task_count = network.count_tasks().await;
+        annotate(&options, &[10_100, 30_000, 40_100, 66_100]).await;
+        network.count_tasks().await == task_count + 1
+    })
+    .await;
+    assert_eq!(annotate(&options, &positions).await, expected);
+
+    // Site a keeps two summed datasets, and gets one that fails.
+    let expected = annotate(&AnnotationOptions { sites: Some("b".into()), ..options.clone() }, &[66_100]).await;
+    let site = &network.sites[0];
+    site.write_file("lost.vcf.gz", format_vcf([("chr1", 66_100, "A", "C", ["0/1", "0/0"])]), "vcf.gz+tbi");
+    cluster.add_dataset("lost", "a", "test", &["lost.vcf.gz"]).await.unwrap();
+    fs::remove_file(site.directory.join("lost.vcf.gz")).unwrap();
+    assert_eq!(expected[0].verdict, Verdict::Present);
+    assert_eq!(annotate(&options, &[66_100]).await, [Annotation { is_partial: true, ..expected[0] }]);
 }
