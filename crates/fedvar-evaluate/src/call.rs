@@ -8,7 +8,7 @@ use crate::line_facts::{LineFact, LineFacts};
 use crate::quality::{CallFilter, CallQuality};
 
 /// One sample's GT on one line, reduced to one ALT.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Genotype {
     pub copy_count: u8,
     /// The call holds no other allele: it is haploid with one copy, or homozygous with more.
@@ -154,24 +154,29 @@ impl Call {
         Self { bits, facts: LineFacts::NONE }
     }
 
+    /// Returns whether it is the default.
+    #[inline(always)]
+    pub(crate) fn is_unlisted(&self) -> bool {
+        self.bits == 0 && self.facts.is_empty()
+    }
+
     /// Attributes a call from one file to the profile of its stratum at `profile_index`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set_profile(&mut self, profile_index: usize) {
-        self.bits &= !PROFILES_MASK;
-        for (shift, is_passing) in [(0, false), (PASSING_SHIFT, true)] {
-            if self.bits >> shift & CALLED_MASK != 0 {
-                self.bits |= u64::from(get_profile_bit(profile_index)) << (PROFILES_SHIFT + shift);
-                if profile_index >= SHARED_PROFILE_INDEX {
-                    let fact = (LineFact::SharedBitProfile(profile_index as u32), is_passing);
-                    self.facts = self.facts.iter().chain([fact]).collect();
-                }
-            }
+        let is_called = [false, true].map(|pass_only| self.select_bits(pass_only) & CALLED_MASK != 0);
+        let called_bits = u64::from(is_called[0]) | u64::from(is_called[1]) << PASSING_SHIFT;
+        self.bits =
+            self.bits & !PROFILES_MASK | (called_bits * u64::from(get_profile_bit(profile_index))) << PROFILES_SHIFT;
+        if profile_index >= SHARED_PROFILE_INDEX {
+            let fact = LineFact::SharedBitProfile(profile_index as u32);
+            let facts = [false, true].into_iter().filter(|&is_passing| is_called[usize::from(is_passing)]);
+            self.facts = self.facts.iter().chain(facts.map(|is_passing| (fact, is_passing))).collect();
         }
     }
 
     /// Replaces each [`LineFact::SharedEvidence`] by the result of `replace_hash`, or for `None` by
     /// [`LineFact::WithdrawnEvidence`].
-    #[inline]
+    #[inline(always)]
     pub(crate) fn replace_shared_evidence(&mut self, replace_hash: impl Fn(u64) -> Option<u64>) {
         let replace_fact = |fact| match fact {
             LineFact::SharedEvidence { people_hash } => replace_hash(people_hash)
@@ -370,11 +375,36 @@ const FREQUENT_CALLS: [u64; 14] = {
 const QUALITIES: [CallQuality; 3] = [CallQuality::Unknown, CallQuality::High, CallQuality::Low];
 const HAPLOTYPE_INDEXES: [Option<u8>; 3] = [None, Some(0), Some(1)];
 
+/// The bits that tell all [`FREQUENT_CALLS`] apart, as a number below 64.
+#[inline(always)]
+const fn hash_frequent_call(bits: u64) -> usize {
+    let [called_count, dosage] = [bits >> CALLED_SHIFT & 3, bits >> EXCLUSIVE_SHIFT & 7];
+    (called_count | dosage << 2 | (bits >> PASSING_SHIFT & IS_LISTED) << 5) as usize
+}
+
+/// Returns the index into [`FREQUENT_CALLS`] of `bits` without their quality and phase.
+#[inline(always)]
+fn find_frequent_call(bits: u64) -> Option<usize> {
+    const INDEXES: [u8; 64] = {
+        let (mut indexes, mut index) = ([0; 64], 0);
+        while index < FREQUENT_CALLS.len() {
+            assert!(indexes[hash_frequent_call(FREQUENT_CALLS[index])] == 0);
+            indexes[hash_frequent_call(FREQUENT_CALLS[index])] = index as u8;
+            index += 1;
+        }
+        indexes
+    };
+    let index = usize::from(INDEXES[hash_frequent_call(bits)]);
+    (FREQUENT_CALLS[index] == bits & !(QUALITY_MASK | HAPLOTYPE_MASK)).then_some(index)
+}
+
 /// Returns `bits`, which are odd, or a short even number for one of [`FREQUENT_CALLS`] with a quality or a phase.
+#[inline]
 fn compress_bits(bits: u64) -> u64 {
-    let index = FREQUENT_CALLS.iter().position(|&other| other == bits & !(QUALITY_MASK | HAPLOTYPE_MASK));
-    let mut codes = index.into_iter().flat_map(|index| (1..9).map(move |variant| (variant << 4 | index as u64) << 1));
-    codes.find(|&code| expand_bits(code) == Some(bits)).unwrap_or(bits)
+    let quality_index = u64::from(bits & HIGH_QUALITY_BITS[0] != 0) + 2 * u64::from(bits & LOW_QUALITY_BITS[0] != 0);
+    let variant = QUALITIES.len() as u64 * ((bits & HAPLOTYPE_MASK) >> HAPLOTYPE_SHIFT) + quality_index;
+    let code = find_frequent_call(bits).filter(|_| variant > 0).map(|index| (variant << 4 | index as u64) << 1);
+    code.filter(|&code| expand_bits(code) == Some(bits)).unwrap_or(bits)
 }
 
 /// Returns the index into [`FREQUENT_CALLS`], the quality and the haplotype in an even result of [`compress_bits`].
@@ -424,10 +454,11 @@ impl CallClass {
     /// Appends a code byte, and the fields that it does not hold. A row's first class follows stratum 0.
     #[inline]
     pub fn encode(&self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
-        let call_code = match FREQUENT_CALLS.iter().position(|&bits| bits == self.call.bits) {
-            _ if !self.call.facts.is_empty() => FACTS_CODE,
-            index => index.map_or(CALL_CODE_MASK, |index| index as u8),
-        };
+        let call_code =
+            match find_frequent_call(self.call.bits).filter(|&index| FREQUENT_CALLS[index] == self.call.bits) {
+                _ if !self.call.facts.is_empty() => FACTS_CODE,
+                index => index.map_or(CALL_CODE_MASK, |index| index as u8),
+            };
         output.push(
             call_code
                 | self.callability.get_code() << CALLABILITY_SHIFT

@@ -5,16 +5,15 @@ mod possible_rows;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
-use fedvar_evaluate::{CalledSpan, RowKey};
+use fedvar_evaluate::sample_set::{Members, for_each_set_bit};
+use fedvar_evaluate::{Call, CallQuality, CalledSpan, ClassMembers, Genotype, RowKey};
 use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::TypeSet;
 
-use crate::genotypes::{
-    CALL_CLASS_COUNT, CARRIER_CLASSES, CallAnnotation, CallClass, Carrier, Dosage, Genotypes, PolyploidCall,
-};
+use crate::genotypes::{ColumnMask, Genotypes, LineAllele};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -34,6 +33,7 @@ pub struct RecordStatistics {
 }
 
 impl RecordStatistics {
+    #[inline]
     pub(crate) fn require_sorted(&self, position: u64) -> Result<()> {
         if position >= self.last_position {
             return Ok(());
@@ -94,6 +94,7 @@ impl Records {
     }
 }
 
+#[inline]
 pub(crate) fn require_memory_limit(memory_size: usize) -> Result<()> {
     if memory_size <= MAX_MEMORY_SIZE {
         return Ok(());
@@ -101,16 +102,24 @@ pub(crate) fn require_memory_limit(memory_size: usize) -> Result<()> {
     Err(FormatError::LimitExceeded { subject: "the decoded size of one range in bytes", limit: MAX_MEMORY_SIZE as u64 })
 }
 
-/// The location of a set of sample columns in a [`RecordBatch`].
-#[derive(Clone, Copy, Default)]
-struct StoredSet {
-    start: u32,
-    count: u32,
+/// Where in a [`RecordBatch`] the columns of a class are.
+#[derive(Clone, Copy)]
+enum StoredColumns {
+    List {
+        start: u32,
+    },
+    Bitmap {
+        start: u32,
+    },
+    /// Those in no other class of the line.
+    Remainder,
 }
 
-pub(crate) enum ColumnSet<'a> {
-    List(&'a [u32]),
-    Bitmap(&'a [u64]),
+/// The columns with one call on one line. It has at least one.
+struct StoredClass {
+    call: Call,
+    column_count: u32,
+    columns: StoredColumns,
 }
 
 /// One variant of one record. Its calls count the copies of all ALTs that are this variant.
@@ -122,21 +131,23 @@ pub(crate) struct RecordAllele {
     /// See [`fedvar_evaluate::SitesOnlyEvidence::Unconfirmed`].
     pub is_unconfirmed: bool,
     pub is_passing: bool,
-    pub calls: Option<StoredCalls>,
+    pub calls: StoredCalls,
 }
 
 /// The genotypes of a record, reduced to one ALT.
 #[derive(Clone, Default)]
 pub(crate) struct StoredCalls {
-    sets: [StoredSet; CALL_CLASS_COUNT],
-    carriers: Range<u32>,
-    polyploid_calls: Range<u32>,
-    half_called_columns: Range<u32>,
-    evidence_columns: Range<u32>,
-    genotype_hashes: Range<u32>,
-    /// Those of the whole record, and the index of this ALT in it.
-    annotations: Range<u32>,
-    pub allele_index: u16,
+    /// Empty for a line without calls.
+    classes: Range<u32>,
+    /// A call has a missing allele and no ALT, or a low quality.
+    pub has_uncertain_call: bool,
+}
+
+impl StoredCalls {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.classes.is_empty()
+    }
 }
 
 /// Alleles and the arenas that hold their genotypes.
@@ -145,12 +156,9 @@ pub(crate) struct RecordBatch {
     pub sample_count: u32,
     pub alleles: Vec<RecordAllele>,
     pub spans: Vec<CalledSpan>,
+    classes: Vec<StoredClass>,
     columns: Vec<u32>,
     words: Vec<u64>,
-    carriers: Vec<Carrier>,
-    polyploid_calls: Vec<PolyploidCall>,
-    genotype_hashes: Vec<(u32, u64)>,
-    annotations: Vec<CallAnnotation>,
     /// The bytes of alleles that are too long to be stored inline.
     text_size: usize,
 }
@@ -160,15 +168,13 @@ impl RecordBatch {
         Self { sample_count, ..Self::default() }
     }
 
+    #[inline]
     pub fn memory_size(&self) -> usize {
         size_of_val(&*self.alleles)
             + size_of_val(&*self.spans)
+            + size_of_val(&*self.classes)
             + size_of_val(&*self.columns)
             + size_of_val(&*self.words)
-            + size_of_val(&*self.carriers)
-            + size_of_val(&*self.polyploid_calls)
-            + size_of_val(&*self.genotype_hashes)
-            + size_of_val(&*self.annotations)
             + self.text_size
     }
 
@@ -184,197 +190,140 @@ impl RecordBatch {
             has_uncounted_evidence: false,
             is_unconfirmed: false,
             is_passing,
-            calls: None,
+            calls: StoredCalls::default(),
         });
     }
 
+    #[inline]
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
         let start = self.alleles.len() - allele_count;
         &mut self.alleles[start..]
     }
 
     /// Sets the calls of the last alleles, which have `allele_indexes` in the record of `genotypes`.
-    pub fn store_calls(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) {
-        let uncalled = self.store_set(genotypes.get_bitmap(CallClass::Uncalled));
-        let singly_called = self.store_set(genotypes.get_bitmap(CallClass::SinglyCalled));
-        let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
-        let half_called_columns = append_items(&mut self.columns, &genotypes.half_called_columns);
-        let annotations = append_items(&mut self.annotations, &genotypes.annotations);
-        genotypes.carriers.sort_by_key(|carrier| carrier.allele);
-        for (index, &allele) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
-            let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
-            (sets[CallClass::Uncalled as usize], sets[CallClass::SinglyCalled as usize]) = (uncalled, singly_called);
-            if allele == 1 {
-                for &(class, _) in &CARRIER_CLASSES {
-                    sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
-                }
-            }
-            let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];
-            let carriers = &carriers[..carriers.partition_point(|carrier| carrier.allele == allele)];
-            let carriers = append_items(&mut self.carriers, carriers);
-            self.alleles[index].calls = Some(StoredCalls {
-                sets,
-                carriers,
-                polyploid_calls: polyploid_calls.clone(),
-                half_called_columns: half_called_columns.clone(),
-                evidence_columns: 0..0,
-                genotype_hashes: 0..0,
-                annotations: annotations.clone(),
-                allele_index: allele,
-            });
+    pub fn store_calls(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) -> Result<()> {
+        genotypes.sort_by_allele();
+        // By `is_annotated`, the calls of every ALT that nobody has.
+        let mut shared_calls = [None, None];
+        for (line_index, &index) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
+            let RecordAllele { ref variant, attributes, is_passing, .. } = self.alleles[line_index];
+            let key = RowKey::new(variant, attributes);
+            let allele =
+                LineAllele { index, is_annotated: TypeSet::SMALL.contains(key.classify()) || key.has_no_variant() };
+            let mut store_classes = |genotypes: &mut Genotypes| self.store_classes(allele, is_passing, genotypes);
+            let calls = match genotypes.lacks_allele(index) {
+                true => shared_calls[usize::from(allele.is_annotated)]
+                    .get_or_insert_with(|| store_classes(genotypes))
+                    .clone(),
+                false => store_classes(genotypes),
+            };
+            self.alleles[line_index].calls = calls;
+            require_memory_limit(self.memory_size())?;
         }
+        Ok(())
+    }
+
+    fn store_classes(&mut self, allele: LineAllele, is_passing: bool, genotypes: &mut Genotypes) -> StoredCalls {
+        let (start, mut column_count, mut has_uncertain_call) = (self.classes.len() as u32, self.sample_count, false);
+        genotypes.visit_calls(allele, |genotype, fact, columns| {
+            has_uncertain_call |=
+                (genotype.called_count == 0) | genotype.is_half_call | (genotype.quality == CallQuality::Low);
+            let call = match fact {
+                Some(fact) => Call::with_fact(genotype, is_passing, fact),
+                None => Call::new(genotype, is_passing),
+            };
+            column_count -= self.push_class(call, columns);
+        });
+        if column_count > 0 {
+            let call = Call::new(Genotype::REFERENCE, is_passing);
+            self.classes.push(StoredClass { call, column_count, columns: StoredColumns::Remainder });
+        }
+        StoredCalls { classes: start..self.classes.len() as u32, has_uncertain_call }
+    }
+
+    /// Returns the number of columns in the ascending `masks`.
+    #[inline]
+    fn push_class(&mut self, call: Call, masks: &[ColumnMask]) -> u32 {
+        let column_count: u32 = masks.iter().map(|entry| entry.mask.count_ones()).sum();
+        let columns = if column_count > (self.sample_count / 64).max(1) {
+            let start = self.words.len();
+            self.words.resize(start + self.sample_count.div_ceil(64) as usize, 0);
+            masks.iter().for_each(|entry| self.words[start + entry.group_index as usize] |= entry.mask);
+            StoredColumns::Bitmap { start: start as u32 }
+        } else {
+            let start = self.columns.len() as u32;
+            for &ColumnMask { group_index, mask } in masks {
+                for_each_set_bit(&[mask], |bit| self.columns.push(64 * group_index + bit));
+            }
+            StoredColumns::List { start }
+        };
+        self.classes.push(StoredClass { call, column_count, columns });
+        column_count
+    }
+
+    /// Returns each call of a line with the number of its columns, and those columns.
+    #[inline]
+    pub fn iter_classes(&self, calls: &StoredCalls) -> impl Iterator<Item = (&Call, u32, ClassMembers<'_>)> {
+        self.classes[calls.classes.start as usize..calls.classes.end as usize].iter().map(|class| {
+            let members = match class.columns {
+                StoredColumns::List { start } => {
+                    ClassMembers::Known(Members::List(&self.columns[start as usize..][..class.column_count as usize]))
+                }
+                StoredColumns::Bitmap { start } => ClassMembers::Known(Members::Bitmap(
+                    &self.words[start as usize..][..self.sample_count.div_ceil(64) as usize],
+                )),
+                StoredColumns::Remainder => ClassMembers::Remainder,
+            };
+            (&class.call, class.column_count, members)
+        })
     }
 
     /// Adds a record without a variant. It extends the last line if that is adjacent and has equal calls.
-    pub fn store_line_without_variant(&mut self, key: RowKey<'_>, genotypes: &mut Genotypes) {
+    pub fn store_line_without_variant(&mut self, key: RowKey<'_>, genotypes: &mut Genotypes) -> Result<()> {
+        // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
+        genotypes.carriers.clear();
+        let sizes = (self.classes.len(), self.columns.len(), self.words.len());
+        let calls = self.store_classes(LineAllele { index: 2, is_annotated: true }, true, genotypes);
         let is_continued = |last: &RecordAllele| {
             (last.variant.end + 1, &*last.variant.reference, &*last.variant.alternate)
                 == (key.span.start, key.reference, key.alternate)
-                && last.calls.as_ref().is_some_and(|calls| self.has_equal_ploidies(calls, genotypes))
+                && self.iter_classes(&last.calls).eq(self.iter_classes(&calls))
         };
         if self.alleles.last().is_some_and(is_continued) {
             self.get_last_alleles(1)[0].variant.end = key.span.end;
-            return;
-        }
-        self.push_allele(key.to_variant(), key.attributes, true);
-        // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
-        genotypes.carriers.clear();
-        self.store_calls(&[2], genotypes);
-    }
-
-    fn has_equal_ploidies(&self, calls: &StoredCalls, genotypes: &Genotypes) -> bool {
-        let is_class_equal = |class| match (self.get_class(calls, class), genotypes.get_bitmap(class)) {
-            (ColumnSet::Bitmap(words), bitmap) => words == bitmap,
-            (ColumnSet::List(columns), bitmap) => {
-                let is_in_bitmap = |&column: &u32| bitmap[column as usize / 64] >> (column % 64) & 1 == 1;
-                columns.len() == count_set_bits(bitmap) as usize && columns.iter().all(is_in_bitmap)
-            }
-        };
-        [CallClass::Uncalled, CallClass::SinglyCalled].into_iter().all(is_class_equal)
-            && self.get_polyploid_calls(calls) == genotypes.polyploid_calls
-            && self.get_half_called_columns(calls) == genotypes.half_called_columns
-            && self.get_annotations(calls) == genotypes.annotations
-    }
-
-    #[inline]
-    pub fn get_annotations(&self, calls: &StoredCalls) -> &[CallAnnotation] {
-        &self.annotations[calls.annotations.start as usize..calls.annotations.end as usize]
-    }
-
-    pub fn get_half_called_columns(&self, calls: &StoredCalls) -> &[u32] {
-        &self.columns[calls.half_called_columns.start as usize..calls.half_called_columns.end as usize]
-    }
-
-    /// Finds the samples that carry several symbolic ALTs of one type among the last alleles, which are of one record.
-    #[cold]
-    pub fn store_genotype_hashes(&mut self, allele_count: usize) {
-        let mut indexes_by_type = BTreeMap::<_, Vec<_>>::new();
-        for (index, allele) in self.alleles.iter().enumerate().skip(self.alleles.len() - allele_count) {
-            if let Some(name) = get_symbolic_id(&allele.variant.alternate).and_then(|id| id.split(':').next()) {
-                indexes_by_type.entry(name.to_owned()).or_default().push(index);
-            }
-        }
-        for indexes in indexes_by_type.into_values().filter(|indexes| indexes.len() > 1) {
-            let (mut copies, mut hashes) = (Vec::new(), Vec::new());
-            for index in indexes {
-                let allele = &self.alleles[index];
-                let variant_hash = RowKey::new(&allele.variant, allele.attributes).compute_hash();
-                self.visit_carriers(allele, |column, dosage| {
-                    copies.push((column, index, variant_hash.wrapping_mul(dosage.copy_count.into())));
-                });
-            }
-            copies.sort_unstable();
-            for copies in copies.chunk_by(|left, right| left.0 == right.0).filter(|copies| copies.len() > 1) {
-                let genotype_hash = copies.iter().fold(0, |sum, entry| entry.2.wrapping_add(sum));
-                hashes.extend(copies.iter().map(|&(column, index, _)| (index, column, genotype_hash)));
-            }
-            hashes.sort_unstable();
-            for hashes in hashes.chunk_by(|left, right| left.0 == right.0) {
-                let entries: Vec<_> = hashes.iter().map(|&(_, column, hash)| (column, hash)).collect();
-                let calls = self.alleles[hashes[0].0].calls.as_mut().expect("the allele has a carrier");
-                calls.genotype_hashes = append_items(&mut self.genotype_hashes, &entries);
-            }
-        }
-    }
-
-    fn visit_carriers(&self, allele: &RecordAllele, mut visit: impl FnMut(u32, Dosage)) {
-        let Some(calls) = &allele.calls else { return };
-        self.get_other_carriers(calls).iter().for_each(|carrier| visit(carrier.column, carrier.dosage));
-        for (class, dosage) in CARRIER_CLASSES {
-            match self.get_class(calls, class) {
-                ColumnSet::List(columns) => columns.iter().for_each(|&column| visit(column, dosage)),
-                ColumnSet::Bitmap(words) => for_each_set_bit(words, |column| visit(column, dosage)),
-            }
-        }
-    }
-
-    /// Returns, in ascending order, each column that has a [`fedvar_evaluate::LineFact::RecordCopies`], with its hash.
-    pub fn get_genotype_hashes(&self, calls: &StoredCalls) -> &[(u32, u64)] {
-        &self.genotype_hashes[calls.genotype_hashes.start as usize..calls.genotype_hashes.end as usize]
-    }
-
-    /// Sets the columns with uncounted evidence of each of the last alleles.
-    pub fn store_evidence(&mut self, evidence: &[Vec<u32>]) {
-        for (allele, columns) in self.alleles.iter_mut().rev().zip(evidence.iter().rev()) {
-            if let Some(calls) = &mut allele.calls {
-                calls.evidence_columns = append_items(&mut self.columns, columns);
-            }
-        }
-    }
-
-    /// Returns the uncalled samples whose copy number shows the allele.
-    pub fn get_evidence_columns(&self, calls: &StoredCalls) -> &[u32] {
-        &self.columns[calls.evidence_columns.start as usize..calls.evidence_columns.end as usize]
-    }
-
-    fn is_stored_as_bitmap(&self, count: u32) -> bool {
-        count > self.sample_count / 64
-    }
-
-    #[inline(always)]
-    fn store_set(&mut self, bitmap: &[u64]) -> StoredSet {
-        // Most sets are empty.
-        let is_empty = match *bitmap {
-            [word] => word == 0,
-            _ => bitmap.iter().fold(0, |union, word| union | word) == 0,
-        };
-        if is_empty { StoredSet::default() } else { self.store_nonempty_set(bitmap) }
-    }
-
-    fn store_nonempty_set(&mut self, bitmap: &[u64]) -> StoredSet {
-        let count = count_set_bits(bitmap);
-        if self.is_stored_as_bitmap(count) {
-            return StoredSet { start: append_items(&mut self.words, bitmap).start, count };
-        }
-        let start = self.columns.len() as u32;
-        for_each_set_bit(bitmap, |column| self.columns.push(column));
-        StoredSet { start, count }
-    }
-
-    #[inline]
-    pub fn get_class(&self, calls: &StoredCalls, class: CallClass) -> ColumnSet<'_> {
-        let StoredSet { start, count } = calls.sets[class as usize];
-        if self.is_stored_as_bitmap(count) {
-            ColumnSet::Bitmap(&self.words[start as usize..][..self.sample_count.div_ceil(64) as usize])
+            self.classes.truncate(sizes.0);
+            self.columns.truncate(sizes.1);
+            self.words.truncate(sizes.2);
         } else {
-            ColumnSet::List(&self.columns[start as usize..][..count as usize])
+            self.push_allele(key.to_variant(), key.attributes, true);
+            self.get_last_alleles(1)[0].calls = calls;
+        }
+        require_memory_limit(self.memory_size())
+    }
+
+    /// Finds the samples that carry several symbolic ALTs of one type among the last alleles, which have
+    /// `allele_indexes` in the record of `genotypes`.
+    #[cold]
+    pub fn hash_siblings(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) {
+        let (mut alleles, mut carriers) = (BTreeMap::new(), Vec::new());
+        for (allele, &index) in self.get_last_alleles(allele_indexes.len()).iter().zip(allele_indexes) {
+            if let Some(name) = get_symbolic_id(&allele.variant.alternate).and_then(|id| id.split(':').next()) {
+                alleles.insert(index, (name, RowKey::new(&allele.variant, allele.attributes).compute_hash()));
+            }
+        }
+        genotypes.visit_carriers(1, |column, dosage| carriers.push((1, column, dosage)));
+        let other_carriers = genotypes.carriers.iter().filter(|carrier| carrier.allele != 1);
+        carriers.extend(other_carriers.map(|carrier| (carrier.allele, carrier.column, carrier.dosage)));
+        let mut copies = Vec::from_iter(carriers.into_iter().filter_map(|(index, column, dosage)| {
+            let (name, variant_hash) = alleles.get(&index)?;
+            Some(((column, name), index, variant_hash.wrapping_mul(dosage.copy_count.into())))
+        }));
+        copies.sort_unstable();
+        for copies in copies.chunk_by(|left, right| left.0 == right.0).filter(|copies| copies.len() > 1) {
+            let genotype_hash = copies.iter().fold(0, |sum, entry| entry.2.wrapping_add(sum));
+            genotypes
+                .sibling_hashes
+                .extend(copies.iter().map(|&((column, _), index, _)| (index, column, genotype_hash)));
         }
     }
-
-    /// Returns the carriers that are in none of the [`CARRIER_CLASSES`].
-    pub fn get_other_carriers(&self, calls: &StoredCalls) -> &[Carrier] {
-        &self.carriers[calls.carriers.start as usize..calls.carriers.end as usize]
-    }
-
-    pub fn get_polyploid_calls(&self, calls: &StoredCalls) -> &[PolyploidCall] {
-        &self.polyploid_calls[calls.polyploid_calls.start as usize..calls.polyploid_calls.end as usize]
-    }
-}
-
-fn append_items<T: Copy>(arena: &mut Vec<T>, items: &[T]) -> Range<u32> {
-    let start = arena.len() as u32;
-    if !items.is_empty() {
-        arena.extend_from_slice(items);
-    }
-    start..arena.len() as u32
 }

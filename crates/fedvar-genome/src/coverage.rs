@@ -143,6 +143,12 @@ pub struct RecordDistribution {
 /// Adds `span`, which does not end before the start of the last of `clusters`.
 #[inline]
 pub fn push_cluster(clusters: &mut Vec<Interval>, mut span: Interval) {
+    if let Some(last) =
+        clusters.last_mut().filter(|last| (last.start..=last.end + MIN_GAP_LENGTH + 1).contains(&span.start))
+    {
+        last.end = last.end.max(span.end);
+        return;
+    }
     while let Some(last) = clusters.pop_if(|last| span.start <= last.end + MIN_GAP_LENGTH + 1) {
         span = span.enclose(last);
     }

@@ -264,6 +264,7 @@ pub fn matches_bases(start: u64, bases: &str, sequence: &dyn ContigSequence) -> 
 
 /// Returns whether `reference`, which is not empty, starts with the base of `sequence` at `position`, or `None`
 /// if either is ambiguous. No base matches beyond the end of the contig.
+#[inline]
 pub fn compare_first_base(position: u64, reference: &[u8], sequence: &dyn ContigSequence) -> Option<bool> {
     let stated_base = Some(reference[0].to_ascii_uppercase()).filter(|&base| is_base(base))?;
     sequence.get_base(position).map_or(Some(false), |base| is_base(base).then_some(base == stated_base))

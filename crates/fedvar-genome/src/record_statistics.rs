@@ -2,7 +2,7 @@
 
 use crate::contig::ContigKey;
 use crate::coverage::{MIN_GAP_LENGTH, RecordKinds};
-use crate::genotype_sample::GenotypeSample;
+use crate::genotype_sample::{GenotypeSample, SnvSampler};
 use crate::survey::{ContigSurvey, RecordOutline};
 
 const BUCKET_COUNT: usize = MIN_GAP_LENGTH.ilog2() as usize + 1;
@@ -22,7 +22,7 @@ pub struct RecordStatistics {
     indel_count: u64,
     /// By binary logarithm, the distances of up to [`MIN_GAP_LENGTH`] between consecutive positions.
     distance_counts: [u64; BUCKET_COUNT],
-    genotypes: GenotypeSample,
+    genotypes: SnvSampler,
 }
 
 impl RecordStatistics {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::content_digest::ContentDigest;
 
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 9;
+pub const STATE_VERSION: u8 = 10;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;

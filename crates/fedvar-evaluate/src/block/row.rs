@@ -73,7 +73,7 @@ impl<'a> RowReader<'a> {
 }
 
 /// Who the people of a class are.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ClassMembers<'a> {
     Known(Members<'a>),
     /// All others of the stratum or the file. Such a class has no carriers, and follows the other classes.

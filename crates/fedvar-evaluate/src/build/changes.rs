@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 
 use fedvar_genome::interval::Interval;
 
+use super::radix_sort::sort_by_integer;
 use super::spans::{CallSpan, CallSpans, Effect, SpanSource};
 use crate::callability::Callability;
 use crate::sample_set::SetDecoder;
@@ -34,6 +35,7 @@ pub(super) struct Change {
 
 impl Change {
     /// Returns a key that the changes of one encoded set share.
+    #[inline]
     pub fn get_set_key(&self) -> (ChangeKind, Callability, u32) {
         (self.kind, self.new, self.set_number)
     }
@@ -51,57 +53,99 @@ struct OpenSpans {
 /// One more than an index into [`SpanLists::nodes`].
 type Link = Option<NonZeroU32>;
 
-/// A linked list for each person. A node whose `span_count` is 0 is free for that person's next span.
+/// The spans that contain the current base of one person.
+#[derive(Clone, Copy, Default)]
+struct PersonSpans {
+    /// One more than the index of the person's span, while they have no other. `head` is then `None`.
+    only_span: Link,
+    head: Link,
+    /// After the changes so far.
+    callability: Callability,
+}
+
+/// A linked list for each person with overlapping spans.
+#[derive(Default)]
 struct SpanLists {
-    heads: Vec<Link>,
     nodes: Vec<OpenSpans>,
+    free_links: Vec<NonZeroU32>,
 }
 
 impl SpanLists {
-    #[inline]
-    fn iter_indexes(&self, person: u32) -> impl Iterator<Item = usize> + Clone {
-        let to_index = |link: Link| link.map(|link| link.get() as usize - 1);
-        std::iter::successors(to_index(self.heads[person as usize]), move |&index| to_index(self.nodes[index].next))
+    fn get_node(&mut self, link: NonZeroU32) -> &mut OpenSpans {
+        &mut self.nodes[link.get() as usize - 1]
     }
 
-    #[inline]
-    fn update_span(&mut self, person: u32, &CallSpan { source, effect, .. }: &CallSpan, is_start: bool) {
-        let is_equal = |&index: &usize| self.nodes[index].effect == effect && self.nodes[index].source == source;
-        let is_free = |&index: &usize| self.nodes[index].span_count == 0;
-        let index = self.iter_indexes(person).find(is_equal).or_else(|| self.iter_indexes(person).find(is_free));
-        if let Some(node) = index.map(|index| &mut self.nodes[index]) {
-            let span_count = if is_start { node.span_count + 1 } else { node.span_count - 1 };
-            *node = OpenSpans { source, effect, span_count, next: node.next };
-        } else {
-            self.nodes.push(OpenSpans { source, effect, span_count: 1, next: self.heads[person as usize] });
-            self.heads[person as usize] = NonZeroU32::new(self.nodes.len() as u32);
+    /// Opens or closes `span` in the list at `head`.
+    #[inline(never)]
+    fn update_span(&mut self, head: &mut Link, &CallSpan { source, effect, .. }: &CallSpan, is_start: bool) {
+        let (mut previous_link, mut next_link) = (None, *head);
+        while let Some(link) = next_link {
+            let node = self.get_node(link);
+            next_link = node.next;
+            if (node.effect, node.source) != (effect, source) {
+                previous_link = Some(link);
+                continue;
+            }
+            node.span_count = if is_start { node.span_count + 1 } else { node.span_count - 1 };
+            if node.span_count == 0 {
+                self.free_links.push(link);
+                *previous_link.map_or(head, |link| &mut self.get_node(link).next) = next_link;
+            }
+            return;
+        }
+        assert!(is_start, "a span ends after it starts");
+        let node = OpenSpans { source, effect, span_count: 1, next: *head };
+        *head = self.free_links.pop();
+        match *head {
+            Some(link) => *self.get_node(link) = node,
+            None => {
+                self.nodes.push(node);
+                *head = NonZeroU32::new(self.nodes.len() as u32);
+            }
         }
     }
 
-    #[inline]
-    fn resolve_callability(&self, person: u32) -> Callability {
-        let nodes = self.iter_indexes(person).map(|index| &self.nodes[index]).filter(|node| node.span_count > 0);
+    #[inline(never)]
+    fn resolve_list(&self, head: Link) -> Callability {
+        let get_node = |link: Link| link.map(|link| &self.nodes[link.get() as usize - 1]);
+        let nodes = std::iter::successors(get_node(head), |node| get_node(node.next));
         let resolve_node = |node: &OpenSpans| {
             let file_has = |effect| nodes.clone().any(|other| other.effect == effect && other.source == node.source);
-            let mut callability =
-                if let Effect::Call(callability) = node.effect { callability } else { Callability::NONE };
-            if file_has(Effect::NoCall) || file_has(Effect::HalfCall) && !file_has(Effect::CarriedVariant) {
-                callability = callability.remove_small_call(node.source.has_reference_blocks);
-            }
-            if file_has(Effect::UncalledSegment) { callability.remove_structural_call() } else { callability }
+            resolve_span(node.source, node.effect, file_has)
         };
         nodes.clone().map(resolve_node).fold(Callability::NONE, Callability::merge)
     }
 }
 
+/// Returns the callability from one span. `file_has` tests the effects of all spans of its file at the base.
+#[inline(always)]
+fn resolve_span(source: SpanSource, effect: Effect, file_has: impl Fn(Effect) -> bool) -> Callability {
+    let mut callability = if let Effect::Call(callability) = effect { callability } else { Callability::NONE };
+    if file_has(Effect::NoCall) || file_has(Effect::HalfCall) && !file_has(Effect::CarriedVariant) {
+        callability = callability.remove_small_call(source.has_reference_blocks);
+    }
+    if file_has(Effect::UncalledSegment) { callability.remove_structural_call() } else { callability }
+}
+
+/// The start of a span, or the base after its end.
+#[derive(Clone, Copy)]
+struct Event {
+    position: u64,
+    span_link: NonZeroU32,
+    /// That of a person without another span. It is `None` at the end.
+    callability: Option<Callability>,
+    /// It saves the cache miss of reading the span.
+    only_person: Option<u32>,
+}
+
 pub(super) struct ChangeSweep<'a> {
     spans: &'a CallSpans,
     strata_by_person: &'a [u32],
-    /// The position at which a span starts or has ended, and its index, in ascending order.
-    events: std::iter::Peekable<std::vec::IntoIter<(u64, u32)>>,
-    open_spans: SpanLists,
+    /// In ascending order of position. At one position, the ends precede the starts.
+    events: std::vec::IntoIter<Event>,
     /// By person, after `next_changes`.
-    callabilities: Vec<Callability>,
+    people: Vec<PersonSpans>,
+    lists: SpanLists,
     decoder: SetDecoder,
     /// The position of `next_changes`, or `u64::MAX` after the last.
     pub next_position: u64,
@@ -109,22 +153,38 @@ pub(super) struct ChangeSweep<'a> {
     pub next_changes: Vec<Change>,
 }
 
+fn list_events(spans: &[CallSpan], interval: Interval) -> Vec<Event> {
+    let mut events = Vec::with_capacity(2 * spans.len());
+    let links = (1..).map(|number| NonZeroU32::new(number).expect("it counts from 1"));
+    let spans = links.zip(spans).filter(|(_, span)| span.interval.overlaps(interval));
+    for (span_link, span) in spans.clone().filter(|(_, span)| span.interval.end < interval.end) {
+        events.push(Event {
+            position: span.interval.end + 1,
+            span_link,
+            callability: None,
+            only_person: span.get_only_person(),
+        });
+    }
+    for (span_link, span) in spans {
+        let callability = Some(resolve_span(span.source, span.effect, |effect| effect == span.effect));
+        let position = span.interval.start.max(interval.start);
+        events.push(Event { position, span_link, callability, only_person: span.get_only_person() });
+    }
+    sort_by_integer(&mut events, |event| event.position - interval.start);
+    events
+}
+
 impl<'a> ChangeSweep<'a> {
     /// Sweeps over `interval`, and ignores the people who are in no stratum.
     pub fn new(spans: &'a CallSpans, interval: Interval, strata_by_person: &'a [u32]) -> Self {
-        let mut events = Vec::new();
-        for (index, span) in (0..).zip(&spans.spans).filter(|(_, span)| span.interval.overlaps(interval)) {
-            events.push((span.interval.start.max(interval.start), index));
-            events.extend((span.interval.end < interval.end).then(|| (span.interval.end + 1, index)));
-        }
-        events.sort_unstable_by_key(|&(position, _)| position);
+        let events = list_events(&spans.spans, interval);
         let person_count = if events.is_empty() { 0 } else { strata_by_person.len() };
         let mut sweep = Self {
             spans,
             strata_by_person,
-            events: events.into_iter().peekable(),
-            open_spans: SpanLists { heads: vec![None; person_count], nodes: Vec::new() },
-            callabilities: vec![Callability::NONE; person_count],
+            events: events.into_iter(),
+            people: vec![PersonSpans::default(); person_count],
+            lists: SpanLists::default(),
             decoder: SetDecoder::default(),
             next_position: 0,
             next_changes: Vec::new(),
@@ -133,58 +193,82 @@ impl<'a> ChangeSweep<'a> {
         sweep
     }
 
-    /// Replaces `changes` with those at `next_position`, sorted by [`Change::get_set_key`] and then by person.
-    pub fn take_changes(&mut self, changes: &mut Vec<Change>) {
-        let position = self.next_position;
-        std::mem::swap(changes, &mut self.next_changes);
+    /// Appends the changes at `next_position` to `output`, sorted by [`Change::get_set_key`] and then by person.
+    #[inline]
+    pub fn take_changes(&mut self, output: &mut Vec<Change>) {
+        let (position, start) = (self.next_position, output.len());
+        output.extend(self.next_changes.iter().copied());
         self.find_next_changes();
-        let is_adjacent = self.next_position == position + 1;
-        let mut next_changes = self.next_changes.iter_mut().peekable();
-        for change in changes.iter_mut().filter(|change| is_adjacent && change.kind == ChangeKind::Lasting) {
-            while next_changes.next_if(|next| next.person < change.person).is_some() {}
-            if let Some(next) = next_changes.next_if(|next| (next.person, next.new) == (change.person, change.old)) {
-                (change.kind, next.kind) = (ChangeKind::Transient, ChangeKind::Reversion);
+        let changes = &mut output[start..];
+        if self.next_position == position + 1 {
+            let mut next_changes = self.next_changes.iter_mut().peekable();
+            for change in changes.iter_mut().filter(|change| change.kind == ChangeKind::Lasting) {
+                while next_changes.next_if(|next| next.person < change.person).is_some() {}
+                if let Some(next) = next_changes.next_if(|next| (next.person, next.new) == (change.person, change.old))
+                {
+                    (change.kind, next.kind) = (ChangeKind::Transient, ChangeKind::Reversion);
+                }
             }
         }
-        changes.sort_by_key(Change::get_set_key);
+        if !changes.is_sorted_by_key(Change::get_set_key) {
+            changes.sort_by_key(Change::get_set_key);
+        }
     }
 
     fn find_next_changes(&mut self) {
         self.next_changes.clear();
         while self.next_changes.is_empty() {
-            self.next_position = self.events.peek().map_or(u64::MAX, |&(position, _)| position);
+            self.next_position = self.events.as_slice().first().map_or(u64::MAX, |event| event.position);
             if self.next_position == u64::MAX {
                 return;
             }
             self.apply_events();
-            self.next_changes.sort_by_key(|change| change.person);
-            self.next_changes.dedup_by_key(|change| change.person);
+            if !self.next_changes.is_sorted_by(|left, right| left.person < right.person) {
+                self.next_changes.sort_by_key(|change| change.person);
+                self.next_changes.dedup_by(|next, kept| {
+                    let is_repeated = next.person == kept.person;
+                    *kept = if is_repeated { *next } else { *kept };
+                    is_repeated
+                });
+            }
             self.next_changes.retain_mut(|change| {
-                change.new = self.open_spans.resolve_callability(change.person);
-                change.old = std::mem::replace(&mut self.callabilities[change.person as usize], change.new);
+                let person = &mut self.people[change.person as usize];
+                if person.head.is_some() {
+                    change.new = self.lists.resolve_list(person.head);
+                }
+                change.old = std::mem::replace(&mut person.callability, change.new);
                 change.old != change.new
             });
         }
     }
 
-    /// Opens and closes the spans at `next_position`, and appends an unresolved change for each of their people.
+    /// Opens and closes the spans at `next_position`, and appends a change for each of their people. The last one of a
+    /// person has the new callability, unless that person has a list of spans.
+    #[inline(always)]
     fn apply_events(&mut self) {
-        while let Some((position, index)) = self.events.next_if(|&(position, _)| position == self.next_position) {
-            let span = &self.spans.spans[index as usize];
-            self.spans.visit_people(span, &mut self.decoder, |person, set_number| {
-                if self.strata_by_person.get(person as usize).is_some_and(|&stratum| stratum != NO_STRATUM) {
-                    self.open_spans.update_span(person, span, position <= span.interval.end);
-                    let (old, new) = Default::default();
-                    self.next_changes.push(Change {
-                        position,
-                        kind: ChangeKind::Lasting,
-                        old,
-                        new,
-                        set_number,
-                        person,
-                    });
+        let get_span = |link: NonZeroU32| &self.spans.spans[link.get() as usize - 1];
+        while let Some(&event) = self.events.as_slice().first().filter(|event| event.position == self.next_position) {
+            let Event { position, span_link, callability, only_person } = event;
+            self.events.next();
+            let mut apply_event = |person: u32, set_number| {
+                if self.strata_by_person.get(person as usize).is_none_or(|&stratum| stratum == NO_STRATUM) {
+                    return;
                 }
-            });
+                let PersonSpans { only_span, head, .. } = &mut self.people[person as usize];
+                if head.is_none() && only_span.is_some() != callability.is_some() {
+                    *only_span = callability.map(|_| span_link);
+                } else {
+                    only_span.take().into_iter().for_each(|link| self.lists.update_span(head, get_span(link), true));
+                    self.lists.update_span(head, get_span(span_link), callability.is_some());
+                }
+                let (kind, old, new) = (ChangeKind::Lasting, Callability::NONE, callability.unwrap_or_default());
+                self.next_changes.pop_if(|last| last.person == person);
+                self.next_changes.push(Change { position, kind, old, new, set_number, person });
+            };
+            match only_person {
+                Some(person) => apply_event(person, 0),
+                None => self.spans.visit_people(get_span(span_link), &mut self.decoder, apply_event),
+            }
         }
     }
 }

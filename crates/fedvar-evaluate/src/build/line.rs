@@ -97,7 +97,7 @@ impl FileColumns {
     }
 
     /// Attributes `call` to this file, whose profile has `profile_index` in the person's stratum.
-    #[inline]
+    #[inline(always)]
     pub(super) fn attribute_call(&self, mut call: Call, profile_index: usize) -> Call {
         let hash_people =
             || compute_hash((0..self.column_count).map(|column| self.numbering.get_person(column).0.to_le_bytes()));

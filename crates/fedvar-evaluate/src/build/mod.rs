@@ -1,20 +1,24 @@
 //! Merges the lines of a dataset's files, by variant and by person, into blocks.
 
+mod base_calls;
 mod changes;
 mod draft;
 mod encoder;
 mod line;
 mod queue;
+mod radix_sort;
 mod spans;
 
 use fedvar_genome::interval::Interval;
 
+use self::base_calls::{BaseCalls, MarkedColumns};
 pub(crate) use self::draft::RowDraft;
 use self::encoder::BlockEncoder;
 pub use self::encoder::BlockOptions;
 use self::line::StratumColumns;
 pub use self::line::{FileColumns, Line, SampleNumbering};
 use self::queue::ChangeQueue;
+pub use self::radix_sort::sort_by_integer;
 pub use self::spans::{CallSpans, CalledSpan};
 pub(crate) use self::spans::{Effect, SpanSource};
 use crate::EvaluateError;
@@ -24,7 +28,7 @@ use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::callability::Callability;
 use crate::key::RowKey;
 use crate::quality::CallFilter;
-use crate::sample_set::{Members, PersonNumber, SampleSet};
+use crate::sample_set::{Members, PersonNumber};
 use crate::strata::{NO_STRATUM, Strata};
 
 /// Takes the variants that overlap one interval in ascending order. It ignores people who are in no stratum.
@@ -43,6 +47,7 @@ pub struct BlockBuilder<'a> {
     row_position: u64,
     queue: ChangeQueue<'a>,
     base: BaseCalls,
+    marked_columns: MarkedColumns,
     /// The people whose entry in `base` is that over the bases of the current row, each with the entry before.
     replaced_callabilities: Vec<(u32, Callability)>,
     /// By person, the calls of the current row. Empty until a row needs it.
@@ -76,7 +81,8 @@ impl<'a> BlockBuilder<'a> {
             needed_detail: encoded_detail.max(if has_totals { Detail::Carriers } else { Detail::Counts }),
             position: interval.start,
             row_position: 0,
-            base: BaseCalls { callabilities: vec![Callability::NONE; person_count], ..BaseCalls::default() },
+            base: BaseCalls::new(person_count),
+            marked_columns: MarkedColumns::default(),
             queue,
             replaced_callabilities: Vec::new(),
             calls: Vec::new(),
@@ -86,25 +92,33 @@ impl<'a> BlockBuilder<'a> {
     }
 
     /// Adds to the current row a call from one line of `file`.
-    #[inline]
+    #[inline(always)]
     pub fn add_file_call(&mut self, person: PersonNumber, file: &FileColumns, call: Call) {
         if let Some(stratum) = self.find_stratum(person) {
-            let call = call.apply_filter(self.call_filter);
-            self.add_call(person, file.attribute_call(call, self.strata.find_profile_index(stratum, &file.profile)));
+            let profile_index = self.strata.find_profile_index(stratum, &file.profile);
+            self.merge_call(person, file.attribute_call(call.apply_filter(self.call_filter), profile_index));
         }
     }
 
     /// Adds to the current row a call from another block, in whose strata `person` had the same profiles.
     #[inline]
     pub fn add_call(&mut self, person: PersonNumber, call: Call) {
-        if self.find_stratum(person).is_none() || call == Call::default() {
+        if self.find_stratum(person).is_some() {
+            self.merge_call(person, call);
+        }
+    }
+
+    /// `person` is in a stratum.
+    #[inline(always)]
+    fn merge_call(&mut self, person: PersonNumber, call: Call) {
+        if call.is_unlisted() {
             return;
         }
         if self.calls.is_empty() {
             self.calls = vec![Call::default(); self.strata_by_person.len()];
         }
         let entry = &mut self.calls[person.0 as usize];
-        if *entry == Call::default() {
+        if entry.is_unlisted() {
             self.listed_people.push(person.0);
             *entry = call;
         } else {
@@ -223,8 +237,8 @@ impl<'a> BlockBuilder<'a> {
     fn add_sets(&mut self, line: &impl Line, part: &StratumColumns) -> Result<(), EvaluateError> {
         let (file, mut remaining_count, call_filter) = (line.file(), part.column_count, self.call_filter);
         let is_whole_file = part.column_count == file.column_count;
-        let mut marked_sets = self.base.group_columns(file);
-        let detail = if is_whole_file && marked_sets.is_empty() { self.needed_detail } else { Detail::Calls };
+        self.marked_columns.assign(&self.base, file);
+        let detail = if is_whole_file && self.marked_columns.is_empty() { self.needed_detail } else { Detail::Calls };
         let mut add_class = |call: Call, callability, column_count, members: ClassMembers<'_>| {
             let class_detail = if call.is_carrier() { Detail::Carriers } else { Detail::Calls };
             let person_count = match members {
@@ -257,25 +271,18 @@ impl<'a> BlockBuilder<'a> {
             }
             Ok(())
         };
-        line.visit_calls(detail, |call, mut column_count, members| {
-            let (call, mut other_columns) = (call.apply_filter(call_filter), None);
-            for (callability, marked_columns) in &mut marked_sets {
-                let columns = match members {
-                    ClassMembers::Unknown(_) => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
-                    ClassMembers::Remainder => std::mem::take(marked_columns),
-                    ClassMembers::Known(columns) if columns.count_in(marked_columns) == 0 => continue,
-                    ClassMembers::Known(columns) => {
-                        other_columns.get_or_insert_with(|| columns.to_set()).take_shared(marked_columns)
-                    }
-                };
-                let count = columns.count_samples() as u32;
-                column_count = column_count.saturating_sub(count);
-                add_class(call.clone(), *callability, count, ClassMembers::Known(columns.as_members()))?;
+        line.visit_calls(detail, |call, column_count, members| {
+            let call = call.apply_filter(call_filter);
+            if self.marked_columns.is_empty() {
+                let callability =
+                    if let ClassMembers::Unknown(callability) = members { callability } else { Callability::NONE };
+                return add_class(call, callability, column_count, members);
             }
-            let callability =
-                if let ClassMembers::Unknown(callability) = members { callability } else { Callability::NONE };
-            let members = other_columns.as_ref().map_or(members, |columns| ClassMembers::Known(columns.as_members()));
-            add_class(call, callability, column_count, members)
+            self.marked_columns.divide_class(
+                (&self.base, file),
+                (column_count, members),
+                &mut |callability, count, members| add_class(call.clone(), callability, count, members),
+            )
         })
     }
 
@@ -298,56 +305,5 @@ impl<'a> BlockBuilder<'a> {
             });
             self.start_position(position);
         }
-    }
-}
-
-/// The callability of everybody at one base.
-#[derive(Default)]
-struct BaseCalls {
-    /// By person. Empty if there are no changes.
-    callabilities: Vec<Callability>,
-    /// Those with another one than [`Callability::NONE`].
-    marked_people: SampleSet,
-    marked_count: u32,
-}
-
-impl BaseCalls {
-    #[inline]
-    fn set_callability(&mut self, person: u32, callability: Callability) {
-        if std::mem::replace(&mut self.callabilities[person as usize], callability) == Callability::NONE {
-            self.marked_people.insert(person);
-            self.marked_count += 1;
-        }
-        if callability == Callability::NONE {
-            self.marked_people.remove(person);
-            self.marked_count -= 1;
-        }
-    }
-
-    /// Returns the columns of the marked people of `file`, by callability.
-    #[inline]
-    fn group_columns(&self, file: &FileColumns) -> Vec<(Callability, SampleSet)> {
-        let mut groups = Vec::<(Callability, SampleSet)>::new();
-        let mut add_column = |column, person: u32| {
-            let callability = self.callabilities[person as usize];
-            let index = groups.iter().position(|group| group.0 == callability).unwrap_or_else(|| {
-                groups.push((callability, SampleSet::with_capacity(file.column_count)));
-                groups.len() - 1
-            });
-            groups[index].1.insert(column);
-        };
-        match &file.numbering {
-            _ if self.marked_count == 0 => {}
-            SampleNumbering::Consecutive { first_number } => self.marked_people.as_members().for_each(|person| {
-                if file.numbers.contains(&person) {
-                    add_column(person - first_number, person);
-                }
-            }),
-            SampleNumbering::Explicit(numbers) => {
-                let marked_columns = (0..).zip(numbers).filter(|&(_, &person)| self.marked_people.contains(person));
-                marked_columns.for_each(|(column, &person)| add_column(column, person));
-            }
-        }
-        groups
     }
 }

@@ -9,6 +9,9 @@ use crate::step_counter::StepCounter;
 use crate::strata::Strata;
 use crate::track_steps::{MAX_COUNTED_BASE_COUNT, TrackStep};
 
+/// The queue moves its items once it has removed this many changes, and half of all.
+const MIN_COMPACTED_COUNT: usize = 256;
+
 /// Changes and their steps, in ascending order of position.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Changes<'a> {
@@ -29,8 +32,7 @@ pub(super) struct ChangeQueue<'a> {
     sweep: ChangeSweep<'a>,
     /// `None` if no block needs steps.
     step_counter: Option<StepCounter>,
-    new_changes: Vec<Change>,
-    /// Those of some of `new_changes`.
+    /// Those of some changes at one position.
     people: Vec<u32>,
     changes: Vec<Change>,
     steps: Vec<TrackStep>,
@@ -45,8 +47,8 @@ impl<'a> ChangeQueue<'a> {
         let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
         let step_counter = (needs_steps && !sweep.next_changes.is_empty())
             .then(|| StepCounter::new(strata_by_person, stratum_count, None));
-        let (new_changes, people, changes, steps, removed_counts) = Default::default();
-        Self { sweep, step_counter, new_changes, people, changes, steps, removed_counts }
+        let (people, changes, steps, removed_counts) = Default::default();
+        Self { sweep, step_counter, people, changes, steps, removed_counts }
     }
 
     #[inline]
@@ -59,10 +61,10 @@ impl<'a> ChangeQueue<'a> {
     #[inline]
     pub fn read_ahead(&mut self, position: u64) {
         while !self.sweep.next_changes.is_empty() && self.sweep.next_position <= position + MAX_COUNTED_BASE_COUNT {
-            self.sweep.take_changes(&mut self.new_changes);
-            self.changes.extend_from_slice(&self.new_changes);
+            let start = self.changes.len();
+            self.sweep.take_changes(&mut self.changes);
             let Some(counter) = &mut self.step_counter else { continue };
-            for changes in self.new_changes.chunk_by(|left, right| left.new == right.new) {
+            for changes in self.changes[start..].chunk_by(|left, right| left.new == right.new) {
                 self.people.clear();
                 self.people.extend(changes.iter().map(|change| change.person));
                 let Change { position, new, .. } = changes[0];
@@ -84,7 +86,7 @@ impl<'a> ChangeQueue<'a> {
         let next = self.get_changes().truncate(position);
         visit(next);
         self.removed_counts = (self.removed_counts.0 + next.changes.len(), self.removed_counts.1 + next.steps.len());
-        if self.removed_counts.0 > self.changes.len() / 2 {
+        if self.removed_counts.0 > MIN_COMPACTED_COUNT.max(self.changes.len() / 2) {
             let (change_count, step_count) = std::mem::take(&mut self.removed_counts);
             self.changes.drain(..change_count);
             self.steps.drain(..step_count);

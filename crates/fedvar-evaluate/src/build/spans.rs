@@ -74,6 +74,13 @@ pub(super) struct CallSpan {
     people: People,
 }
 
+impl CallSpan {
+    #[inline]
+    pub fn get_only_person(&self) -> Option<u32> {
+        if let People::One(person) = self.people { Some(person) } else { None }
+    }
+}
+
 /// The bases over which one record, or several adjacent ones, have the same kind of call for one sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CalledSpan {
@@ -90,6 +97,8 @@ pub struct CalledSpan {
 pub struct CallSpans {
     pub(super) spans: Vec<CallSpan>,
     encoded_sets: Vec<u8>,
+    /// Empty scratch space.
+    people: Vec<u32>,
     /// It also applies to the rows of the blocks that are built with these spans.
     pub(super) call_filter: CallFilter,
     has_low_quality_calls: bool,
@@ -138,10 +147,19 @@ impl CallSpans {
 
     /// Adds the missing calls on `lines`, and the calls on those without an ALT. Each has its file's number.
     pub fn add_lines<L: Line>(&mut self, lines: impl Iterator<Item = (u32, L)> + Clone) -> Result<(), EvaluateError> {
+        self.add_selected_lines(lines.clone().filter(|(_, line)| line.may_have_spans()), lines)
+    }
+
+    /// Does [`Self::add_lines`] for a caller that has selected those of `lines` that [`Line::may_have_spans`].
+    pub fn add_selected_lines<L: Line>(
+        &mut self,
+        selected_lines: impl Iterator<Item = (u32, L)>,
+        lines: impl Iterator<Item = (u32, L)>,
+    ) -> Result<(), EvaluateError> {
         let first_index = self.spans.len();
-        let lines =
-            lines.filter(|(_, line)| line.key().has_no_variant() || TypeSet::SMALL.contains(line.key().classify()));
-        for (file_number, line) in lines.clone().filter(|(_, line)| line.may_have_spans()) {
+        let is_small =
+            |(_, line): &(u32, L)| line.key().has_no_variant() || TypeSet::SMALL.contains(line.key().classify());
+        for (file_number, line) in selected_lines.filter(is_small) {
             let is_effective = |effect: &Effect| *effect != Effect::NoCall || !line.file().has_shared_blocks();
             let bases = line.key().get_marked_bases();
             self.add_classes(file_number, &line, bases, |call| {
@@ -150,7 +168,7 @@ impl CallSpans {
         }
         let half_calls = self.spans[first_index..].iter().filter(|span| span.effect == Effect::HalfCall);
         let half_call_intervals = merge_intervals(half_calls.map(|span| span.interval).collect());
-        for (file_number, line) in lines.take_while(|_| !half_call_intervals.is_empty()) {
+        for (file_number, line) in lines.take_while(|_| !half_call_intervals.is_empty()).filter(is_small) {
             let interval = line.key().get_certain_interval();
             if overlaps_any(&half_call_intervals, interval) {
                 self.add_classes(file_number, &line, interval, |call| {
@@ -168,7 +186,8 @@ impl CallSpans {
         interval: Interval,
         select_effect: impl Fn(&Call) -> Option<Effect>,
     ) -> Result<(), EvaluateError> {
-        let (file, mut listed_columns, mut people) = (line.file(), SampleSet::default(), Vec::new());
+        let (file, mut listed_columns, mut people) =
+            (line.file(), SampleSet::default(), std::mem::take(&mut self.people));
         let source = SpanSource::from_column(file_number, file, 0);
         line.visit_calls(Detail::Calls, |call, column_count, members| {
             self.has_low_quality_calls |= call.has_low_quality();
@@ -193,7 +212,9 @@ impl CallSpans {
             }
             effect.into_iter().for_each(|effect| self.add_people(interval, source, effect, &mut people));
             Ok(())
-        })
+        })?;
+        self.people = people;
+        Ok(())
     }
 
     /// Adds the callability in `interval` of consecutive stored `blocks`, whose numbers are below `number_count`.

@@ -48,7 +48,7 @@ pub fn count_set_bits(words: &[u64]) -> u32 {
 }
 
 /// A borrowed set of sample numbers or sample columns.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Members<'a> {
     List(&'a [u32]),
     Bitmap(&'a [u64]),
@@ -60,6 +60,19 @@ impl Members<'_> {
         match self {
             Self::List(numbers) => numbers.iter().copied().for_each(visit),
             Self::Bitmap(words) => for_each_set_bit(words, visit),
+        }
+    }
+
+    /// Visits the members that are in `mask`.
+    #[inline]
+    pub fn for_each_in(self, mask: &SampleSet, mut visit: impl FnMut(u32)) {
+        match self {
+            Self::List(numbers) => numbers.iter().copied().filter(|&number| mask.contains(number)).for_each(visit),
+            Self::Bitmap(words) => {
+                for (word_index, (word, mask)) in (0..).zip(words.iter().zip(&mask.0)) {
+                    for_each_set_bit(&[word & mask], |bit| visit(64 * word_index + bit));
+                }
+            }
         }
     }
 
@@ -137,6 +150,14 @@ impl SampleSet {
         self.reserve_words(word_index + 1)[word_index] |= 1 << (sample_number % 64);
     }
 
+    /// Inserts or removes `sample_number` without a branch on which.
+    #[inline]
+    pub fn set_member(&mut self, sample_number: u32, is_member: bool) {
+        let (word_index, shift) = (sample_number as usize / 64, sample_number % 64);
+        let word = &mut self.reserve_words(word_index + 1)[word_index];
+        *word = *word & !(1 << shift) | u64::from(is_member) << shift;
+    }
+
     pub fn insert_all(&mut self, other: &Self) {
         self.insert_bitmap(&other.0, 0);
     }
@@ -165,6 +186,7 @@ impl SampleSet {
         self.0.clear();
     }
 
+    #[inline]
     pub fn remove(&mut self, sample_number: u32) {
         if let Some(word) = self.0.get_mut(sample_number as usize / 64) {
             *word &= !(1 << (sample_number % 64));

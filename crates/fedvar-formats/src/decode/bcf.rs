@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
+use fedvar_evaluate::sample_set::for_each_set_bit;
 use fedvar_protocol::file::{FieldKey, RecordLayout};
 use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
 use super::fields::{
-    FieldValue, MAX_ALLELE_COUNT, ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number,
-    to_position,
+    FieldValue, FormatKeys, MAX_ALLELE_COUNT, NumberLimit, SampleColumn, SampleFields, SiteFields,
+    describe_invalid_record, parse_number, select_all_samples, to_position,
 };
+use super::quality::{JUDGED_KEYS, MAX_PHASED_SAMPLE_COUNT};
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
 use crate::byte_reader::ByteReader;
@@ -86,11 +88,10 @@ pub(super) fn guess_record_start(stream: &mut DataStream<'_>, decoder: &RecordDe
 
 pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut RecordCollector<'_>) -> Result<()> {
     let decoder = collector.decoder;
-    let (mut shared, mut fields) = (Vec::new(), Vec::new());
+    let (mut shared, mut fields) = (Vec::new(), FormatFields::default());
     let has_key = |key| decoder.layout.get_bcf_key(key).is_some();
     let (needs_fields, has_lengths) = (
-        [FieldKey::LocalGenotype, FieldKey::PhaseSet].into_iter().chain(ReadSupport::KEYS).any(has_key)
-            || decoder.sample_count <= super::annotations::MAX_PHASED_SAMPLE_COUNT,
+        JUDGED_KEYS.into_iter().any(has_key) || decoder.sample_count <= MAX_PHASED_SAMPLE_COUNT,
         has_key(FieldKey::BlockLength),
     );
     while stream.read_until(PREFIX_SIZE)? {
@@ -108,9 +109,8 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
             .ok_or_else(|| describe_invalid_record(prefix.position, "its ID, alleles or FILTER are malformed"))?;
         // A whole read checks every record, and not only those whose samples it needs.
         if has_lengths || decoder.measures_spans {
-            let bytes = stream.peek(prefix.samples_size)?;
-            locate_fields(prefix, bytes, &mut fields).ok_or_else(|| describe_malformed_field(prefix))?;
-            site.block_length = BcfSamples { layout: decoder.layout, bytes, fields: &fields }.find_max_block_length();
+            let samples = fields.parse_samples(decoder.layout, prefix, stream.peek(prefix.samples_size)?)?;
+            site.block_length = samples.find_max_block_length();
         }
         match collector.select_alleles(&site)? {
             NextStep::Stop => break,
@@ -120,9 +120,8 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
                 collector.store_alleles(&site, has_genotypes)?;
             }
             NextStep::ScanGenotypes | NextStep::ReadSamples => {
-                let bytes = stream.peek(prefix.samples_size)?;
-                locate_fields(prefix, bytes, &mut fields).ok_or_else(|| describe_malformed_field(prefix))?;
-                collector.read_samples(&site, &BcfSamples { layout: decoder.layout, bytes, fields: &fields })?;
+                let samples = fields.parse_samples(decoder.layout, prefix, stream.peek(prefix.samples_size)?)?;
+                collector.read_samples(&site, &samples)?;
                 stream.consume(prefix.samples_size);
             }
         }
@@ -197,48 +196,88 @@ impl FormatField {
     }
 }
 
-/// Replaces `fields` with the FORMAT fields in `bytes`, or returns `None` if one is malformed.
-fn locate_fields(prefix: RecordPrefix, bytes: &[u8], fields: &mut Vec<FormatField>) -> Option<()> {
-    fields.clear();
-    for _ in (0..prefix.format_count).filter(|_| prefix.sample_count > 0) {
-        let offset = fields.last().map_or(0, |field| field.values.end);
-        fields.push(FormatField::parse(prefix, bytes, offset).filter(|field| field.values.end <= bytes.len())?);
-    }
-    Some(())
+/// The FORMAT fields of the latest record.
+#[derive(Default)]
+struct FormatFields {
+    fields: Vec<FormatField>,
+    /// The dictionary index of each field of the record for which `keys` were found.
+    dictionary_indexes: Vec<u32>,
+    keys: FormatKeys,
 }
 
+impl FormatFields {
+    fn parse_samples<'a>(
+        &'a mut self,
+        layout: &RecordLayout,
+        prefix: RecordPrefix,
+        bytes: &'a [u8],
+    ) -> Result<BcfSamples<'a>> {
+        self.fields.clear();
+        for _ in (0..prefix.format_count).filter(|_| prefix.sample_count > 0) {
+            let offset = self.fields.last().map_or(0, |field| field.values.end);
+            let field = FormatField::parse(prefix, bytes, offset).filter(|field| field.values.end <= bytes.len());
+            self.fields.push(field.ok_or_else(|| describe_malformed_field(prefix))?);
+        }
+        let indexes = self.fields.iter().map(|field| field.key);
+        if !indexes.clone().eq(self.dictionary_indexes.iter().copied()) {
+            self.dictionary_indexes.splice(.., indexes.clone());
+            let find_field =
+                |key| layout.get_bcf_key(key).and_then(|key| indexes.clone().position(|other| other == key));
+            self.keys = FormatKeys::new(find_field);
+        }
+        Ok(BcfSamples { bytes, fields: &self.fields, keys: &self.keys, sample_count: prefix.sample_count as usize })
+    }
+}
+
+#[derive(Clone, Copy)]
 struct BcfSamples<'a> {
-    layout: &'a RecordLayout,
     bytes: &'a [u8],
     fields: &'a [FormatField],
+    keys: &'a FormatKeys,
+    sample_count: usize,
 }
 
-impl BcfSamples<'_> {
-    fn find_field(&self, key: FieldKey) -> Option<(&FormatField, &[u8])> {
-        let key = self.layout.get_bcf_key(key)?;
-        self.fields.iter().find(|field| field.key == key).map(|field| (field, &self.bytes[field.values.clone()]))
+impl<'a> BcfSamples<'a> {
+    #[inline(always)]
+    fn find_field(&self, key: FieldKey) -> Option<(&'a FormatField, &'a [u8])> {
+        let field = &self.fields[self.keys.get_index(key)?];
+        Some((field, &self.bytes[field.values.clone()]))
     }
 }
 
 /// The values of one FORMAT field for one sample.
+#[derive(Clone, Copy)]
 struct BcfValue<'a>(ValueType, &'a [u8]);
 
 impl FieldValue for BcfValue<'_> {
-    fn is_missing(&self) -> bool {
+    #[inline(always)]
+    fn is_missing(self) -> bool {
         match self.0 {
             ValueType::Character => strip_padding(self.1).is_missing(),
             _ => self.get_number(0).is_none(),
         }
     }
 
-    #[inline]
-    fn get_number(&self, index: usize) -> Option<f64> {
+    #[inline(always)]
+    fn get_number(self, index: usize) -> Option<f64> {
+        // A negative value can be missing, or end the vector.
+        if let (ValueType::Integer(1), Some(values @ [.., value])) = (self.0, self.1.get(..=index))
+            && values.is_ascii()
+        {
+            return Some((*value).into());
+        }
         let mut value = None;
         visit_numbers(self.0, self.1, |other_index, number| value = if other_index == index { number } else { value });
         value
     }
 
-    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool) {
+    fn has_number(self, is_selected: fn(f64) -> bool) -> bool {
+        let mut has_number = false;
+        visit_numbers(self.0, self.1, |_, number| has_number |= number.is_some_and(is_selected));
+        has_number
+    }
+
+    fn parse_genotype(self) -> (SmallVec<[Option<u16>; 2]>, bool) {
         if self.0 == ValueType::Character {
             return strip_padding(self.1).parse_genotype();
         }
@@ -250,47 +289,83 @@ impl FieldValue for BcfValue<'_> {
         });
         (alleles, is_phased)
     }
+
+    #[inline(always)]
+    fn parse_short_diploid_call(self) -> Option<([u16; 2], bool)> {
+        let Self(ValueType::Integer(1), &[first @ 2..0x80, second @ 2..0x80]) = self else { return None };
+        Some(([first, second].map(|code| u16::from(code >> 1) - 1), second & 1 == 1))
+    }
+}
+
+struct BcfColumn<'a> {
+    samples: BcfSamples<'a>,
+    column: usize,
+}
+
+impl<'a> SampleColumn for BcfColumn<'a> {
+    type Value = BcfValue<'a>;
+
+    #[inline(always)]
+    fn get_value(&self, key: FieldKey) -> Option<BcfValue<'a>> {
+        let (field, values) = self.samples.find_field(key)?;
+        let size = field.count * field.value_type.size();
+        Some(BcfValue(field.value_type, &values[self.column * size..][..size]))
+    }
+}
+
+/// Sets the bit of each sample whose first of `count` integers of `N` bytes is below `limit`, or missing.
+fn mark_small_integers<const N: usize>(values: &[u8], count: usize, limit: u8, bitmap: &mut [u64]) {
+    // The last byte has the sign, and the others are unsigned.
+    let is_small = |bytes: &[u8; N]| {
+        let has_high_bits = bytes[1..].iter().fold(false, |has_bits, &byte| has_bits | (byte != 0));
+        (bytes[N - 1] >= 0x80) | (!has_high_bits & (bytes[0] < limit))
+    };
+    for (word, values) in bitmap.iter_mut().zip(values.as_chunks::<N>().0.chunks(64 * count)) {
+        // A fold without an early exit is vectorized.
+        if count > 1 || values.iter().fold(false, |has_small_value, value| has_small_value | is_small(value)) {
+            *word |= values.chunks(count).rev().fold(0, |word, values| word << 1 | u64::from(is_small(&values[0])));
+        }
+    }
 }
 
 impl<'a> SampleFields for BcfSamples<'a> {
-    type Value = BcfValue<'a>;
+    type Column = BcfColumn<'a>;
 
-    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N] {
-        keys.map(|key| {
-            self.layout.get_bcf_key(key).and_then(|key| self.fields.iter().position(|field| field.key == key))
-        })
-    }
-
-    fn for_each_sample<const N: usize>(
-        &self,
-        fields: &[Option<usize>; N],
-        is_selected: impl Fn(u32) -> bool,
-        mut visit: impl FnMut(u32, &[Self::Value; N]),
-    ) {
-        let get_size = |field: &FormatField| field.count * field.value_type.size();
-        let sample_count = self.fields.iter().find_map(|field| field.values.len().checked_div(get_size(field)));
-        for column in (0..sample_count.unwrap_or(0)).filter(|&column| is_selected(column as u32)) {
-            let get_value = |field: &FormatField| {
-                BcfValue(
-                    field.value_type,
-                    &self.bytes[field.values.start + column * get_size(field)..][..get_size(field)],
-                )
-            };
-            let missing_value = || BcfValue(ValueType::Missing, &[]);
-            visit(
-                column as u32,
-                &fields.map(|index| index.map_or_else(missing_value, |index| get_value(&self.fields[index]))),
-            );
-        }
-    }
-
-    fn has_key(&self, key: FieldKey) -> bool {
-        self.find_field(key).is_some()
+    #[inline(always)]
+    fn get_keys(&self) -> &FormatKeys {
+        self.keys
     }
 
     fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError> {
         let Some((field, values)) = self.find_field(key) else { return Ok(false) };
         field.scan_genotypes(values, genotypes).map(|()| true)
+    }
+
+    fn search_small_numbers(&self, limits: &[(FieldKey, NumberLimit)], bitmap: &mut [u64]) {
+        if self.sample_count == 1 {
+            return bitmap[0] = 1;
+        }
+        bitmap.fill(0);
+        for &(key, limit) in limits {
+            // The search of DP marks the samples without one.
+            let is_ignored =
+                matches!(key, FieldKey::AlleleDepths | FieldKey::LocalAlleleDepths) && self.has_key(FieldKey::Depth);
+            let Some((field, values)) = self.find_field(key).filter(|_| !is_ignored) else { continue };
+            match (field.value_type, field.count) {
+                (ValueType::Integer(1), count @ 1..) => {
+                    mark_small_integers::<1>(values, count, limit.get_value(), bitmap)
+                }
+                (ValueType::Integer(2), count @ 1..) => {
+                    mark_small_integers::<2>(values, count, limit.get_value(), bitmap)
+                }
+                _ => select_all_samples(self.sample_count, bitmap),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn for_each_column(&self, bitmap: &[u64], mut visit: impl FnMut(u32, &Self::Column)) {
+        for_each_set_bit(bitmap, |column| visit(column, &BcfColumn { samples: *self, column: column as usize }));
     }
 
     fn for_each_number(&self, key: FieldKey, mut visit: impl FnMut(usize, usize, f64)) {
@@ -300,19 +375,6 @@ impl<'a> SampleFields for BcfSamples<'a> {
                 number.into_iter().for_each(|number| visit(column, index, number));
             });
         }
-    }
-
-    fn for_each_sample_without_reads(&self, visit: impl FnMut(usize)) {
-        let mut samples = SmallVec::<[ReadSupport; 4]>::new();
-        for key in ReadSupport::KEYS {
-            self.for_each_number(key, |column, _, number| {
-                if column >= samples.len() {
-                    samples.resize(2 * column + 1, ReadSupport::default());
-                }
-                samples[column].add_value(key, number == 0.0);
-            });
-        }
-        (0..samples.len()).filter(|&column| samples[column].lacks_reads()).for_each(visit);
     }
 }
 

@@ -111,36 +111,29 @@ impl CopyNumbers {
     }
 
     /// Calls the samples for a record with `alleles`. `selected` has each kept variant with its allele index.
-    ///
-    /// Returns, for each of `selected`, the columns with uncounted evidence.
     pub fn call_alleles<'a>(
         &self,
         is_autosome: bool,
         alleles: &[CopyNumberAllele],
         selected: impl Iterator<Item = (&'a Variant, u16)> + Clone,
         genotypes: &mut Genotypes,
-    ) -> Vec<Vec<u32>> {
-        let (mut evidence, mut candidates_by_number) = (vec![Vec::new(); selected.clone().count()], BTreeMap::new());
+    ) {
+        let mut candidates_by_number = BTreeMap::new();
         for &(column, copy_number) in &self.0 {
             let (is_ambiguous, selected_candidates) = &*candidates_by_number.entry(copy_number).or_insert_with(|| {
                 let candidates = list_candidates(alleles, copy_number, is_autosome);
-                let entries = selected.clone().enumerate().filter(|(_, (variant, _))| candidates.contains(variant));
-                (candidates.len() > 1, Vec::from_iter(entries.map(|(index, (_, allele))| (index, allele))))
+                let entries = selected.clone().filter(|(variant, _)| candidates.contains(variant));
+                (candidates.len() > 1, Vec::from_iter(entries.map(|(_, allele)| allele)))
             });
             if is_autosome && !is_ambiguous {
                 genotypes.set_reference_call(column as usize);
                 let dosage =
                     Dosage { copy_count: if copy_number == 0 { 2 } else { 1 }, is_exclusive: copy_number == 0 };
-                genotypes.carriers.extend(selected_candidates.iter().map(|&(_, allele)| Carrier {
-                    column,
-                    allele,
-                    dosage,
-                }));
+                genotypes.carriers.extend(selected_candidates.iter().map(|&allele| Carrier { column, allele, dosage }));
             } else if is_autosome || copy_number != 1 {
                 // Outside the autosomes, the normal copy number depends on the person's sex, which is unknown.
-                selected_candidates.iter().for_each(|&(index, _)| evidence[index].push(column));
+                genotypes.evidence.extend(selected_candidates.iter().map(|&allele| (allele, column)));
             }
         }
-        evidence
     }
 }

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use fedvar_evaluate::{CallQuality, CalledSpan, RowKey};
+use fedvar_evaluate::{CalledSpan, RowKey};
 use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::{
-    AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
+    AlleleKind, SpanFields, classify_allele, get_symbolic_id, normalize_allele, normalize_snv,
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
@@ -17,16 +17,16 @@ use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
-use super::annotations::annotate_calls;
 use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
-    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
-    restore_brackets,
+    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, is_unspecified_allele,
+    parse_allele_counts, restore_brackets,
 };
-use super::outline::{CallOutliner, classify_typed_line, classify_variant, is_repeat_record};
+use super::outline::{CallOutliner, FirstBases, classify_typed_line, classify_variant, is_repeat_record};
 use super::possible_intervals::visit_possible_intervals;
 use super::possible_rows::{PendingRows, store_uncalled_reads};
-use crate::genotypes::{GenotypeError, Genotypes};
+use super::quality::{CallJudge, JudgedCalls, ReadRule};
+use crate::genotypes::{CallClass, GenotypeError, Genotypes};
 use crate::records::{RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
 
@@ -65,6 +65,8 @@ struct CurrentRecord {
     /// See [`is_segment_without_copy_number`]. Such a block applies only to structural variants.
     is_segment: bool,
     has_symbolic_allele: bool,
+    /// The number of ALTs for which [`is_unspecified_allele`] holds.
+    unspecified_count: usize,
     keeps_span: bool,
 }
 
@@ -92,10 +94,23 @@ impl CurrentRecord {
             is_isolated_base: false,
             is_segment: false,
             has_symbolic_allele: false,
+            unspecified_count: 0,
             keeps_span: false,
         }
     }
 
+    /// Some callers write a non-reference GT without an ALT.
+    #[inline(always)]
+    fn get_max_allele_index(&self) -> usize {
+        if self.outline.kinds.contains(RecordKinds::VARIANT) { self.alternate_count } else { MAX_ALLELE_COUNT - 1 }
+    }
+
+    #[inline(always)]
+    fn has_only_unspecified_alleles(&self) -> bool {
+        self.unspecified_count > 0 && self.unspecified_count == self.alternate_count
+    }
+
+    #[inline(always)]
     fn get_span_kind(&self, samples: &impl SampleFields) -> SpanKind {
         match self.is_reference_block {
             false => SpanKind::Line,
@@ -111,6 +126,8 @@ pub(super) struct RecordCollector<'a> {
     statistics: RecordStatistics,
     batch: RecordBatch,
     outlines: Vec<RecordOutline>,
+    /// For the `outlines` that are compared with the reference.
+    first_bases: Vec<FirstBases>,
     interval_links: Vec<IntervalLink>,
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
@@ -128,8 +145,7 @@ pub(super) struct RecordCollector<'a> {
     call_outliner: CallOutliner,
     /// The record count and the position after the last block without an end.
     last_base_line: Option<(u64, u64)>,
-    /// By column, the called alleles of the current record.
-    called_counts: Vec<u8>,
+    judge: CallJudge,
     /// By column, the index of its last span in `batch`.
     last_span_indexes: Vec<usize>,
 }
@@ -142,6 +158,7 @@ impl<'a> RecordCollector<'a> {
             statistics: RecordStatistics::default(),
             batch: RecordBatch::new(decoder.sample_count),
             outlines: Vec::new(),
+            first_bases: Vec::new(),
             interval_links: Vec::new(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
@@ -156,12 +173,13 @@ impl<'a> RecordCollector<'a> {
             },
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
-            called_counts: Vec::new(),
-            last_span_indexes: Vec::new(),
+            judge: CallJudge::default(),
+            last_span_indexes: vec![usize::MAX; if decoder.keeps_spans { decoder.sample_count as usize } else { 0 }],
         }
     }
 
     /// Starts a record.
+    #[inline(always)]
     pub fn select_alleles(&mut self, site: &impl SiteFields) -> Result<NextStep> {
         let (decoder, position) = (self.decoder, site.position() + self.position_offset);
         self.statistics.require_sorted(position)?;
@@ -197,7 +215,7 @@ impl<'a> RecordCollector<'a> {
                     record.is_reference_block = true;
                     record.outline.span.end = position.max(end + self.position_offset);
                 }
-                None if reference.len() == 1 && has_only_unspecified_alleles(site) => {
+                None if reference.len() == 1 && record.has_only_unspecified_alleles() => {
                     let previous = self.last_base_line.replace((statistics.record_count + 1, position + 1));
                     record.is_reference_block = true;
                     record.is_isolated_base = previous != Some((statistics.record_count, position));
@@ -206,7 +224,7 @@ impl<'a> RecordCollector<'a> {
                     record.outline.kinds.insert(NO_CALLER_KIND);
                     // FreeBayes can spell the whole block in REF. `read_samples` checks its FORMAT keys.
                     record.is_reference_block = !has_type
-                        && has_only_unspecified_alleles(site)
+                        && record.has_only_unspecified_alleles()
                         && site.parse_end() == Some(record.outline.span.end - self.position_offset);
                 }
                 None => record.outline.kinds.insert(RecordKinds::SMALL),
@@ -221,16 +239,18 @@ impl<'a> RecordCollector<'a> {
         statistics.max_end = statistics.max_end.max(record.outline.span.end);
         if let Some(region) = decoder.moved_region.filter(|region| !region.on_x.contains(record.outline.span)) {
             match record.outline.span.intersect(region.on_x).filter(|_| has_variant) {
-                Some(span) => self.store_crossing_record(span),
+                Some(span) => self.store_crossing_record(span)?,
                 None => self.batch.alleles.truncate(self.batch.alleles.len() - self.selected_alleles.len()),
             }
             return Ok(NextStep::Skip);
         }
         let span = record.outline.span;
+        let is_in_intervals = overlaps_any(decoder.intervals, span);
         let is_invariant = !has_variant
+            && record.unspecified_count == 0
             && decoder.has_people
             && span.base_count() < MIN_STRUCTURAL_LENGTH
-            && overlaps_any(decoder.intervals, span)
+            && is_in_intervals
             && site.alternates().all(|allele| matches!(allele, b"." | b"*"))
             && parse_block_end(site).is_none()
             && site.get_info_text(FieldKey::Type).is_none()
@@ -241,19 +261,16 @@ impl<'a> RecordCollector<'a> {
         });
         if decoder.measures_spans {
             let outline = &mut record.outline;
-            if let Some(sequence) = decoder.sequence.filter(|_| !record.has_symbolic_allele) {
-                outline.matches_reference = compare_first_base(position, reference.as_bytes(), sequence);
-                let matches =
-                    |allele: &[u8]| !allele.is_empty() && compare_first_base(position, allele, sequence) == Some(true);
-                outline.is_exchanged = outline.matches_reference == Some(false) && site.alternates().any(matches);
+            if decoder.sequence.is_some() && !record.has_symbolic_allele {
+                self.first_bases.push(FirstBases::new(self.outlines.len(), site));
             }
             outline.has_variant_span = record.last_variant_span == Some(outline.get_aligned_span());
             self.outlines.push(record.outline);
         }
-        record.keeps_span = decoder.keeps_spans && overlaps_any(decoder.intervals, record.outline.span);
+        record.keeps_span = decoder.keeps_spans && is_in_intervals;
         let is_selected = !self.selected_alleles.is_empty();
-        if decoder.has_people && overlaps_any(decoder.intervals, record.outline.span) {
-            self.possible_rows.add_placeholders(site);
+        if !decoder.has_people || !is_in_intervals {
+            self.possible_rows.remove_placeholders();
         }
         let needs_fields = record.keeps_span
             || self.seeks_call
@@ -266,18 +283,14 @@ impl<'a> RecordCollector<'a> {
         if !needs_fields && !is_selected {
             return Ok(NextStep::Skip);
         }
-        if !has_variant {
-            // Some callers write a non-reference GT without an ALT.
-            record.alternate_count = MAX_ALLELE_COUNT - 1;
-        }
-        self.genotypes.reset(decoder.sample_count, record.alternate_count);
+        self.genotypes.reset(decoder.sample_count, record.get_max_allele_index());
         Ok(if needs_fields { NextStep::ReadSamples } else { NextStep::ScanGenotypes })
     }
 
     /// Keeps the part `span` of a record that crosses a boundary of the moved region. The record counts on Y, so
     /// nobody has a call here.
     #[cold]
-    fn store_crossing_record(&mut self, span: Interval) {
+    fn store_crossing_record(&mut self, span: Interval) -> Result<()> {
         if self.decoder.measures_spans {
             self.outlines.push(RecordOutline { span, left_shift: 0, ..self.record.outline });
         }
@@ -287,23 +300,23 @@ impl<'a> RecordCollector<'a> {
         }
         self.genotypes.reset(self.decoder.sample_count, self.record.alternate_count);
         self.genotypes.clear_calls();
-        self.store_unconfirmed_alleles();
+        self.store_unconfirmed_alleles()
     }
 
     /// Completes the selected alleles, for which the genotypes have no carrier.
-    fn store_unconfirmed_alleles(&mut self) {
+    fn store_unconfirmed_alleles(&mut self) -> Result<()> {
         if self.decoder.has_people && self.decoder.sample_count > 0 {
             return self.batch.store_calls(&self.selected_alleles, self.genotypes);
         }
         let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
         alleles.iter_mut().for_each(|allele| allele.is_unconfirmed = true);
+        Ok(())
     }
 
     /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
     #[inline(always)]
     fn normalize_alleles(&mut self, site: &impl SiteFields, reference: &str) -> Result<()> {
-        let (decoder, position) = (self.decoder, self.record.outline.span.start);
-        let mut symbolic_info = None;
+        let (position, mut symbolic_info) = (self.record.outline.span.start, None);
         for (index, alternate) in site.alternates().enumerate() {
             if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
                 self.record.outline.kinds.insert(RecordKinds::SMALL);
@@ -311,40 +324,59 @@ impl<'a> RecordCollector<'a> {
                 self.add_variant(index, variant, VariantAttributes::default(), site);
                 continue;
             }
-            let alternate = &*restore_brackets(site, parse_allele(site, alternate)?);
-            let mut fields = SpanFields::default();
-            if let Some(id) = get_symbolic_id(alternate) {
-                if classify_allele(alternate) == AlleleKind::Placeholder {
-                    continue;
-                }
-                let parse_info = || SymbolicInfo::parse(site, decoder.contig_name, self.position_offset);
-                let info = symbolic_info.take().map_or_else(parse_info, Ok)?;
-                let info = symbolic_info.insert(info);
-                if info.is_copy_neutral(id, index, self.record.alternate_count) {
-                    continue;
-                }
-                fields = info.get_fields(id, index, self.record.alternate_count);
-                self.record.has_symbolic_allele = true;
+            self.possible_rows.add_placeholder(index as u16 + 1, alternate);
+            if is_unspecified_allele(alternate) {
+                self.record.unspecified_count += 1;
+            } else {
+                self.normalize_other_allele(site, reference, (index, alternate), &mut symbolic_info)?;
             }
-            let Some(mut allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
-                continue;
-            };
-            if let Some(alternate) = canonicalize_alternate(&allele.variant.alternate) {
-                allele.variant.alternate = alternate;
-            }
-            let outline = &mut self.record.outline;
-            self.statistics.max_left_shift = self.statistics.max_left_shift.max(allele.left_shift);
-            outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
-            outline.span.end = outline.span.end.max(allele.variant.end);
-            if decoder.measures_spans {
-                classify_variant(&allele.variant, fields.attributes, site, outline);
-            }
-            if self.record.has_symbolic_allele {
-                self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
-            }
-            self.add_possible_intervals(site, &allele.variant, allele.attributes);
-            self.add_variant(index, allele.variant, allele.attributes, site);
         }
+        Ok(())
+    }
+
+    /// Does [`Self::normalize_alleles`] for one ALT that is no SNV. The ALTs of a record share `symbolic_info`.
+    #[inline(never)]
+    fn normalize_other_allele<'s>(
+        &mut self,
+        site: &'s impl SiteFields,
+        reference: &str,
+        (index, alternate): (usize, &[u8]),
+        symbolic_info: &mut Option<SymbolicInfo<'s>>,
+    ) -> Result<()> {
+        let (decoder, position) = (self.decoder, self.record.outline.span.start);
+        let alternate = &*restore_brackets(site, parse_allele(site, alternate)?);
+        let mut fields = SpanFields::default();
+        if let Some(id) = get_symbolic_id(alternate) {
+            if classify_allele(alternate) == AlleleKind::Placeholder {
+                return Ok(());
+            }
+            let parse_info = || SymbolicInfo::parse(site, decoder.contig_name, self.position_offset);
+            let info = symbolic_info.take().map_or_else(parse_info, Ok)?;
+            let info = symbolic_info.insert(info);
+            if info.is_copy_neutral(id, index, self.record.alternate_count) {
+                return Ok(());
+            }
+            fields = info.get_fields(id, index, self.record.alternate_count);
+            self.record.has_symbolic_allele = true;
+        }
+        let Some(mut allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
+            return Ok(());
+        };
+        if let Some(alternate) = canonicalize_alternate(&allele.variant.alternate) {
+            allele.variant.alternate = alternate;
+        }
+        let outline = &mut self.record.outline;
+        self.statistics.max_left_shift = self.statistics.max_left_shift.max(allele.left_shift);
+        outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
+        outline.span.end = outline.span.end.max(allele.variant.end);
+        if decoder.measures_spans {
+            classify_variant(&allele.variant, fields.attributes, site, outline);
+        }
+        if self.record.has_symbolic_allele {
+            self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
+        }
+        self.add_possible_intervals(site, &allele.variant, allele.attributes);
+        self.add_variant(index, allele.variant, allele.attributes, site);
         Ok(())
     }
 
@@ -383,7 +415,8 @@ impl<'a> RecordCollector<'a> {
         if self.record.is_reference_block && site.reference().len() > 1 {
             self.record.is_reference_block = samples.has_key(FieldKey::Genotype) && samples.has_key(FieldKey::MinDepth);
         }
-        self.record.is_segment = self.record.is_reference_block && is_segment_without_copy_number(site, samples);
+        self.record.is_segment =
+            self.record.is_reference_block && is_segment_without_copy_number(&self.record, site, samples);
         let record = self.record;
         if record.is_reference_block && !record.is_segment && !record.keeps_span && !self.seeks_call {
             self.complete_outline(record.get_span_kind(samples), false, false);
@@ -410,14 +443,13 @@ impl<'a> RecordCollector<'a> {
             self.read_other_fields(site, samples, has_genotypes)?;
         } else {
             if has_genotypes && !self.decoder.intervals.is_empty() {
-                self.remove_calls_without_reads(samples);
-                self.annotate_calls(samples);
+                self.judge_calls(samples, ReadRule::RemoveReferenceCalls, true);
             }
             self.store_alleles(site, has_genotypes)?;
         }
         self.store_possible_rows(site, samples, has_genotypes);
         if let Some(key) = self.key_without_variant.take().filter(|_| has_genotypes) {
-            self.batch.store_line_without_variant(key, self.genotypes);
+            self.batch.store_line_without_variant(key, self.genotypes)?;
         }
         Ok(())
     }
@@ -433,34 +465,27 @@ impl<'a> RecordCollector<'a> {
         {
             store_uncalled_reads(site, samples, &self.selected_alleles, &mut self.batch);
         }
-        if !self.possible_rows.is_empty() {
+        if self.possible_rows.may_have_rows(genotypes) {
             self.possible_rows.store_rows(site, self.record.outline.span, indexes, genotypes, &mut self.batch);
         }
     }
 
-    /// A joint caller writes `0/0` with DP 0 or GQ 0 for a sample without reads.
-    #[inline]
-    fn remove_calls_without_reads(&mut self, samples: &impl SampleFields) {
-        let mut columns = Vec::new();
-        samples.for_each_sample_without_reads(|column| columns.push(column));
-        if !columns.is_empty() {
-            self.genotypes.remove_reference_calls(&columns);
-        }
-    }
-
     /// The rule for quality is not made for heteroplasmy or for structural calls.
-    #[inline]
-    fn annotate_calls(&mut self, samples: &impl SampleFields) {
+    #[inline(never)]
+    fn judge_calls(&mut self, samples: &impl SampleFields, read_rule: ReadRule, needs_quality: bool) {
         let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
         let is_small = |variant| TypeSet::SMALL.contains(RowKey::new(variant, Default::default()).classify());
         let has_small_calls =
             !self.record.has_symbolic_allele || alleles.iter().any(|allele| is_small(&allele.variant));
-        if has_small_calls && !self.is_mitochondrial && self.decoder.has_people {
-            annotate_calls(samples, self.decoder.judges_reference_calls, self.genotypes);
-        }
+        let judged_calls = match needs_quality && has_small_calls && !self.is_mitochondrial && self.decoder.has_people {
+            false => JudgedCalls::None,
+            true if self.decoder.judges_reference_calls => JudgedCalls::All,
+            true => JudgedCalls::Carriers,
+        };
+        self.judge.judge_calls(samples, read_rule, judged_calls, self.genotypes);
     }
 
-    #[inline(never)]
+    #[inline]
     fn read_other_fields(
         &mut self,
         site: &impl SiteFields,
@@ -469,7 +494,7 @@ impl<'a> RecordCollector<'a> {
     ) -> Result<()> {
         let (decoder, record) = (self.decoder, self.record);
         if !has_genotypes {
-            self.genotypes.reset(decoder.sample_count, record.alternate_count);
+            self.genotypes.reset(decoder.sample_count, record.get_max_allele_index());
             self.genotypes.clear_calls();
         }
         let span_kind = record.get_span_kind(samples);
@@ -478,13 +503,12 @@ impl<'a> RecordCollector<'a> {
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, has_genotypes, copy_numbers.is_some());
         // `copy_numbers` lacks the samples whose calls this removes, so that no missing call turns into a loss.
-        if has_genotypes && !record.is_reference_block {
-            self.remove_calls_without_reads(samples);
+        let needs_quality = has_genotypes && span_kind != SpanKind::CopyNumberBlock && !decoder.intervals.is_empty();
+        if record.is_reference_block && record.keeps_span {
+            self.judge_calls(samples, ReadRule::ListSamples, needs_quality);
+        } else if has_genotypes && !record.is_reference_block {
+            self.judge_calls(samples, ReadRule::RemoveReferenceCalls, needs_quality);
         }
-        if has_genotypes && span_kind != SpanKind::CopyNumberBlock && !decoder.intervals.is_empty() {
-            self.annotate_calls(samples);
-        }
-        let mut evidence = Vec::new();
         if let Some(copy_numbers) = copy_numbers {
             self.merge_equal_alleles(site)?;
             if record.is_reference_block {
@@ -497,20 +521,18 @@ impl<'a> RecordCollector<'a> {
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             if !self.copy_number_alleles.is_empty() {
                 let selected = alleles.iter().map(|allele| &allele.variant).zip(self.selected_alleles.iter().copied());
-                evidence =
-                    copy_numbers.call_alleles(decoder.is_autosome, &self.copy_number_alleles, selected, self.genotypes);
+                copy_numbers.call_alleles(decoder.is_autosome, &self.copy_number_alleles, selected, self.genotypes);
                 has_genotypes = true;
             }
         }
         if record.keeps_span {
             self.store_spans(site, samples, span_kind, record.is_reference_block && has_genotypes);
         }
-        self.store_alleles(site, has_genotypes)?;
-        self.batch.store_evidence(&evidence);
-        Ok(())
+        self.store_alleles(site, has_genotypes)
     }
 
     /// Adds what the FORMAT fields show to the outline of the current record, if it has one.
+    #[inline]
     fn complete_outline(&mut self, span_kind: SpanKind, has_genotypes: bool, has_copy_number: bool) {
         let Some(RecordOutline { kinds, .. }) = self.outlines.last_mut() else { return };
         match span_kind {
@@ -537,6 +559,7 @@ impl<'a> RecordCollector<'a> {
 
     /// Stores the span of the current record for each sample that it calls, or with `keeps_uncalled` for all.
     /// It extends an adjacent, equal one.
+    #[inline]
     fn store_spans(
         &mut self,
         site: &impl SiteFields,
@@ -545,23 +568,21 @@ impl<'a> RecordCollector<'a> {
         keeps_uncalled: bool,
     ) {
         let (sample_count, mut span) = (self.decoder.sample_count as usize, self.record.outline.span);
-        self.called_counts.clear();
-        self.called_counts.extend((0..sample_count).map(|column| self.genotypes.get_called_count(column)));
         let mut ends = Vec::new();
         if kind != SpanKind::Line && samples.has_key(FieldKey::BlockLength) {
             ends = vec![site.parse_end().map_or(0, |end| end + self.position_offset).max(span.start); sample_count];
             samples.for_each_block_length(|column, length| ends[column] = span.end.min(span.start + length - 1));
         }
-        if kind != SpanKind::Line {
-            samples.for_each_sample_without_reads(|column| self.called_counts[column] = 0);
-            self.genotypes.half_called_columns.iter().for_each(|&column| self.called_counts[column as usize] = 0);
-        }
-        self.last_span_indexes.resize(sample_count, usize::MAX);
-        for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|entry| keeps_uncalled || *entry.1 > 0) {
+        let uncalled_lists = [&self.judge.columns_without_reads, &self.genotypes.half_called_columns];
+        for column in 0..sample_count {
+            let is_listed = |columns: &&Vec<u32>| columns.binary_search(&(column as u32)).is_ok();
+            let is_uncalled = kind != SpanKind::Line && uncalled_lists.iter().any(is_listed);
+            let ploidy = if is_uncalled { 0 } else { self.genotypes.get_called_count(column) };
+            if ploidy == 0 && !keeps_uncalled {
+                continue;
+            }
             span.end = ends.get(column).copied().unwrap_or(span.end);
-            let annotations = &self.genotypes.annotations;
-            let index = annotations.binary_search_by_key(&(column as u32), |annotation| annotation.column);
-            let has_low_quality = ploidy > 0 && index.is_ok_and(|index| annotations[index].quality == CallQuality::Low);
+            let has_low_quality = ploidy > 0 && self.genotypes.bitmaps.contains(CallClass::LowQuality, column);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
                 Some(last)
                     if (last.kind, last.ploidy, last.has_low_quality) == (kind, ploidy, has_low_quality)
@@ -578,18 +599,19 @@ impl<'a> RecordCollector<'a> {
     }
 
     /// Ends a record: completes the selected alleles, with the scanned genotypes if the record `has_genotypes`.
+    #[inline]
     pub fn store_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) -> Result<()> {
         if has_genotypes && self.decoder.has_people {
             if self.selected_alleles.len() > 1 {
                 self.merge_equal_alleles(site)?;
             }
-            if !self.selected_alleles.is_empty() {
-                self.batch.store_calls(&self.selected_alleles, self.genotypes);
-            }
             if self.record.has_symbolic_allele && self.selected_alleles.len() > 1 {
-                self.batch.store_genotype_hashes(self.selected_alleles.len());
+                self.batch.hash_siblings(&self.selected_alleles, self.genotypes);
             }
-        } else {
+            if !self.selected_alleles.is_empty() {
+                self.batch.store_calls(&self.selected_alleles, self.genotypes)?;
+            }
+        } else if !self.selected_alleles.is_empty() {
             let allele_counts = parse_allele_counts(site);
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
@@ -600,6 +622,7 @@ impl<'a> RecordCollector<'a> {
     }
 
     /// Keeps the first of the selected alleles that are one variant, and gives it the copies of all of them.
+    #[inline(never)]
     fn merge_equal_alleles(&mut self, site: &impl SiteFields) -> Result<()> {
         let allele_count = self.selected_alleles.len();
         let alleles = &*self.batch.get_last_alleles(allele_count);
@@ -627,25 +650,25 @@ impl<'a> RecordCollector<'a> {
         outcome.map_err(|error| describe_invalid_record(site.position(), error))
     }
 
-    pub fn finish(self) -> Records {
+    pub fn finish(mut self) -> Records {
+        if let Some(sequence) = self.decoder.sequence {
+            self.first_bases.iter().for_each(|bases| bases.compare_with_reference(sequence, &mut self.outlines));
+        }
         Records::new(self.statistics, self.batch, self.outlines, self.interval_links)
     }
 }
 
+#[inline(always)]
 fn parse_block_end(site: &impl SiteFields) -> Option<u64> {
     site.parse_end().max(site.parse_block_length().map(|length| MAX_POSITION.min(site.position() + length - 1)))
 }
 
-fn has_only_unspecified_alleles(site: &impl SiteFields) -> bool {
-    site.alternates().next().is_some()
-        && site.alternates().all(|allele| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>"))
-}
-
 /// Returns whether a line in the form of a block has no FORMAT/CN, and comes from a structural or a ploidy caller.
-fn is_segment_without_copy_number(site: &impl SiteFields, samples: &impl SampleFields) -> bool {
+#[inline(always)]
+fn is_segment_without_copy_number(record: &CurrentRecord, site: &impl SiteFields, samples: &impl SampleFields) -> bool {
     use FieldKey::*;
-    let has_any_key = |keys: &[FieldKey]| keys.iter().any(|&key| samples.has_key(key));
-    let calls_bases = has_only_unspecified_alleles(site)
+    let has_any_key = |keys| samples.get_keys().contains_any(keys);
+    let calls_bases = record.has_only_unspecified_alleles()
         || site.reference() != b"N" && has_any_key(&[Genotype, LocalGenotype])
         || has_any_key(&[Depth, MinDepth, GenotypeQuality, BlockLength]);
     (!calls_bases || site.get_info_text(Type).is_some()) && !samples.has_key(CopyNumber)

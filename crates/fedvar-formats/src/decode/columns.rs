@@ -1,26 +1,71 @@
-//! Splits a VCF line at tabs. One vector pass finds the ends of the short columns before INFO.
+//! Splits a VCF line at tabs, and a sample's column at colons, from one mask for each vector of bytes.
+
+use super::vectors::{VECTOR_SIZE, match_bytes, with_padding};
+
+/// It holds GT, AD, DP and GQ of most calls.
+const COLUMN_PREFIX_SIZE: usize = 32;
+
+/// A text, and the bytes after it, which let a vector load pass its end.
+#[derive(Clone, Copy)]
+pub(super) struct PaddedText<'a> {
+    buffer: &'a [u8],
+    size: usize,
+}
+
+impl<'a> PaddedText<'a> {
+    /// The text is the first `size` bytes of `buffer`.
+    #[inline(always)]
+    pub fn new(buffer: &'a [u8], size: usize) -> Self {
+        Self { buffer, size }
+    }
+
+    #[inline(always)]
+    pub fn as_bytes(self) -> &'a [u8] {
+        &self.buffer[..self.size]
+    }
+
+    /// Removes the first `size` bytes.
+    #[inline(always)]
+    pub fn skip(self, size: usize) -> Self {
+        Self { buffer: &self.buffer[size..], size: self.size - size }
+    }
+
+    #[inline(always)]
+    pub fn truncate(self, size: usize) -> Self {
+        Self { size: self.size.min(size), ..self }
+    }
+
+    /// Returns a mask of the tabs among the first `N` bytes. It also has the end of the text, if that is among them.
+    #[inline(always)]
+    fn match_column_ends<const N: usize>(self) -> u64 {
+        let tabs = with_padding::<N, _>(self.buffer, |bytes| match_bytes(bytes, b'\t'..=b'\t'));
+        if self.size < N { tabs & ((1 << self.size) - 1) | 1 << self.size } else { tabs }
+    }
+}
 
 /// Iterates over the columns of a text in which a tab precedes each column.
+#[derive(Clone)]
 pub(super) struct ColumnSplitter<'a> {
-    text: &'a [u8],
+    text: PaddedText<'a>,
     /// The offset of the tab before the next column, or the size of `text`.
     offset: usize,
-    /// The tabs after `offset` in a prefix of `text`, one bit for each byte.
-    tab_mask: u64,
+    /// The ends of the unread columns in the vector at `vector_offset`.
+    end_mask: u64,
+    vector_offset: usize,
 }
 
 impl<'a> ColumnSplitter<'a> {
     /// Returns `None` unless `text` starts with a tab.
-    #[inline]
-    pub fn new(text: &'a [u8]) -> Option<Self> {
-        let chunks = text.as_chunks().0.iter().take(4).enumerate();
-        let tab_mask = chunks.fold(0, |mask, (index, chunk)| mask | u64::from(match_tabs(chunk)) << (16 * index));
-        text.starts_with(b"\t").then_some(Self { text, offset: 0, tab_mask: tab_mask & !1 })
+    #[inline(always)]
+    pub fn new(text: PaddedText<'a>) -> Option<Self> {
+        let end_mask = text.match_column_ends::<VECTOR_SIZE>() & !1;
+        (text.as_bytes().first() == Some(&b'\t')).then_some(Self { text, offset: 0, end_mask, vector_offset: 0 })
     }
 
     /// Returns the unread columns, each with its tab.
-    pub fn remainder(&self) -> &'a [u8] {
-        &self.text[self.offset..]
+    #[inline(always)]
+    pub fn remainder(&self) -> PaddedText<'a> {
+        self.text.skip(self.offset)
     }
 }
 
@@ -29,31 +74,58 @@ impl<'a> Iterator for ColumnSplitter<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let start = self.offset + 1;
-        if self.tab_mask != 0 {
-            self.offset = self.tab_mask.trailing_zeros() as usize;
-            self.tab_mask &= self.tab_mask - 1;
-        } else {
-            self.offset = memchr::memchr(b'\t', self.text.get(start..)?).map_or(self.text.len(), |size| start + size);
+        while self.end_mask == 0 {
+            if self.offset == self.text.size {
+                return None;
+            }
+            self.vector_offset += VECTOR_SIZE;
+            self.end_mask = self.text.skip(self.vector_offset).match_column_ends::<VECTOR_SIZE>();
         }
-        Some(&self.text[start..self.offset])
+        let start = self.offset + 1;
+        self.offset = self.vector_offset + self.end_mask.trailing_zeros() as usize;
+        self.end_mask &= self.end_mask - 1;
+        Some(&self.text.buffer[start..self.offset])
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-#[inline]
-fn match_tabs(bytes: &[u8; 16]) -> u16 {
-    use std::arch::x86_64::*;
-    // SAFETY: every x86-64 CPU has SSE2, `bytes` has 16 readable bytes, and the load needs no alignment.
-    unsafe {
-        _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_loadu_si128(bytes.as_ptr().cast()), _mm_set1_epi8(b'\t' as i8))) as u16
-    }
+/// The fields of the column that starts a text.
+#[derive(Clone, Copy)]
+pub(super) struct ColumnFields<'a> {
+    text: PaddedText<'a>,
+    /// The first byte of each field that starts in the prefix, and the byte after the column's end.
+    start_mask: u64,
+    /// The column ends in the prefix.
+    is_short: bool,
 }
 
-#[cfg(not(target_arch = "x86_64"))]
-#[inline]
-fn match_tabs(bytes: &[u8; 16]) -> u16 {
-    bytes.iter().enumerate().fold(0, |mask, (index, &byte)| mask | u16::from(byte == b'\t') << index)
+impl<'a> ColumnFields<'a> {
+    #[inline(always)]
+    pub fn new(text: PaddedText<'a>) -> Self {
+        let column_ends = text.match_column_ends::<COLUMN_PREFIX_SIZE>();
+        let colons = with_padding::<COLUMN_PREFIX_SIZE, _>(text.buffer, |bytes| match_bytes(bytes, b':'..=b':'));
+        let field_ends = (colons | column_ends) & (column_ends ^ column_ends.wrapping_sub(1));
+        Self { text, start_mask: field_ends << 1 | 1, is_short: column_ends != 0 }
+    }
+
+    /// Returns the field at `index`, which is empty if the column has fewer.
+    #[inline(always)]
+    pub fn get_field(&self, index: usize) -> &'a [u8] {
+        let starts = (0..index.min(64)).fold(self.start_mask, |mask, _| mask & mask.wrapping_sub(1));
+        match starts & starts.wrapping_sub(1) {
+            0 if self.is_short => &[],
+            0 => self.find_distant_field(index),
+            next_starts => {
+                &self.text.buffer[starts.trailing_zeros() as usize..next_starts.trailing_zeros() as usize - 1]
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn find_distant_field(&self, index: usize) -> &'a [u8] {
+        let text = self.text.as_bytes();
+        let column = &text[..memchr::memchr(b'\t', text).unwrap_or(text.len())];
+        column.split(|&byte| byte == b':').nth(index).unwrap_or_default()
+    }
 }
 
 #[cfg(test)]
@@ -63,13 +135,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn columns_equal_those_of_a_bytewise_split() {
+    fn columns_and_fields_equal_those_of_a_bytewise_split() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         for _ in 0..20_000 {
-            let (size, tab_interval) = (random.random_range(0..150), random.random_range(1..40));
-            let mut text = vec![b'\t'];
-            text.extend((0..size).map(|_| if random.random_ratio(1, tab_interval) { b'\t' } else { random.random() }));
-            assert!(ColumnSplitter::new(&text).unwrap().eq(text.split(|&byte| byte == b'\t').skip(1)), "{text:?}");
+            let (size, tab_interval) = (random.random_range(0..200), random.random_range(1..90));
+            let mut buffer = vec![b'\t'];
+            buffer.extend((0..size).map(|_| match random.random_range(0..tab_interval) {
+                0 => b'\t',
+                number if number % 7 == 1 => b':',
+                _ => random.random(),
+            }));
+            let text = PaddedText::new(&buffer, random.random_range(1..=buffer.len()));
+            let mut columns = text.as_bytes().split(|&byte| byte == b'\t').skip(1);
+            assert!(ColumnSplitter::new(text).unwrap().eq(columns.clone()), "{buffer:?}");
+            let (fields, mut expected) =
+                (ColumnFields::new(text.skip(1)), columns.next().unwrap().split(|&byte| byte == b':'));
+            for index in 0..20 {
+                assert_eq!(fields.get_field(index), expected.next().unwrap_or_default(), "{buffer:?}");
+            }
         }
     }
 }

@@ -42,59 +42,160 @@ pub(super) trait SiteFields {
     fn parse_block_length(&self) -> Option<u64>;
 }
 
-/// One FORMAT field of one sample. It is empty if the record or the sample lacks the field.
-pub(super) trait FieldValue {
-    fn is_missing(&self) -> bool;
+/// One FORMAT field of one sample. It is empty if the sample lacks the field.
+pub(super) trait FieldValue: Copy {
+    fn is_missing(self) -> bool;
 
-    fn get_number(&self, index: usize) -> Option<f64>;
+    fn get_number(self, index: usize) -> Option<f64>;
+
+    /// Returns whether `is_selected` holds for any of its numbers that is not missing.
+    fn has_number(self, is_selected: fn(f64) -> bool) -> bool;
 
     /// Returns the allele indexes of a valid GT, and whether its last one is phased.
-    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool);
+    fn parse_genotype(self) -> (SmallVec<[Option<u16>; 2]>, bool);
+
+    /// Does [`Self::parse_genotype`] for two called alleles in their shortest encoding.
+    fn parse_short_diploid_call(self) -> Option<([u16; 2], bool)>;
 }
 
 impl FieldValue for &[u8] {
-    fn is_missing(&self) -> bool {
-        matches!(*self, b"" | b".")
+    #[inline(always)]
+    fn is_missing(self) -> bool {
+        matches!(self, [] | [b'.'])
     }
 
-    #[inline]
-    fn get_number(&self, index: usize) -> Option<f64> {
-        parse_number(self.split(|&byte| byte == b',').nth(index).filter(|text| !text.is_empty())?)?
+    #[inline(always)]
+    fn get_number(self, index: usize) -> Option<f64> {
+        let mut text = self;
+        for _ in 0..index {
+            text = &text[text.iter().position(|&byte| byte == b',')? + 1..];
+        }
+        match *text {
+            [first @ b'0'..=b'9', second @ b'0'..=b'9'] | [first @ b'0'..=b'9', second @ b'0'..=b'9', b',', ..] => {
+                Some((10 * (first - b'0') + (second - b'0')).into())
+            }
+            _ => parse_number(text.split(|&byte| byte == b',').next()?)?,
+        }
     }
 
-    fn parse_genotype(&self) -> (SmallVec<[Option<u16>; 2]>, bool) {
+    fn has_number(self, is_selected: fn(f64) -> bool) -> bool {
+        self.split(|&byte| byte == b',').filter_map(|text| parse_number(text)?).any(is_selected)
+    }
+
+    fn parse_genotype(self) -> (SmallVec<[Option<u16>; 2]>, bool) {
         let is_separator = |byte: &u8| matches!(byte, b'/' | b'|');
         let alleles = self.split(is_separator).filter(|text| !text.is_empty());
         let is_phased = self.iter().copied().rfind(is_separator) == Some(b'|');
         (alleles.map(|text| text.get_number(0).map(|index| index as u16)).collect(), is_phased)
     }
+
+    #[inline(always)]
+    fn parse_short_diploid_call(self) -> Option<([u16; 2], bool)> {
+        let &[first @ b'0'..=b'9', separator @ (b'/' | b'|'), second @ b'0'..=b'9'] = self else { return None };
+        Some(([first, second].map(|digit| (digit - b'0').into()), separator == b'|'))
+    }
+}
+
+/// The FORMAT fields of one sample.
+pub(super) trait SampleColumn {
+    type Value: FieldValue;
+
+    /// Returns `None` if the record lacks `key`.
+    fn get_value(&self, key: FieldKey) -> Option<Self::Value>;
+
+    #[inline(always)]
+    fn get_number(&self, key: FieldKey, index: usize) -> Option<f64> {
+        self.get_value(key)?.get_number(index)
+    }
+}
+
+/// The FORMAT keys that decoding reads.
+const FORMAT_KEYS: [FieldKey; 14] = {
+    use FieldKey::*;
+    [
+        Genotype,
+        CopyNumber,
+        LocalGenotype,
+        LocalAlleles,
+        GenotypeQuality,
+        Depth,
+        MinDepth,
+        BlockLength,
+        LocalAllelesWithReference,
+        AlleleDepths,
+        GenotypeProbabilities,
+        ImputedDosage,
+        LocalAlleleDepths,
+        PhaseSet,
+    ]
+};
+
+/// The index of each FORMAT key among the fields of a record. Consecutive records usually share it.
+#[derive(Clone, Default)]
+pub(super) struct FormatKeys {
+    /// One bit for each key of the record.
+    mask: u32,
+    indexes: [u32; u32::BITS as usize],
+}
+
+impl FormatKeys {
+    pub fn new(find_index: impl Fn(FieldKey) -> Option<usize>) -> Self {
+        let mut keys = Self::default();
+        for (key, index) in FORMAT_KEYS.into_iter().filter_map(|key| Some((key, find_index(key)?))) {
+            keys.indexes[key as usize] = index as u32;
+            keys.mask |= 1 << key as u32;
+        }
+        keys
+    }
+
+    #[inline(always)]
+    pub fn get_index(&self, key: FieldKey) -> Option<usize> {
+        self.contains_any(&[key]).then(|| self.indexes[key as usize] as usize)
+    }
+
+    #[inline(always)]
+    pub fn contains_any(&self, keys: &[FieldKey]) -> bool {
+        keys.iter().fold(0, |mask, &key| mask | 1 << key as u32) & self.mask != 0
+    }
+}
+
+/// The limits below which [`SampleFields::search_small_numbers`] finds a number from its first digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NumberLimit {
+    One,
+    Ten,
+    Twenty,
+}
+
+impl NumberLimit {
+    pub const fn get_value(self) -> u8 {
+        [1, 10, 20][self as usize]
+    }
 }
 
 /// The FORMAT fields of a record.
 pub(super) trait SampleFields {
-    type Value: FieldValue;
+    type Column: SampleColumn;
 
-    /// Returns the index of each of `keys` among the record's fields.
-    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N];
+    fn get_keys(&self) -> &FormatKeys;
 
-    /// Passes each selected column to `visit`, in ascending order, with its values of `fields`.
-    fn for_each_sample<const N: usize>(
-        &self,
-        fields: &[Option<usize>; N],
-        is_selected: impl Fn(u32) -> bool,
-        visit: impl FnMut(u32, &[Self::Value; N]),
-    );
+    #[inline(always)]
+    fn has_key(&self, key: FieldKey) -> bool {
+        self.get_keys().contains_any(&[key])
+    }
 
-    fn has_key(&self, key: FieldKey) -> bool;
-
-    /// Scans GT or LGT into `genotypes`, and returns whether the record has `key`.
+    /// Scans GT or LGT into `genotypes`, and returns whether the record has `key`. It checks the number of columns.
     fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError>;
+
+    /// Sets `bitmap` to at least the samples with a field whose first number is below its limit. AD and LAD can be
+    /// ignored for a sample with a DP. [`Self::scan_genotypes`] has checked the number of columns.
+    fn search_small_numbers(&self, limits: &[(FieldKey, NumberLimit)], bitmap: &mut [u64]);
+
+    /// Passes each column of `bitmap` to `visit`, in ascending order. It follows [`Self::search_small_numbers`].
+    fn for_each_column(&self, bitmap: &[u64], visit: impl FnMut(u32, &Self::Column));
 
     /// Passes each number of `key` that is not missing to `visit`, after its column and its index in that column.
     fn for_each_number(&self, key: FieldKey, visit: impl FnMut(usize, usize, f64));
-
-    /// Passes the column of each sample for which [`ReadSupport::lacks_reads`] holds to `visit`.
-    fn for_each_sample_without_reads(&self, visit: impl FnMut(usize));
 
     /// Passes each positive LEN to `visit`, after its column.
     fn for_each_block_length(&self, mut visit: impl FnMut(usize, u64)) {
@@ -103,58 +204,43 @@ pub(super) trait SampleFields {
         });
     }
 
+    #[inline(always)]
     fn find_max_block_length(&self) -> Option<u64> {
         let mut max_length = None;
-        self.for_each_block_length(|_, length| max_length = max_length.max(Some(length)));
+        if self.has_key(FieldKey::BlockLength) {
+            self.for_each_block_length(|_, length| max_length = max_length.max(Some(length)));
+        }
         max_length
     }
 }
 
-/// What the FORMAT fields of one sample state about its reads.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ReadSupport {
-    has_zero: bool,
-    has_depth: bool,
-    /// `None` without allele depths.
-    has_allele_reads: Option<bool>,
-    is_imputed: bool,
+/// Sets the first `sample_count` bits of `bitmap`, which has no further word.
+pub(super) fn select_all_samples(sample_count: usize, bitmap: &mut [u64]) {
+    bitmap.fill(u64::MAX);
+    bitmap.last_mut().into_iter().for_each(|word| *word >>= sample_count.wrapping_neg() % 64);
 }
 
-impl ReadSupport {
-    pub const KEYS: [FieldKey; 7] = {
-        use FieldKey::*;
-        [Depth, GenotypeQuality, MinDepth, AlleleDepths, LocalAlleleDepths, GenotypeProbabilities, ImputedDosage]
-    };
-
-    /// Adds a value, which is not missing, of one of [`Self::KEYS`].
-    #[inline]
-    pub fn add_value(&mut self, key: FieldKey, is_zero: bool) {
-        match key {
-            FieldKey::AlleleDepths | FieldKey::LocalAlleleDepths => {
-                self.has_allele_reads = self.has_allele_reads.max(Some(!is_zero))
-            }
-            FieldKey::GenotypeProbabilities | FieldKey::ImputedDosage => self.is_imputed = true,
-            _ => self.has_zero |= is_zero,
-        }
-        self.has_depth |= key == FieldKey::Depth;
-    }
-
-    /// Returns whether a reference call is only the caller's default. An imputed one needs no reads.
-    #[inline]
-    pub fn lacks_reads(self) -> bool {
-        let has_zero_allele_depth = !self.has_depth && self.has_allele_reads == Some(false);
-        (self.has_zero || has_zero_allele_depth) && !self.is_imputed
-    }
+/// Parses up to 15 decimal digits, which an `f64` holds exactly.
+#[inline(always)]
+pub(super) fn parse_digits(text: &[u8]) -> Option<u64> {
+    let add_digit = |value: u64, digit: &u8| digit.is_ascii_digit().then(|| 10 * value + u64::from(digit - b'0'));
+    (1..=15).contains(&text.len()).then(|| text.iter().try_fold(0, add_digit))?
 }
 
 /// Returns `Some(None)` for a missing value, as VCF, R and Python write it, and `None` for other text.
 #[inline]
 pub(super) fn parse_number(text: &[u8]) -> Option<Option<f64>> {
-    if (1..=15).contains(&text.len()) && text.iter().all(u8::is_ascii_digit) {
-        return Some(Some(text.iter().fold(0, |value, digit| 10 * value + i64::from(digit - b'0')) as f64));
+    match parse_digits(text) {
+        Some(value) => Some(Some(value as i64 as f64)),
+        None if text.is_missing() => Some(None),
+        None => parse_other_number(text),
     }
+}
+
+#[inline(never)]
+fn parse_other_number(text: &[u8]) -> Option<Option<f64>> {
     let text = str::from_utf8(text).ok()?;
-    if ["", ".", "NA", "N/A", "<NA>", "None", "null"].iter().any(|name| text.eq_ignore_ascii_case(name)) {
+    if ["NA", "N/A", "<NA>", "None", "null"].iter().any(|name| text.eq_ignore_ascii_case(name)) {
         return Some(None);
     }
     text.parse::<f64>().ok().map(|number| number.is_finite().then_some(number))
@@ -169,8 +255,15 @@ pub(super) fn to_position(number: f64) -> Option<u64> {
     (number >= 0.0).then(|| (number as u64).min(MAX_POSITION))
 }
 
+#[cold]
 pub(super) fn describe_invalid_record(position: u64, reason: impl ToString) -> FormatError {
     FormatError::InvalidRecord { position, reason: reason.to_string() }
+}
+
+/// Returns whether `alternate` stands for any allele that the record does not list.
+#[inline(always)]
+pub(super) fn is_unspecified_allele(alternate: &[u8]) -> bool {
+    matches!(alternate, b"<NON_REF>" | b"<*>" | b"<X>")
 }
 
 /// Returns `<DEL>` for `DEL`, and likewise for other structural types, if INFO has a type or a span beyond REF.

@@ -1,17 +1,20 @@
 //! Decodes the records of a virtual range, on one thread or in independent pieces.
 
-mod annotations;
 mod bcf;
 mod calls;
 mod collector;
 mod columns;
 mod fields;
+mod number_search;
 mod outline;
 mod pieces;
 mod possible_intervals;
 mod possible_rows;
+mod quality;
 mod stream;
 mod vcf;
+mod vcf_samples;
+mod vectors;
 
 use std::cell::RefCell;
 

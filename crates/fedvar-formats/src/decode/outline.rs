@@ -1,11 +1,9 @@
 //! What one record shows about the caller that wrote it.
 
-use std::collections::BTreeSet;
-
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds};
 use fedvar_genome::coverage_class::CoverageClass;
 use fedvar_genome::genotype_sample::{MAX_SAMPLED_COLUMN_COUNT, SnvCalls};
-use fedvar_genome::normalize::get_symbolic_id;
+use fedvar_genome::normalize::{ContigSequence, compare_first_base, get_symbolic_id, is_base};
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{VariantClass, is_mobile_element, is_tandem_repeat};
@@ -16,6 +14,7 @@ use super::fields::SiteFields;
 use crate::genotypes::{CallClass, Genotypes};
 
 /// A repeat genotyper examines only the loci of its catalog, so its records show no other caller and are no blocks.
+#[inline(always)]
 pub(super) fn is_repeat_record(site: &impl SiteFields) -> bool {
     [FieldKey::RepeatId, FieldKey::ExpansionId].into_iter().any(|key| site.get_info_text(key).is_some())
 }
@@ -72,6 +71,34 @@ fn add_structural_class(class: VariantClass, is_mobile_element: bool, kinds: &mu
     }
 }
 
+/// The first bases of a record's alleles. Reading the reference misses the cache, and only the misses of a loop over
+/// many records overlap.
+pub(super) struct FirstBases {
+    outline_index: u32,
+    reference: u8,
+    /// One bit for the letter that starts each ALT.
+    alternate_letters: u32,
+}
+
+impl FirstBases {
+    /// REF of `site` is not empty.
+    #[inline(always)]
+    pub fn new(outline_index: usize, site: &impl SiteFields) -> Self {
+        let letters = site.alternates().filter_map(<[u8]>::first).filter(|letter| letter.is_ascii_alphabetic());
+        let alternate_letters = letters.fold(0, |mask, letter| mask | 1 << (letter % 32));
+        Self { outline_index: outline_index as u32, reference: site.reference()[0], alternate_letters }
+    }
+
+    #[inline]
+    pub fn compare_with_reference(&self, sequence: &dyn ContigSequence, outlines: &mut [RecordOutline]) {
+        let outline = &mut outlines[self.outline_index as usize];
+        outline.matches_reference = compare_first_base(outline.span.start, &[self.reference], sequence);
+        let starts_alternate = |base: u8| is_base(base) && self.alternate_letters >> (base % 32) & 1 == 1;
+        outline.is_exchanged = outline.matches_reference == Some(false)
+            && sequence.get_base(outline.span.start).is_some_and(starts_alternate);
+    }
+}
+
 /// Adds what the genotypes show to the outlines of consecutive records.
 pub(super) struct CallOutliner {
     /// No record so far has had a [`RecordKinds::REFERENCE_CALL`].
@@ -98,8 +125,9 @@ impl CallOutliner {
     }
 
     /// `outline` is that of `site`, and [`Self::needs_genotypes`].
+    #[inline]
     pub fn add_genotypes(&mut self, site: &impl SiteFields, genotypes: &Genotypes, outline: &mut RecordOutline) {
-        if self.seeks_reference_call && has_reference_call(genotypes, self.column_count) {
+        if self.seeks_reference_call && genotypes.has_reference_call() {
             outline.kinds.insert(RecordKinds::REFERENCE_CALL);
             self.seeks_reference_call = false;
         }
@@ -117,18 +145,9 @@ impl CallOutliner {
     }
 }
 
-fn has_reference_call(genotypes: &Genotypes, column_count: usize) -> bool {
-    let classes = [CallClass::Heterozygous, CallClass::Homozygous, CallClass::Hemizygous, CallClass::Uncalled];
-    let get_word = |index: usize| classes.iter().fold(0, |word, &class| word | genotypes.get_bitmap(class)[index]);
-    let classified_count: u32 = (0..column_count.div_ceil(64)).map(|index| get_word(index).count_ones()).sum();
-    let columns = genotypes.carriers.iter().map(|carrier| carrier.column as usize);
-    let other_columns = BTreeSet::from_iter(columns.filter(|column| get_word(column / 64) >> (column % 64) & 1 == 0));
-    classified_count as usize + other_columns.len() < column_count
-}
-
 /// See [`SnvCalls`].
 fn encode_call(genotypes: &Genotypes, column: usize) -> u32 {
-    let get_bit = |class| (genotypes.get_bitmap(class)[0] >> column & 1) as u32;
+    let get_bit = |class| u32::from(genotypes.bitmaps.contains(class, column));
     match genotypes.get_called_count(column) {
         2 => 1 + get_bit(CallClass::Heterozygous) + 2 * get_bit(CallClass::Homozygous),
         _ => 0,

@@ -9,7 +9,7 @@ use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantClass, compute_variant_length};
 use fedvar_protocol::file::FieldKey;
 
-use super::fields::{SampleFields, SiteFields};
+use super::fields::{SampleFields, SiteFields, is_unspecified_allele};
 use crate::genotypes::Genotypes;
 use crate::records::RecordBatch;
 
@@ -38,16 +38,28 @@ impl PendingRows {
         self.placeholders.clear();
     }
 
-    /// Finds the ALTs of `site` that are carried alleles without being variants.
-    #[inline]
-    pub fn add_placeholders(&mut self, site: &impl SiteFields) {
-        for (alternate, index) in site.alternates().zip(1..=u16::MAX) {
-            match alternate {
-                b"*" | b"<*:DEL>" => self.placeholders.push((index, true)),
-                b"<NON_REF>" | b"<*>" | b"<X>" => self.placeholders.push((index, false)),
-                _ => {}
-            }
+    /// Notes the ALT at `allele_index` if it is a carried allele without being a variant.
+    #[inline(always)]
+    pub fn add_placeholder(&mut self, allele_index: u16, alternate: &[u8]) {
+        let is_deletion = matches!(alternate, b"*" | b"<*:DEL>");
+        if is_deletion || is_unspecified_allele(alternate) {
+            self.placeholders.push((allele_index, is_deletion));
         }
+    }
+
+    pub fn remove_placeholders(&mut self) {
+        self.placeholders.clear();
+    }
+
+    /// Returns false if [`Self::store_rows`] would add no row.
+    #[inline(always)]
+    pub fn may_have_rows(&self, genotypes: Option<&Genotypes>) -> bool {
+        let is_carried = |&(allele, _): &(u16, bool)| {
+            genotypes.is_some_and(
+                |genotypes| if allele == 1 { genotypes.has_carrier() } else { !genotypes.carriers.is_empty() },
+            )
+        };
+        !self.keys.is_empty() || self.placeholders.iter().any(is_carried)
     }
 
     /// Ends a record of `span`, whose selected alleles have their calls and are at `indexes` of `batch`.
@@ -78,7 +90,8 @@ impl PendingRows {
                 ),
                 false => PossibleInterval::new(span, TypeSet::SMALL, Placement::Overlap(None)),
             };
-            let columns = genotypes.map(|genotypes| genotypes.list_carriers(allele)).unwrap_or_default();
+            let mut columns = Vec::new();
+            genotypes.iter().for_each(|genotypes| genotypes.visit_carriers(allele, |column, _| columns.push(column)));
             batch.push_possible_row(&PossibleKey { possible, is_passing, origin: None }, columns, false);
         }
     }
@@ -94,7 +107,7 @@ pub(super) fn store_uncalled_reads(
     batch: &mut RecordBatch,
 ) {
     // The caller of a gVCF also lists the ALTs that it has rejected.
-    if !site.is_passing() || site.alternates().any(|alternate| matches!(alternate, b"<NON_REF>" | b"<*>" | b"<X>")) {
+    if !site.is_passing() || site.alternates().any(is_unspecified_allele) {
         return;
     }
     let first_index = batch.alleles.len() - allele_indexes.len();

@@ -1,17 +1,18 @@
 //! Frames and parses VCF lines.
 
+use std::cell::OnceCell;
+
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_protocol::file::{FieldKey, SUBSET_COUNT_PREFIX};
 use memchr::memchr;
-use smallvec::SmallVec;
 
 use super::collector::{NextStep, RecordCollector};
-use super::columns::ColumnSplitter;
+use super::columns::{ColumnSplitter, PaddedText};
 use super::fields::{
-    ReadSupport, SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position,
+    FieldValue, SampleFields, SiteFields, describe_invalid_record, parse_digits, parse_number_list, to_position,
 };
 use super::stream::DataStream;
-use crate::genotypes::{GenotypeError, Genotypes};
+use super::vcf_samples::{SampleParser, VcfSamples};
 use crate::header::parse_sample_names;
 use crate::{FormatError, Result};
 
@@ -35,6 +36,7 @@ pub(super) fn decode_lines(
     collector: &mut RecordCollector<'_>,
     is_range_end: bool,
 ) -> Result<()> {
+    let mut parser = SampleParser::default();
     loop {
         let line_size = match read_line(stream)? {
             Some(line_size) => line_size,
@@ -42,15 +44,20 @@ pub(super) fn decode_lines(
             None if is_range_end && !stream.ends_inside_block && !stream.data().is_empty() => stream.data().len(),
             None => return Ok(()),
         };
-        if decode_line(&stream.data()[..line_size], collector)? == NextStep::Stop {
+        if decode_line(PaddedText::new(stream.data(), line_size), &mut parser, collector)? == NextStep::Stop {
             return Ok(());
         }
         stream.consume(line_size);
     }
 }
 
-fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextStep> {
-    let line = line.strip_suffix(b"\n").unwrap_or(line);
+#[inline(always)]
+fn decode_line(
+    text: PaddedText<'_>,
+    parser: &mut SampleParser,
+    collector: &mut RecordCollector<'_>,
+) -> Result<NextStep> {
+    let line = text.as_bytes().strip_suffix(b"\n").unwrap_or(text.as_bytes());
     let line = line.strip_suffix(b"\r").unwrap_or(line);
     if let Some(digest) = collector.decoder.sample_digest.filter(|_| line.starts_with(b"#CHROM"))
         && parse_sample_names(line)?.compute_digest() != *digest
@@ -62,8 +69,12 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     if matches!(line, [] | [b'#', ..]) {
         return Ok(NextStep::Skip);
     }
-    let Some(mut columns) = line.strip_prefix(collector.decoder.contig_name.as_bytes()).and_then(ColumnSplitter::new)
-    else {
+    let contig_name = collector.decoder.contig_name.as_bytes();
+    // A call of `memcmp` takes longer than a name has bytes.
+    let is_on_contig =
+        line.len() > contig_name.len() && contig_name.iter().zip(line).all(|(left, right)| left == right);
+    let text = is_on_contig.then(|| text.truncate(line.len()).skip(contig_name.len()));
+    let Some(mut columns) = text.and_then(ColumnSplitter::new) else {
         return Err(FormatError::UnreadableRecord("a line does not start with the contig that the index names"));
     };
     let position = columns.next().and_then(parse_position);
@@ -73,144 +84,28 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     else {
         return Err(describe_invalid_record(position, "it has fewer than 8 columns"));
     };
-    let (keys, sample_count) = (columns.next().unwrap_or_default(), collector.decoder.sample_count as usize);
-    let samples = VcfSamples { keys, columns: strip_excess_tabs(columns.remainder(), sample_count), sample_count };
+    let samples = parser.parse_samples(columns, collector.decoder.sample_count as usize);
+    let site = VcfSite { position, reference, alternates, filter, info, info_outline: OnceCell::new(), samples };
+    let mut next_step = collector.select_alleles(&site);
+    if matches!(next_step, Ok(NextStep::ScanGenotypes | NextStep::ReadSamples)) {
+        next_step = collector.read_samples(&site, &site.samples).and(next_step);
+    }
     // A whole read checks every line, and not only those whose samples it needs. Two records on one line would hide
     // the second from every query.
     if collector.decoder.measures_spans {
-        let actual = memchr::memchr_iter(b'\t', samples.columns).count();
-        if actual != sample_count && (sample_count > 0 || !samples.columns.trim_ascii().is_empty()) {
-            return Err(describe_invalid_record(
-                position,
-                GenotypeError::ColumnCount { actual, expected: sample_count },
-            ));
-        }
+        site.samples.check_line_end().map_err(|error| describe_invalid_record(position, error))?;
     }
-    let site = VcfSite { position, reference, alternates, filter, info, samples };
-    let next_step = collector.select_alleles(&site)?;
-    if matches!(next_step, NextStep::ScanGenotypes | NextStep::ReadSamples) {
-        collector.read_samples(&site, &site.samples)?;
-    }
-    Ok(next_step)
-}
-
-/// Removes the tabs that end `columns`, except those of empty columns among the first `sample_count`.
-#[inline]
-fn strip_excess_tabs(columns: &[u8], sample_count: usize) -> &[u8] {
-    let trailing_count = columns.iter().rev().take_while(|&&byte| byte == b'\t').count();
-    if trailing_count == 0 {
-        return columns;
-    }
-    let excess_count = memchr::memchr_iter(b'\t', columns).count().saturating_sub(sample_count);
-    &columns[..columns.len() - trailing_count.min(excess_count)]
-}
-
-struct VcfSamples<'a> {
-    keys: &'a [u8],
-    /// A tab precedes each column.
-    columns: &'a [u8],
-    sample_count: usize,
-}
-
-impl VcfSamples<'_> {
-    #[inline(always)]
-    fn find_key(&self, key: FieldKey) -> Option<usize> {
-        self.keys.split(|&byte| byte == b':').position(|name| name == key.name().as_bytes())
-    }
-}
-
-impl<'a> SampleFields for VcfSamples<'a> {
-    type Value = &'a [u8];
-
-    #[inline]
-    fn find_fields<const N: usize>(&self, keys: [FieldKey; N]) -> [Option<usize>; N] {
-        let mut fields = [None; N];
-        for (index, name) in self.keys.split(|&byte| byte == b':').enumerate() {
-            if let Some(key_index) = keys.iter().position(|key| key.name().as_bytes() == name) {
-                fields[key_index].get_or_insert(index);
-            }
-        }
-        fields
-    }
-
-    #[inline]
-    fn for_each_sample<const N: usize>(
-        &self,
-        fields: &[Option<usize>; N],
-        is_selected: impl Fn(u32) -> bool,
-        mut visit: impl FnMut(u32, &[Self::Value; N]),
-    ) {
-        let field_count = fields.iter().flatten().max().map_or(0, |index| index + 1);
-        let find_slot = |index| fields.iter().position(|&field| field == Some(index));
-        let slots: SmallVec<[_; 16]> = (0..field_count).map(find_slot).collect();
-        let starts = (0..self.sample_count as u32).zip(memchr::memchr_iter(b'\t', self.columns));
-        for (column, tab_offset) in starts.filter(|&(column, _)| is_selected(column)) {
-            let (mut values, mut text) = ([&[][..]; N], &self.columns[tab_offset + 1..]);
-            for &slot in &slots {
-                let size = text.iter().position(|byte| matches!(byte, b':' | b'\t')).unwrap_or(text.len());
-                slot.into_iter().for_each(|slot| values[slot] = &text[..size]);
-                let Some(rest) = text[size..].strip_prefix(b":") else { break };
-                text = rest;
-            }
-            visit(column, &values);
-        }
-    }
-
-    #[inline(always)]
-    fn has_key(&self, key: FieldKey) -> bool {
-        self.find_key(key).is_some()
-    }
-
-    #[inline(always)]
-    fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError> {
-        let expected = self.sample_count;
-        if let Some(key_index) = self.find_key(key).filter(|_| expected > 0) {
-            return genotypes.scan_text(self.columns, key_index).map(|()| true);
-        }
-        let actual = memchr::memchr_iter(b'\t', self.columns).count();
-        if actual == expected { Ok(false) } else { Err(GenotypeError::ColumnCount { actual, expected }) }
-    }
-
-    #[inline(always)]
-    fn for_each_number(&self, key: FieldKey, mut visit: impl FnMut(usize, usize, f64)) {
-        let Some(key_index) = self.find_key(key) else { return };
-        let samples = self.columns.split(|&byte| byte == b'\t').skip(1).take(self.sample_count);
-        for (column, fields) in samples.enumerate() {
-            let values = fields.split(|&byte| byte == b':').nth(key_index).unwrap_or_default();
-            for (index, text) in values.split(|&byte| byte == b',').enumerate() {
-                if let Some(number) = parse_number(text).flatten() {
-                    visit(column, index, number);
-                }
-            }
-        }
-    }
-
-    /// Most records get here, so it parses only the samples with a field that starts with 0, other than GT and PL.
-    fn for_each_sample_without_reads(&self, mut visit: impl FnMut(usize)) {
-        let find_key = |name: &[u8]| ReadSupport::KEYS.into_iter().find(|key| key.name().as_bytes() == name);
-        let mut keys: SmallVec<[_; 16]> = self.keys.split(|&byte| byte == b':').map(find_key).collect();
-        keys.truncate(keys.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
-        let samples = ColumnSplitter::new(self.columns).filter(|_| !keys.is_empty()).into_iter().flatten();
-        for (column, fields) in samples.take(self.sample_count).enumerate() {
-            let values = keys.iter().zip(fields.split(|&byte| byte == b':'));
-            let values = values.filter_map(|(&key, text)| Some((key?, text)));
-            if !values.clone().any(|(_, text)| text.starts_with(b"0")) {
-                continue;
-            }
-            let mut support = ReadSupport::default();
-            for (key, text) in values {
-                let numbers = text.split(|&byte| byte == b',').filter_map(|text| parse_number(text).flatten());
-                numbers.for_each(|number| support.add_value(key, number == 0.0));
-            }
-            if support.lacks_reads() {
-                visit(column);
-            }
-        }
-    }
+    next_step
 }
 
 /// Parses decimal digits, which can follow a plus sign.
+#[inline(always)]
 fn parse_position(text: &[u8]) -> Option<u64> {
+    parse_digits(text).filter(|&position| position <= MAX_POSITION).or_else(|| parse_long_position(text))
+}
+
+#[cold]
+fn parse_long_position(text: &[u8]) -> Option<u64> {
     let digits = Some(text.strip_prefix(b"+").unwrap_or(text)).filter(|digits| !digits.is_empty())?;
     digits.iter().try_fold(0, |position, digit| {
         Some(10 * position + u64::from(char::from(*digit).to_digit(10)?)).filter(|&position| position <= MAX_POSITION)
@@ -223,26 +118,69 @@ struct VcfSite<'a> {
     alternates: &'a [u8],
     filter: &'a [u8],
     info: &'a [u8],
+    info_outline: OnceCell<InfoOutline>,
     samples: VcfSamples<'a>,
 }
 
+/// What each block and each indel asks of INFO, from one pass over it.
+#[derive(Clone, Copy, Default)]
+struct InfoOutline {
+    end: Option<u64>,
+    /// It can have one of [`CALLER_KEYS`].
+    has_caller_key: bool,
+}
+
+const CALLER_KEYS: [FieldKey; 3] = [FieldKey::Type, FieldKey::RepeatId, FieldKey::ExpansionId];
+
+#[inline(always)]
+fn strip_key(entry: &[u8], key: FieldKey) -> Option<&[u8]> {
+    entry.strip_prefix(key.name().as_bytes())?.strip_prefix(b"=")
+}
+
+impl InfoOutline {
+    #[inline]
+    fn new(info: &[u8]) -> Self {
+        if let Some(end) = strip_key(info, FieldKey::End).and_then(parse_digits) {
+            return Self { end: Some(end.min(MAX_POSITION)), has_caller_key: false };
+        }
+        let (mut end_text, mut has_caller_key) = (None, false);
+        for entry in info.split(|&byte| byte == b';') {
+            end_text = end_text.or(strip_key(entry, FieldKey::End));
+            has_caller_key |= CALLER_KEYS.into_iter().any(|key| strip_key(entry, key).is_some());
+        }
+        Self { end: end_text.and_then(|text| to_position(text.get_number(0)?)), has_caller_key }
+    }
+}
+
+impl VcfSite<'_> {
+    #[inline(always)]
+    fn get_info_outline(&self) -> InfoOutline {
+        *self.info_outline.get_or_init(|| InfoOutline::new(self.info))
+    }
+}
+
 impl SiteFields for VcfSite<'_> {
+    #[inline(always)]
     fn position(&self) -> u64 {
         self.position
     }
 
+    #[inline(always)]
     fn reference(&self) -> &[u8] {
         self.reference
     }
 
+    #[inline(always)]
     fn alternates(&self) -> impl Iterator<Item = &[u8]> {
         self.alternates.split(|&byte| byte == b',')
     }
 
+    #[inline(always)]
     fn parse_block_length(&self) -> Option<u64> {
         self.samples.find_max_block_length()
     }
 
+    #[inline(always)]
     fn is_passing(&self) -> bool {
         matches!(self.filter, b"PASS" | b".")
     }
@@ -253,8 +191,10 @@ impl SiteFields for VcfSite<'_> {
 
     #[inline(always)]
     fn get_info_text(&self, key: FieldKey) -> Option<&[u8]> {
-        let mut entries = self.info.split(|&byte| byte == b';');
-        entries.find_map(|entry| entry.strip_prefix(key.name().as_bytes())?.strip_prefix(b"="))
+        if CALLER_KEYS.contains(&key) && !self.get_info_outline().has_caller_key {
+            return None;
+        }
+        self.info.split(|&byte| byte == b';').find_map(|entry| strip_key(entry, key))
     }
 
     fn for_each_subset_count(&self, visit: impl FnMut(Vec<Option<i64>>)) {
@@ -263,8 +203,9 @@ impl SiteFields for VcfSite<'_> {
         entries.filter_map(|entry| parse_number_list(&entry[memchr(b'=', entry)? + 1..])).for_each(visit);
     }
 
+    #[inline(always)]
     fn parse_end(&self) -> Option<u64> {
-        to_position(parse_number(self.get_info_text(FieldKey::End)?.split(|&byte| byte == b',').next()?)??)
+        self.get_info_outline().end
     }
 }
 

@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::CallClass::{Hemizygous, Heterozygous, Homozygous, SinglyCalled, Uncalled};
-use super::kernels::{CallLocation, ClassBitmaps, insert_mask, list_calls};
-use super::{CALL_CLASS_COUNT, CallClass};
+use super::kernels::{CallLocation, list_calls};
+use super::{CallClass, ClassBitmaps};
 use crate::mask::hide_mask;
 
 pub(super) fn is_supported() -> bool {
@@ -69,9 +69,9 @@ fn store_group(
     bitmaps: &mut ClassBitmaps,
     unclassified: &mut Vec<u32>,
 ) {
-    let mut others = !references;
+    let (group, mut others) = (bitmaps.get_group_mut(group_index), !references);
     for &(class, mask) in masks {
-        bitmaps[class as usize][group_index] = mask;
+        group[class] = mask;
         others &= !mask;
     }
     while others != 0 {
@@ -158,7 +158,6 @@ pub(super) fn classify_text(
 ) -> (usize, usize) {
     /// A step loads 64 bytes, so that it sees the four bytes after each of its tabs.
     const STEP_SIZE: usize = 60;
-    let mut bitmaps: [&mut [u64]; CALL_CLASS_COUNT] = bitmaps.each_mut().map(|bitmap| &mut bitmap[..]);
     let (mut start, mut column) = (0, 0);
     while let Some(bytes) = text[start..].first_chunk::<64>() {
         // Every mask below has its bits at the tabs that precede the calls.
@@ -173,19 +172,12 @@ pub(super) fn classify_text(
         let mut others = tabs & !(diploid & zeros >> 1 & zeros >> 3);
         if others != 0 {
             let (haploid, ones, dots) = (tabs & ends >> 2, match_bytes(halves, *b"1"), match_bytes(halves, *b"."));
-            let mut insert_calls =
-                |class: CallClass, mask| insert_mask(bitmaps[class as usize], column, _pext_u64(mask, tabs));
             let singly_called = haploid & (zeros | ones) >> 1;
             let uncalled = dots >> 1 & (haploid | diploid & dots >> 3);
             let heterozygous = diploid & (zeros >> 1 & ones >> 3 | ones >> 1 & zeros >> 3);
             let (homozygous, hemizygous) = (diploid & ones >> 1 & ones >> 3, haploid & ones >> 1);
-            insert_calls(SinglyCalled, singly_called);
-            insert_calls(Uncalled, uncalled);
-            if heterozygous | homozygous | hemizygous != 0 {
-                insert_calls(Heterozygous, heterozygous);
-                insert_calls(Homozygous, homozygous);
-                insert_calls(Hemizygous, hemizygous);
-            }
+            let masks = [heterozygous, homozygous, hemizygous, uncalled, singly_called];
+            bitmaps.insert_masks(column, masks.map(|mask| _pext_u64(mask, tabs)));
             others &= !(singly_called | uncalled | heterozygous | homozygous);
             list_calls(others, tabs, start, column, unclassified);
         }

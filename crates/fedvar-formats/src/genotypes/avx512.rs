@@ -3,15 +3,16 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use super::CALL_CLASS_COUNT;
-use super::kernels::{CallLocation, ClassBitmaps, classify_text_call, insert_mask, list_calls};
+use super::ClassBitmaps;
+use super::bitmaps::GENOTYPE_CLASS_COUNT;
+use super::kernels::{CallLocation, classify_text_call, list_calls};
 
 const VECTOR_SIZE: usize = 64;
 /// A step loads one vector, so that it sees the four bytes after each of its tabs.
 const STEP_SIZE: usize = 60;
 const CHUNK_STEP_COUNT: usize = 64;
 /// A call's flags have one bit for each of its classes, or this one.
-const UNCLASSIFIED_FLAG: u8 = 1 << CALL_CLASS_COUNT;
+const UNCLASSIFIED_FLAG: u8 = 1 << GENOTYPE_CLASS_COUNT;
 /// The bits of a call's code that each of its four bytes supplies.
 const CODE_FIELDS: [u8; 4] = [0b11, 0b11 << 2, 0b11 << 4, 1 << 6];
 
@@ -117,8 +118,8 @@ pub(super) fn classify_text(
             let flags = look_up(flag_table, load_vector(&codes[index..]));
             let calls = u64::MAX >> (index + VECTOR_SIZE).saturating_sub(call_count);
             let select_calls = |flag: u8| _mm512_mask_test_epi8_mask(calls, flags, _mm512_set1_epi8(flag as i8));
-            for (class_index, bitmap) in bitmaps.iter_mut().enumerate() {
-                insert_mask(bitmap, column + index, select_calls(1 << class_index));
+            if select_calls(UNCLASSIFIED_FLAG - 1) != 0 {
+                bitmaps.insert_masks(column + index, std::array::from_fn(|class_index| select_calls(1 << class_index)));
             }
             unclassified_words[index / 64] = select_calls(UNCLASSIFIED_FLAG);
             has_unclassified_call |= unclassified_words[index / 64] != 0;

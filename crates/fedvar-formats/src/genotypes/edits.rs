@@ -1,88 +1,107 @@
-//! Changes to scanned genotypes, for local alleles, equal ALTs and copy numbers.
+//! Questions about scanned genotypes, and changes to them for local alleles, equal ALTs and copy numbers.
 
-use super::{CARRIER_CLASSES, CallClass, Carrier, Dosage, GenotypeError, Genotypes};
+use fedvar_evaluate::sample_set::for_each_set_bit;
+
+use super::{CARRIER_CLASSES, CallClass, Carrier, Dosage, GenotypeError, Genotypes, SampleGroup};
 
 impl Genotypes {
-    #[inline]
-    fn contains(&self, class: CallClass, column: usize) -> bool {
-        self.bitmaps[class as usize][column / 64] >> (column % 64) & 1 == 1
-    }
-
     /// Returns the number of called alleles.
     #[inline]
     pub fn get_called_count(&self, column: usize) -> u8 {
-        if self.contains(CallClass::Uncalled, column) {
+        if self.bitmaps.contains(CallClass::Uncalled, column) {
             return 0;
         }
         match self.polyploid_calls.binary_search_by_key(&(column as u32), |call| call.column) {
             Ok(index) => self.polyploid_calls[index].called_count,
-            Err(_) => 2 - u8::from(self.contains(CallClass::SinglyCalled, column)),
+            Err(_) => 2 - u8::from(self.bitmaps.contains(CallClass::SinglyCalled, column)),
         }
     }
 
     pub fn has_called_allele(&self) -> bool {
-        (0..self.sample_count).any(|column| !self.contains(CallClass::Uncalled, column))
+        (0..self.sample_count).any(|column| !self.bitmaps.contains(CallClass::Uncalled, column))
     }
 
+    #[inline]
     pub fn has_uncalled_sample(&self) -> bool {
-        self.get_bitmap(CallClass::Uncalled).iter().any(|&word| word != 0)
+        self.bitmaps.has_sample(|group| group[CallClass::Uncalled])
     }
 
+    #[inline]
+    pub fn has_carrier(&self) -> bool {
+        !self.carriers.is_empty() || self.bitmaps.has_sample(SampleGroup::get_carriers)
+    }
+
+    #[inline]
     pub fn has_only_reference_calls(&self) -> bool {
-        let has_class = |class| self.get_bitmap(class).iter().any(|&word| word != 0);
-        self.carriers.is_empty()
-            && !self.has_uncalled_sample()
-            && !CARRIER_CLASSES.iter().any(|&(class, _)| has_class(class))
+        !self.has_carrier() && !self.has_uncalled_sample()
     }
 
-    /// Returns the columns whose call holds `allele`.
-    pub fn list_carriers(&self, allele: u16) -> Vec<u32> {
-        let carriers = self.carriers.iter().filter(|carrier| carrier.allele == allele);
-        let mut columns = Vec::from_iter(carriers.map(|carrier| carrier.column));
-        for &(class, _) in CARRIER_CLASSES.iter().take_while(|_| allele == 1) {
-            fedvar_evaluate::sample_set::for_each_set_bit(self.get_bitmap(class), |column| columns.push(column));
+    /// Returns whether a sample has a called allele and no ALT.
+    #[inline]
+    pub fn has_reference_call(&self) -> bool {
+        let get_others = |group: &SampleGroup| group.get_carriers() | group[CallClass::Uncalled];
+        let mut other_count = 0;
+        self.bitmaps.for_each_group(|_, group| other_count += get_others(group).count_ones() as usize);
+        if other_count < self.sample_count && !self.carriers.is_empty() {
+            let is_uncounted =
+                |column: &u32| get_others(self.bitmaps.get_group(*column as usize / 64)) >> (column % 64) & 1 == 0;
+            let mut columns = Vec::from_iter(self.carriers.iter().map(|carrier| carrier.column).filter(is_uncounted));
+            columns.sort_unstable();
+            columns.dedup();
+            other_count += columns.len();
         }
-        columns
+        other_count < self.sample_count
+    }
+
+    /// Sets `bitmap` to the samples that carry any ALT.
+    #[inline]
+    pub fn mark_carriers(&self, bitmap: &mut [u64]) {
+        for (group_index, word) in bitmap.iter_mut().enumerate() {
+            *word = self.bitmaps.get_group(group_index).get_carriers();
+        }
+        self.carriers.iter().for_each(|carrier| bitmap[carrier.column as usize / 64] |= 1 << (carrier.column % 64));
+    }
+
+    /// Visits each column whose call holds `allele`.
+    #[inline]
+    pub fn visit_carriers(&self, allele: u16, mut visit: impl FnMut(u32, Dosage)) {
+        let carriers = self.carriers.iter().filter(|carrier| carrier.allele == allele);
+        carriers.for_each(|carrier| visit(carrier.column, carrier.dosage));
+        if allele == 1 && self.bitmaps.has_sample(SampleGroup::get_carriers) {
+            self.bitmaps.for_each_group(|group_index, group| {
+                for (class, dosage) in CARRIER_CLASSES {
+                    for_each_set_bit(&[group[class]], |bit| visit(64 * group_index as u32 + bit, dosage));
+                }
+            });
+        }
     }
 
     /// Removes every call of genotypes that were just reset.
     pub fn clear_calls(&mut self) {
-        (0..self.sample_count).for_each(|column| self.insert(CallClass::Uncalled, column));
+        (0..self.sample_count).for_each(|column| self.bitmaps.insert(CallClass::Uncalled, column));
     }
 
     /// Gives the uncalled sample in `column` a diploid reference call.
     pub fn set_reference_call(&mut self, column: usize) {
-        self.bitmaps[CallClass::Uncalled as usize][column / 64] &= !(1 << (column % 64));
+        self.bitmaps.remove(CallClass::Uncalled, column);
     }
 
-    /// Removes the calls of those of `columns` that hold no ALT.
-    pub fn remove_reference_calls(&mut self, columns: &[usize]) {
-        let mut carrier_columns: Vec<_> = self.carriers.iter().map(|carrier| carrier.column as usize).collect();
-        carrier_columns.sort_unstable();
+    /// Removes the calls of `columns`, which hold no ALT.
+    pub fn remove_reference_calls(&mut self, columns: &[u32]) {
         for &column in columns {
-            let is_carrier = CARRIER_CLASSES.iter().any(|&(class, _)| self.contains(class, column));
-            if !is_carrier && carrier_columns.binary_search(&column).is_err() {
-                self.insert(CallClass::Uncalled, column);
-                self.bitmaps[CallClass::SinglyCalled as usize][column / 64] &= !(1 << (column % 64));
-            }
+            self.bitmaps.insert(CallClass::Uncalled, column as usize);
+            self.bitmaps.remove(CallClass::SinglyCalled, column as usize);
         }
-        let mut calls = std::mem::take(&mut self.polyploid_calls);
-        calls.retain(|call| !self.contains(CallClass::Uncalled, call.column as usize));
-        self.polyploid_calls = calls;
-        let mut half_called_columns = std::mem::take(&mut self.half_called_columns);
-        half_called_columns.retain(|&column| !self.contains(CallClass::Uncalled, column as usize));
-        self.half_called_columns = half_called_columns;
+        self.polyploid_calls.retain(|call| !self.bitmaps.contains(CallClass::Uncalled, call.column as usize));
+        self.half_called_columns.retain(|&column| !self.bitmaps.contains(CallClass::Uncalled, column as usize));
     }
 
     /// Replaces each carried allele with `map_allele(column, allele)`, and adds up a sample's copies of one result.
     pub fn map_alleles(&mut self, map_allele: impl Fn(u32, u16) -> Option<u16>) -> Result<(), GenotypeError> {
         let mut carriers = std::mem::take(&mut self.carriers);
-        for (class, dosage) in CARRIER_CLASSES {
-            let columns = (0..self.sample_count).filter(|&column| self.contains(class, column));
-            carriers.extend(columns.map(|column| Carrier { column: column as u32, allele: 1, dosage }));
-            self.bitmaps[class as usize].fill(0);
-        }
+        self.visit_carriers(1, |column, dosage| carriers.push(Carrier { column, allele: 1, dosage }));
         for carrier in &mut carriers {
+            CARRIER_CLASSES.iter().for_each(|&(class, _)| self.bitmaps.remove(class, carrier.column as usize));
             let is_alternate = |&allele: &u16| (1..=self.alternate_count).contains(&allele.into());
             carrier.allele =
                 map_allele(carrier.column, carrier.allele).filter(is_alternate).ok_or(GenotypeError::AlleleIndex)?;

@@ -2,10 +2,7 @@
 //!
 //! The fixed-width kernels pad their last vector. The variable-width one leaves its remainder to portable code.
 
-use super::{CALL_CLASS_COUNT, CallClass};
-
-/// One bitmap for each [`CallClass`], initially zero, with a spare word after the last sample.
-pub(super) type ClassBitmaps = [Vec<u64>; CALL_CLASS_COUNT];
+use super::{CallClass, ClassBitmaps};
 
 /// The location of a VCF call that a kernel did not classify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,15 +45,6 @@ pub(super) fn classify_text_call(text: &[u8]) -> Option<&'static [CallClass]> {
     })
 }
 
-/// Inserts the samples of `mask`, whose lowest bit is `first_column`.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-pub(super) fn insert_mask(bitmap: &mut [u64], first_column: usize, mask: u64) {
-    let (words, samples) = (&mut bitmap[first_column / 64..][..2], u128::from(mask) << (first_column % 64));
-    words[0] |= samples as u64;
-    words[1] |= (samples >> 64) as u64;
-}
-
 /// Lists the calls after the `selected_tabs`, which are among the `tabs` of the bytes at `start` and `first_column`.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
@@ -75,8 +63,8 @@ pub(super) fn list_calls(
 }
 
 #[inline]
-fn insert_classes(bitmaps: &mut ClassBitmaps, classes: &[CallClass], column: usize) {
-    classes.iter().for_each(|&class| bitmaps[class as usize][column / 64] |= 1 << (column % 64));
+pub(super) fn insert_classes(bitmaps: &mut ClassBitmaps, classes: &[CallClass], column: usize) {
+    classes.iter().for_each(|&class| bitmaps.insert(class, column));
 }
 
 /// Classifies VCF calls that are a tab and three bytes, and appends the other columns to `unclassified`.
@@ -171,11 +159,13 @@ mod tests {
 
     /// Requires equal results for the first column (the vector path) and for the last (the portable path).
     fn check_paths_agree(call: &[u8], column_count: usize, classify: impl Fn(&mut ClassBitmaps) -> Vec<u32>) {
-        let mut bitmaps = [(); _].map(|()| vec![0; column_count / 64 + 2]);
+        let mut bitmaps = ClassBitmaps::new(column_count);
         let unclassified = classify(&mut bitmaps);
         let describe = |column: usize| {
             (
-                bitmaps.each_ref().map(|bitmap| bitmap[column / 64] >> (column % 64) & 1),
+                Vec::from_iter(
+                    bitmaps.list_members().into_iter().filter(|entry| entry.0 == column as u32).map(|entry| entry.1),
+                ),
                 unclassified.contains(&(column as u32)),
             )
         };
@@ -187,9 +177,9 @@ mod tests {
     /// Requires equal results from both `kernels`, for a whole vector group and a padded one.
     fn check_fixed_width<const N: usize>(call: [u8; N], kernels: [FixedWidthKernel<N>; 2]) {
         let [actual, expected] = kernels.map(|kernel| {
-            let (mut bitmaps, mut unclassified) = ([(); _].map(|()| vec![0; 3]), Vec::new());
+            let (mut bitmaps, mut unclassified) = (ClassBitmaps::new(65), Vec::new());
             kernel(&[call; 65], &mut bitmaps, &mut unclassified);
-            (bitmaps, unclassified)
+            (bitmaps.list_members(), unclassified)
         });
         assert_eq!(actual, expected, "{call:?}");
     }
@@ -234,9 +224,13 @@ mod tests {
             }
             let sample_count = column_count - random.random_range(0..=column_count / 10);
             let classify = |kernel: &PrefixKernel<'_>| {
-                let (mut bitmaps, mut others) = ([(); _].map(|()| vec![0; sample_count.div_ceil(64) + 1]), Vec::new());
+                let (mut bitmaps, mut others) = (ClassBitmaps::new(sample_count), Vec::new());
                 let prefix = kernel(&mut bitmaps, &mut others);
-                (classify_text_suffix(&text, prefix, sample_count, &mut bitmaps, &mut others), bitmaps, others)
+                (
+                    classify_text_suffix(&text, prefix, sample_count, &mut bitmaps, &mut others),
+                    bitmaps.list_members(),
+                    others,
+                )
             };
             let expected = classify(&|_, _| (0, 0));
             assert!(

@@ -5,32 +5,18 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod binary;
+mod bitmaps;
 mod edits;
 mod kernels;
+mod partition;
 mod text;
+
+pub(crate) use self::bitmaps::{CallClass, ClassBitmaps, SampleGroup};
+use self::partition::Partitioner;
+pub(crate) use self::partition::{ColumnMask, LineAllele};
 
 /// The largest number of alleles in one call.
 const MAX_PLOIDY: usize = 255;
-
-/// A bitmap has at least this many words, which are cleared without a call of `memset`.
-const MIN_WORD_COUNT: usize = 4;
-
-/// The frequent kinds of call, each stored as a set of samples.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum CallClass {
-    /// One copy of the first ALT, in a call that is not haploid.
-    Heterozygous,
-    /// Two copies of the first ALT and no other called allele.
-    Homozygous,
-    /// A haploid call of the first ALT.
-    Hemizygous,
-    /// No called allele.
-    Uncalled,
-    /// Exactly one called allele.
-    SinglyCalled,
-}
-
-pub(crate) const CALL_CLASS_COUNT: usize = 5;
 
 /// How a sample carries one allele. The order prefers the higher count when lines are merged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,8 +26,12 @@ pub(crate) struct Dosage {
     pub is_exclusive: bool,
 }
 
+impl Dosage {
+    const NONE: Self = Self { copy_count: 0, is_exclusive: false };
+}
+
 /// The classes whose samples carry the first ALT.
-pub(crate) const CARRIER_CLASSES: [(CallClass, Dosage); 3] = [
+const CARRIER_CLASSES: [(CallClass, Dosage); 3] = [
     (CallClass::Heterozygous, Dosage { copy_count: 1, is_exclusive: false }),
     (CallClass::Homozygous, Dosage { copy_count: 2, is_exclusive: true }),
     (CallClass::Hemizygous, Dosage { copy_count: 1, is_exclusive: true }),
@@ -55,13 +45,11 @@ pub(crate) struct Carrier {
     pub dosage: Dosage,
 }
 
-/// The quality and the phase of one call, if it has either. A call without an ALT has one only if its quality is low.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct CallAnnotation {
+/// A phased, heterozygous, diploid call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PhasedCall {
     pub column: u32,
-    pub quality: fedvar_evaluate::CallQuality,
-    /// The allele indexes of a phased, heterozygous, diploid call.
-    pub phased_alleles: Option<[u16; 2]>,
+    pub alleles: [u16; 2],
     pub phase_set: Option<u32>,
 }
 
@@ -87,13 +75,17 @@ pub(crate) enum GenotypeError {
 /// Scratch space that one scan fills. Samples are identified by their column in the file.
 #[derive(Default)]
 pub(crate) struct Genotypes {
-    bitmaps: kernels::ClassBitmaps,
+    pub bitmaps: ClassBitmaps,
     pub carriers: Vec<Carrier>,
     pub polyploid_calls: Vec<PolyploidCall>,
     /// The samples with a [`fedvar_evaluate::Genotype::is_half_call`].
     pub half_called_columns: Vec<u32>,
-    /// In ascending order of column.
-    pub annotations: Vec<CallAnnotation>,
+    pub phased_calls: Vec<PhasedCall>,
+    /// Each allele index with an uncalled column whose copy number shows it.
+    pub evidence: Vec<(u16, u32)>,
+    /// Each allele index with a column that has a [`fedvar_evaluate::LineFact::RecordCopies`], and its hash.
+    pub sibling_hashes: Vec<(u16, u32, u64)>,
+    partitioner: Partitioner,
     sample_count: usize,
     alternate_count: u32,
     /// The samples that a fixed-width kernel could not classify.
@@ -108,48 +100,20 @@ pub(crate) struct Genotypes {
 
 impl Genotypes {
     /// Sets every sample to a diploid reference call.
+    #[inline]
     pub fn reset(&mut self, sample_count: u32, alternate_count: usize) {
         (self.sample_count, self.alternate_count) = (sample_count as usize, alternate_count as u32);
-        for bitmap in &mut self.bitmaps {
-            bitmap.resize((self.sample_count.div_ceil(64) + 1).max(MIN_WORD_COUNT), 0);
-            let (prefix, suffix) = bitmap.split_at_mut(MIN_WORD_COUNT);
-            prefix.fill(0);
-            if !suffix.is_empty() {
-                suffix.fill(0);
-            }
-        }
+        self.bitmaps.reset(self.sample_count);
         self.carriers.clear();
         self.polyploid_calls.clear();
         self.half_called_columns.clear();
-        self.annotations.clear();
+        self.phased_calls.clear();
+        self.evidence.clear();
+        self.sibling_hashes.clear();
     }
 
     pub fn count_samples(&self) -> u32 {
         self.sample_count as u32
-    }
-
-    #[inline]
-    pub fn has_carrier(&self) -> bool {
-        let is_used = |&(class, _): &(CallClass, _)| self.get_bitmap(class).iter().any(|&word| word != 0);
-        !self.carriers.is_empty() || CARRIER_CLASSES.iter().any(is_used)
-    }
-
-    /// Returns a bitmap of the samples that carry any ALT.
-    pub fn build_carrier_bitmap(&self) -> smallvec::SmallVec<[u64; 4]> {
-        let unite_classes =
-            |index| CARRIER_CLASSES.iter().fold(0, |word, &(class, _)| word | self.get_bitmap(class)[index]);
-        let mut words: smallvec::SmallVec<_> = (0..self.sample_count.div_ceil(64)).map(unite_classes).collect();
-        self.carriers.iter().for_each(|carrier| words[carrier.column as usize / 64] |= 1 << (carrier.column % 64));
-        words
-    }
-
-    pub fn get_bitmap(&self, class: CallClass) -> &[u64] {
-        &self.bitmaps[class as usize][..self.sample_count.div_ceil(64)]
-    }
-
-    #[inline]
-    fn insert(&mut self, class: CallClass, column: usize) {
-        self.bitmaps[class as usize][column / 64] |= 1 << (column % 64);
     }
 
     /// Classifies calls of `N` bytes with `kernel`, and passes those that it leaves to `add_call`.
@@ -157,7 +121,7 @@ impl Genotypes {
     fn scan_fixed_width<const N: usize, E>(
         &mut self,
         calls: &[[u8; N]],
-        kernel: fn(&[[u8; N]], &mut kernels::ClassBitmaps, &mut Vec<u32>),
+        kernel: fn(&[[u8; N]], &mut ClassBitmaps, &mut Vec<u32>),
         mut add_call: impl FnMut(&mut Self, usize) -> Result<(), E>,
     ) -> Result<(), E> {
         self.unclassified_columns.clear();
@@ -171,8 +135,8 @@ impl Genotypes {
     fn add_parsed_call(&mut self, column: usize, ploidy: usize) -> Result<(), GenotypeError> {
         let called_count = self.alleles.len();
         match called_count {
-            0 => self.insert(CallClass::Uncalled, column),
-            1 => self.insert(CallClass::SinglyCalled, column),
+            0 => self.bitmaps.insert(CallClass::Uncalled, column),
+            1 => self.bitmaps.insert(CallClass::SinglyCalled, column),
             2 => {}
             _ => self.polyploid_calls.push(PolyploidCall { column: column as u32, called_count: called_count as u8 }),
         }
@@ -187,7 +151,7 @@ impl Genotypes {
             let is_exclusive = if copies.len() == 1 { ploidy == 1 } else { copies.len() == called_count };
             let dosage = Dosage { copy_count: copies.len() as u8, is_exclusive };
             match CARRIER_CLASSES.iter().find(|(_, class_dosage)| copies[0] == 1 && *class_dosage == dosage) {
-                Some(&(class, _)) => self.bitmaps[class as usize][column / 64] |= 1 << (column % 64),
+                Some(&(class, _)) => self.bitmaps.insert(class, column),
                 None => self.carriers.push(Carrier { column: column as u32, allele: copies[0] as u16, dosage }),
             }
         }

@@ -24,6 +24,14 @@ impl Genotypes {
         })
     }
 
+    /// Scans the column of the only sample, which starts with GT.
+    #[inline]
+    pub fn scan_only_column(&mut self, text: &[u8]) -> Result<(), GenotypeError> {
+        let Some(classes) = kernels::classify_text_call(text) else { return self.add_text_call(0, text) };
+        kernels::insert_classes(&mut self.bitmaps, classes, 0);
+        Ok(())
+    }
+
     /// Returns `None` unless every column is a tab and a valid call of three bytes.
     fn scan_diploid_text(&mut self, calls: &[[u8; 4]]) -> Option<()> {
         let add_call = |genotypes: &mut Self, column: usize| match &calls[column] {

@@ -29,8 +29,6 @@ pub struct IndexContig {
     pub extent: Interval,
     pub range: VirtualRange,
     pub compressed_size: u64,
-    /// The bytes that a query of one record's position fetches, on average.
-    pub point_read_size: u64,
 }
 
 #[derive(Debug)]
@@ -70,10 +68,15 @@ impl Index {
             extent: contig.extent,
             range: contig.range,
             compressed_size: self.estimate_size(contig.range),
-            point_read_size: contig
-                .estimate_point_read_size(self.binning, &self.split_points, |range| self.estimate_size(range)),
         };
         self.contigs.iter().map(describe_contig).collect()
+    }
+
+    /// Returns the bytes that a query of one record's position fetches, on average.
+    pub fn estimate_point_read_size(&self, contig_number: u32) -> u64 {
+        let Ok(index) = self.contigs.binary_search_by_key(&contig_number, |contig| contig.number) else { return 0 };
+        self.contigs[index]
+            .estimate_point_read_size(self.binning, &self.split_points, |range| self.estimate_size(range))
     }
 
     /// Returns [`Self::list_contigs`] with each contig's spelling in the file that has `header`.

@@ -1,27 +1,28 @@
 //! The lines of possible rows. Each has only the columns that may have its variant.
 
-use fedvar_evaluate::sample_set::for_each_set_bit;
-use fedvar_evaluate::{Genotype, LongInterval, POSSIBLE_CARRIER, SampleSet, UNCALLED_POSSIBLE_CARRIER};
+use fedvar_evaluate::{Call, ClassMembers, LongInterval, POSSIBLE_CARRIER, SampleSet, UNCALLED_POSSIBLE_CARRIER};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::possible_interval::PossibleKey;
 
-use super::{ColumnSet, RecordBatch, Records, StoredCalls};
-use crate::genotypes::CallClass;
+use super::{RecordBatch, Records, StoredCalls};
+use crate::genotypes::ColumnMask;
 
 impl RecordBatch {
     /// Adds lines with the people who may carry the allele at `index`: its carriers, and those without a call.
     pub fn copy_to_possible_row(&mut self, index: usize, key: &PossibleKey, has_people: bool) {
         let (allele, mut columns) = (&self.alleles[index], Vec::new());
-        self.visit_carriers(allele, |column, _| columns.push(column));
         let (mut uncalled_columns, mut is_sites_only) = (Vec::new(), false);
-        match &allele.calls {
-            Some(calls) => match self.get_class(calls, CallClass::Uncalled) {
-                ColumnSet::List(columns) => uncalled_columns.extend(columns),
-                ColumnSet::Bitmap(words) => for_each_set_bit(words, |column| uncalled_columns.push(column)),
-            },
-            None if !allele.has_uncounted_evidence => {}
-            None if has_people && self.sample_count > 0 => uncalled_columns.extend(0..self.sample_count),
-            None => is_sites_only = true,
+        for (call, _, members) in self.iter_classes(&allele.calls) {
+            let ClassMembers::Known(members) = members else { continue };
+            if call.is_carrier() {
+                members.for_each(|column| columns.push(column));
+            } else if call.get_genotype(false).is_some_and(|genotype| genotype.called_count == 0) {
+                members.for_each(|column| uncalled_columns.push(column));
+            }
+        }
+        if allele.calls.is_empty() && allele.has_uncounted_evidence {
+            is_sites_only = !has_people || self.sample_count == 0;
+            uncalled_columns.extend((0..self.sample_count).take_while(|_| !is_sites_only));
         }
         self.push_possible_row(key, columns, false);
         self.push_possible_row(key, uncalled_columns, true);
@@ -39,16 +40,10 @@ impl RecordBatch {
         columns.sort_unstable();
         columns.dedup();
         self.push_allele(key.to_variant(), Default::default(), true);
-        let mut calls =
-            StoredCalls { evidence_columns: super::append_items(&mut self.columns, &columns), ..Default::default() };
-        calls.sets[CallClass::Uncalled as usize].count = if is_uncalled { self.sample_count } else { 0 };
-        self.get_last_alleles(1)[0].calls = Some(calls);
-    }
-
-    /// Returns the call and the columns of a possible row's line.
-    pub fn get_possible_calls(&self, calls: &StoredCalls) -> (Genotype, &[u32]) {
-        let is_uncalled = calls.sets[CallClass::Uncalled as usize].count > 0;
-        (if is_uncalled { UNCALLED_POSSIBLE_CARRIER } else { POSSIBLE_CARRIER }, self.get_evidence_columns(calls))
+        let genotype = if is_uncalled { UNCALLED_POSSIBLE_CARRIER } else { POSSIBLE_CARRIER };
+        let start = self.classes.len() as u32;
+        self.push_class(Call::new(genotype, true), &Vec::from_iter(columns.into_iter().map(ColumnMask::from_column)));
+        self.get_last_alleles(1)[0].calls = StoredCalls { classes: start..start + 1, has_uncertain_call: false };
     }
 }
 
@@ -62,8 +57,9 @@ impl Records {
         lines.filter_map(move |(batch, allele)| {
             let key = PossibleKey::parse(allele.variant.span(), &allele.variant.alternate)?;
             let mut people = <[SampleSet; 2]>::default();
-            if let Some((genotype, columns)) = allele.calls.as_ref().map(|calls| batch.get_possible_calls(calls)) {
-                people[usize::from(genotype != POSSIBLE_CARRIER)] = columns.iter().copied().map(&get_person).collect();
+            if let Some((call, _, ClassMembers::Known(columns))) = batch.iter_classes(&allele.calls).next() {
+                let people = &mut people[usize::from(*call != Call::new(POSSIBLE_CARRIER, true))];
+                columns.for_each(|column| people.insert(get_person(column)));
             }
             LongInterval::new(key, allele.is_unconfirmed, &people)
         })

@@ -1,5 +1,6 @@
 //! Merges one interval of a contig.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::fs::File;
 use std::ops::ControlFlow;
@@ -8,8 +9,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, CallFilter, CallSpans, Detail, FileColumns, LongInterval, PersonNumber, Row, RowKey,
-    SampleSet, Selection, SitesOnlyEvidence, visit_all_rows,
+    Block, BlockBuilder, CallFilter, CallSpans, CalledSpan, Detail, FileColumns, Line, LongInterval, PersonNumber, Row,
+    RowKey, SampleSet, Selection, SitesOnlyEvidence, sort_by_integer, visit_all_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
 use fedvar_genome::contig::ContigKey;
@@ -37,6 +38,7 @@ pub struct Part<'a> {
 }
 
 /// What one run, or the previous version, states about a variant.
+#[derive(Clone, Copy)]
 enum RowSource<'a> {
     Run { lines: &'a [u8], run_index: u32 },
     Previous(&'a Row<'a>),
@@ -46,16 +48,38 @@ enum RowSource<'a> {
 type PartOutput = (EncodedPart, Vec<Interval>, Vec<(ContigKey, LongInterval)>);
 type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
 
+/// A span, after the result of [`Part::find_file`].
+type FileSpan<'a> = ((u32, &'a FileColumns), CalledSpan);
+
+/// What the runs hold for one part. The blocks for each [`CallFilter`] are built from it.
+struct RunEntries<'a> {
+    /// Those that overlap [`Part::get_track_interval`].
+    rows: Vec<SourceRow<'a>>,
+    /// The variants of the part's blocks, in their order.
+    sorted_rows: Vec<SourceRow<'a>>,
+    lines_with_spans: Vec<(u32, RunLine<'a>)>,
+    spans: Vec<FileSpan<'a>>,
+    decoder: &'a RefCell<SetDecoder>,
+}
+
+/// The alleles of SNVs are constants, so their addresses usually decide.
+#[inline(always)]
+fn is_same_variant(left: &RowKey<'_>, right: &RowKey<'_>) -> bool {
+    let is_equal = |left: &str, right: &str| std::ptr::eq(left, right) || left == right;
+    left.span == right.span && is_equal(left.alternate, right.alternate) && is_equal(left.reference, right.reference)
+}
+
 impl Part<'_> {
     pub fn encode(&self, runs: &[Run]) -> Result<PartOutput> {
-        let (contents, strata) = (self.read_chunks(runs)?, &self.contig.strata);
-        let (mut part, has_low_quality_calls) = self.merge_sources(&contents, CallFilter::All, |spans, add_rows| {
+        let (contents, strata, decoder) = (self.read_chunks(runs)?, &self.contig.strata, RefCell::default());
+        let entries = self.decode_chunks(&contents, &decoder).context(MALFORMED_RUN)?;
+        let (mut part, has_low_quality_calls) = self.merge_sources(&entries, CallFilter::All, |spans, add_rows| {
             Ok((EncodedPart::build(strata, self.interval, spans, add_rows)?, spans.has_low_quality_calls()))
         })?;
         let previous_index = self.contig.previous.map(|(_, previous)| &previous.index);
         if has_low_quality_calls || previous_index.is_some_and(|index| index.count_pages(Section::HighQualityCalls) > 0)
         {
-            self.merge_sources(&contents, CallFilter::HighQuality, |spans, add_rows| {
+            self.merge_sources(&entries, CallFilter::HighQuality, |spans, add_rows| {
                 part.add_high_quality_calls(strata, spans, add_rows)
             })?;
         }
@@ -70,44 +94,57 @@ impl Part<'_> {
         Ok((part, clusters, long_intervals))
     }
 
-    /// Calls `build` with the spans of the part's chunks, whose `contents` are given, and of the previous version, and
-    /// with a function that adds their rows.
+    /// `contents` are those of the part's chunks.
+    fn decode_chunks<'c>(&'c self, contents: &'c [Bytes], decoder: &'c RefCell<SetDecoder>) -> Option<RunEntries<'c>> {
+        let (mut rows, mut spans) = (Vec::new(), Vec::new());
+        for (entry, content) in self.chunks.iter().zip(contents) {
+            match entry.chunk.has_spans {
+                true => self.decode_spans(entry, content, &mut spans)?,
+                false => self.decode_rows(entry, content, &mut rows)?,
+            }
+        }
+        let mut lines_with_spans = Vec::new();
+        for row in &rows {
+            self.iter_lines(row, decoder)
+                .for_each(|line| lines_with_spans.extend(line.1.may_have_spans().then_some(line)));
+        }
+        let mut order = Vec::from_iter(rows.iter().map(|row| row.0.span.start).zip(0..));
+        order.retain(|&(position, index)| position <= self.interval.end && !rows[index as usize].0.has_no_variant());
+        sort_by_integer(&mut order, |&(position, _)| position);
+        let mut sorted_rows = Vec::from_iter(order.into_iter().map(|(_, index): (_, u32)| rows[index as usize]));
+        for rows in sorted_rows.chunk_by_mut(|left, right| left.0.span.start == right.0.span.start) {
+            if !rows.is_sorted_by(|left, right| is_same_variant(&left.0, &right.0)) {
+                rows.sort_by_key(|row| row.0.sort_key());
+            }
+        }
+        Some(RunEntries { rows, sorted_rows, lines_with_spans, spans, decoder })
+    }
+
+    /// Calls `build` with the spans of `entries` and of the previous version, and with a function that adds their rows.
     fn merge_sources<T>(
         &self,
-        contents: &[Bytes],
+        entries: &RunEntries<'_>,
         call_filter: CallFilter,
         build: impl FnOnce(&CallSpans, &mut dyn FnMut(&mut BlockBuilder<'_>) -> Result<()>) -> Result<T>,
     ) -> Result<T> {
-        let blocks = self.read_previous_blocks(call_filter)?;
+        let (blocks, decoder) = (self.read_previous_blocks(call_filter)?, entries.decoder);
         let (previous_rows, mut spans) =
             (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks, call_filter)?);
-        let mut rows: Vec<SourceRow<'_>> =
-            previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
-        for (entry, content) in self.chunks.iter().zip(contents) {
-            match entry.chunk.has_spans {
-                true => self.decode_spans(entry, content, &mut spans).context(MALFORMED_RUN)?,
-                false => self.decode_rows(entry, content, &mut rows).context(MALFORMED_RUN)?,
-            }
+        entries.spans.iter().for_each(|(file, called)| spans.add_column(*file, called));
+        let lines = entries.rows.iter().flat_map(|row| self.iter_lines(row, decoder));
+        spans.add_selected_lines(entries.lines_with_spans.iter().copied(), lines).context(MALFORMED_RUN)?;
+        let previous_rows =
+            previous_rows.iter().filter(|row| row.key.span.start <= self.interval.end && !row.key.has_no_variant());
+        let mut rows = Cow::Borrowed(&entries.sorted_rows[..]);
+        if previous_rows.clone().next().is_some() {
+            rows.to_mut().extend(previous_rows.map(|row| (row.key, RowSource::Previous(row))));
+            rows.to_mut().sort_by_key(|row| row.0.sort_key());
         }
-        let decoder = RefCell::default();
-        spans.add_lines(self.iter_lines(&rows, &decoder)).context(MALFORMED_RUN)?;
-        let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
-        order.retain(|&(position, row)| position <= self.interval.end && !row.0.has_no_variant());
-        order.sort_by_key(|&(position, _)| position);
-        let mut merger = RowMerger {
-            contig: &self.contig,
-            kept_people: self.get_kept_people(),
-            decoder: &decoder,
-            lines: Vec::new(),
-        };
+        let mut merger =
+            RowMerger { contig: &self.contig, kept_people: self.get_kept_people(), decoder, lines: Vec::new() };
         build(&spans, &mut |builder| {
-            for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
-                rows.sort_by_key(|(_, row)| row.0.sort_key());
-                for rows in rows.chunk_by(|left, right| left.1.0.sort_key() == right.1.0.sort_key()) {
-                    merger.push_row(rows, builder)?;
-                }
-            }
-            Ok(())
+            rows.chunk_by(|left, right| is_same_variant(&left.0, &right.0))
+                .try_for_each(|rows| merger.push_row(rows, builder))
         })
     }
 
@@ -134,13 +171,13 @@ impl Part<'_> {
         Some(())
     }
 
-    fn decode_spans(&self, entry: &RunChunk, mut input: &[u8], spans: &mut CallSpans) -> Option<()> {
+    fn decode_spans<'c>(&'c self, entry: &RunChunk, mut input: &[u8], spans: &mut Vec<FileSpan<'c>>) -> Option<()> {
         let (mut position, interval) = (entry.chunk.extent.start, self.get_track_interval());
         while !input.is_empty() && position <= interval.end {
             let (file_number, called) = decode_span(&mut input, &mut position)?;
             if let Some(file) = self.find_file(entry.run_index, file_number).filter(|_| called.span.overlaps(interval))
             {
-                spans.add_column(file, &called);
+                spans.push((file, called));
             }
         }
         Some(())
@@ -153,21 +190,20 @@ impl Part<'_> {
         Some((*file_index, file))
     }
 
-    /// Returns the lines that `rows` have from runs, each after the number from [`Self::find_file`].
+    /// Returns the lines that a row has from a run, each after the number from [`Self::find_file`].
+    #[inline(always)]
     fn iter_lines<'r>(
         &'r self,
-        rows: &'r [SourceRow<'r>],
+        &(key, source): &SourceRow<'r>,
         decoder: &'r RefCell<SetDecoder>,
-    ) -> impl Iterator<Item = (u32, RunLine<'r>)> + Clone {
-        rows.iter().flat_map(move |&(key, ref source)| {
-            let (mut input, run_index) = match *source {
-                RowSource::Run { lines, run_index } => (lines, run_index as usize),
-                RowSource::Previous(_) => Default::default(),
-            };
-            std::iter::from_fn(move || StoredLine::decode(&mut input)).filter_map(move |line| {
-                let (file_number, file) = self.find_file(run_index, line.file_number)?;
-                Some((file_number, RunLine { key, line, file, decoder }))
-            })
+    ) -> impl Iterator<Item = (u32, RunLine<'r>)> + use<'r> {
+        let (mut input, files) = match source {
+            RowSource::Run { lines, run_index } => (lines, &self.contig.files[run_index as usize][..]),
+            RowSource::Previous(_) => Default::default(),
+        };
+        std::iter::from_fn(move || StoredLine::decode(&mut input)).filter_map(move |line| {
+            let (file_number, file) = files.get(line.file_number as usize)?.as_ref()?;
+            Some((*file_number, RunLine { key, line, file, decoder }))
         })
     }
 
@@ -225,13 +261,13 @@ struct RowMerger<'a> {
 
 impl<'a> RowMerger<'a> {
     /// Adds one variant from all its `sources`.
-    fn push_row(&mut self, sources: &[(u64, &SourceRow<'a>)], builder: &mut BlockBuilder<'_>) -> Result<()> {
-        let mut key = sources[0].1.0;
-        for (_, (other_key, _)) in &sources[1..] {
+    fn push_row(&mut self, sources: &[SourceRow<'a>], builder: &mut BlockBuilder<'_>) -> Result<()> {
+        let mut key = sources[0].0;
+        for (other_key, _) in &sources[1..] {
             key.attributes = key.attributes.merge(other_key.attributes);
         }
         self.lines.clear();
-        for (_, (_, source)) in sources {
+        for (_, source) in sources {
             match *source {
                 RowSource::Previous(row) => self.add_previous_row(row, builder)?,
                 RowSource::Run { lines, run_index } => {

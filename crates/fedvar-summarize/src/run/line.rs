@@ -35,7 +35,8 @@ impl LineEncoder {
             Ok(())
         };
         line.visit_calls(Detail::Calls, encode_class).expect("a record has all its sets");
-        write_varint(u64::from(file_number) << 2 | u64::from(line.sites_only_evidence().to_code()), output);
+        let flags = u8::from(line.may_have_spans()) << 2 | line.sites_only_evidence().to_code();
+        write_varint(u64::from(file_number) << 3 | u64::from(flags), output);
         write_byte_string(&self.classes, output);
     }
 
@@ -58,25 +59,33 @@ impl LineEncoder {
 pub struct StoredLine<'a> {
     pub file_number: u32,
     pub evidence: SitesOnlyEvidence,
+    /// See [`Line::may_have_spans`].
+    pub may_have_spans: bool,
     classes: &'a [u8],
 }
 
 impl<'a> StoredLine<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
         let code = read_varint_u32(input)?;
         let evidence = SitesOnlyEvidence::from_code(code as u8);
-        Some(Self { file_number: code >> 2, evidence, classes: read_byte_string(input)? })
+        Some(Self {
+            file_number: code >> 3,
+            evidence,
+            may_have_spans: code & 4 != 0,
+            classes: read_byte_string(input)?,
+        })
     }
 
     /// Returns the call of a file with one column, unless the line has no GT.
-    #[inline]
+    #[inline(always)]
     pub fn get_only_call(mut self) -> Option<Call> {
         Some(CallClass::decode(&mut self.classes, 0)?.0.call)
     }
 }
 
 /// A line with its key and its file.
+#[derive(Clone, Copy)]
 pub struct RunLine<'a> {
     pub key: RowKey<'a>,
     pub line: StoredLine<'a>,
@@ -95,6 +104,10 @@ impl Line for RunLine<'_> {
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
         self.line.evidence
+    }
+
+    fn may_have_spans(&self) -> bool {
+        self.line.may_have_spans
     }
 
     fn visit_calls(

@@ -6,8 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use fedvar_coverage::survey::DatasetSurvey;
-use fedvar_evaluate::CalledSpan;
-use fedvar_evaluate::{Line, SitesOnlyEvidence};
+use fedvar_evaluate::{CalledSpan, Line, SitesOnlyEvidence, sort_by_integer};
 use fedvar_formats::FileRecords;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -107,17 +106,18 @@ impl ChunkWriter<'_> {
 
     /// A row is the distance from the previous one, a key at position 0, and its lines as one byte string.
     fn write_rows(&mut self, mut entries: Vec<LineEntry>, content: &[u8]) -> io::Result<()> {
-        entries.sort_by_key(|entry| entry.order);
+        sort_by_integer(&mut entries, |entry| entry.order);
         let read_entry = |entry: &LineEntry| {
             let [key_start, line_start, end] = entry.offsets.map(|offset| offset as usize);
             (*entry, &content[key_start..line_start], &content[line_start..end])
         };
         let (mut entries, mut lines) = (entries.iter().map(read_entry).peekable(), Vec::new());
         while let Some((entry, key, line)) = entries.next() {
+            // Keys and most lines have a few bytes, for which a loop is faster than a call of `memcmp` or `memcpy`.
             lines.clear();
-            lines.extend_from_slice(line);
-            while let Some((.., line)) = entries.next_if(|next| next.0.order == entry.order && next.1 == key) {
-                lines.extend_from_slice(line);
+            lines.extend(line.iter().copied());
+            while let Some((.., line)) = entries.next_if(|next| next.0.order == entry.order && next.1.iter().eq(key)) {
+                lines.extend(line.iter().copied());
             }
             let start = get_position(entry.order);
             let end = if entry.span_length == u32::MAX { u64::MAX } else { start + u64::from(entry.span_length) };
@@ -132,7 +132,7 @@ impl ChunkWriter<'_> {
     fn write_spans(&mut self, spans: Vec<(u32, CalledSpan)>) -> io::Result<()> {
         self.has_spans = true;
         let mut order: Vec<_> = spans.iter().map(|entry| (compute_order(entry.1.span), entry)).collect();
-        order.sort_unstable_by_key(|&(order, _)| order);
+        sort_by_integer(&mut order, |&(order, _)| order);
         for (order, (file_number, called)) in order {
             self.start_entry(order, called.span)?;
             encode_span(*file_number, called, &mut self.position, &mut self.content);

@@ -102,7 +102,7 @@ impl ContigInspector<'_> {
     ) -> Result<Vec<ContigReport>, FileError> {
         let key =
             self.inspection.assembly.resolve_contig(name).map_err(|error| FileError::Invalid(error.to_string()))?;
-        let mut report = describe_index_contig(key, name, contig);
+        let mut report = describe_index_contig(self.index, key, name, contig);
         let ContigReport { entry, sizes, survey } = &mut report;
         let spec = self.create_spec(entry);
         let decoder = self.create_decoder(&spec);
@@ -270,8 +270,9 @@ impl Evidence {
     }
 }
 
-fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> ContigReport {
-    let IndexContig { number: index_number, extent, compressed_size, point_read_size, .. } = *contig;
+fn describe_index_contig(index: &Index, key: ContigKey, name: &str, contig: &IndexContig) -> ContigReport {
+    let IndexContig { number: index_number, extent, compressed_size, .. } = *contig;
+    let point_read_size = index.estimate_point_read_size(index_number);
     let name = name.to_owned();
     ContigReport {
         entry: FileContig {

@@ -1,0 +1,228 @@
+//! Judges the calls of one record from their FORMAT fields: whether they have reads, their quality and their phase.
+//!
+//! It parses only the columns of the carriers, and those that a search finds to have a small number.
+
+use fedvar_evaluate::CallQuality;
+use fedvar_protocol::file::FieldKey::{self, *};
+
+use super::fields::{FieldValue, NumberLimit, SampleColumn, SampleFields};
+use crate::genotypes::{CallClass, Genotypes, PhasedCall};
+
+/// The thresholds of gnomAD's high-quality ("adj") genotypes.
+const MIN_GENOTYPE_QUALITY: NumberLimit = NumberLimit::Twenty;
+const MIN_DIPLOID_DEPTH: NumberLimit = NumberLimit::Ten;
+const MIN_HAPLOID_DEPTH: u8 = 5;
+const _: () = assert!(MIN_HAPLOID_DEPTH <= MIN_DIPLOID_DEPTH.get_value());
+/// Each ALT of a heterozygous call needs one read in this many.
+const MAX_DEPTH_PER_ALLELE_READ: f64 = 5.0;
+
+/// A phase without PS in a larger file is statistical, and places a rare variant at random.
+pub(super) const MAX_PHASED_SAMPLE_COUNT: u32 = 50;
+
+/// A record without any of these has no quality, no phase set and no call without reads.
+pub(super) const JUDGED_KEYS: [FieldKey; 8] =
+    [GenotypeQuality, Depth, MinDepth, AlleleDepths, LocalGenotype, LocalAlleleDepths, LocalAlleles, PhaseSet];
+
+/// A call without reads has one of these fields below its limit.
+const ZERO_LIMITS: [(FieldKey, NumberLimit); 5] = [
+    (GenotypeQuality, NumberLimit::One),
+    (Depth, NumberLimit::One),
+    (MinDepth, NumberLimit::One),
+    (AlleleDepths, NumberLimit::One),
+    (LocalAlleleDepths, NumberLimit::One),
+];
+/// So has a reference call without reads or of low quality.
+const QUALITY_LIMITS: [(FieldKey, NumberLimit); 5] = [
+    (GenotypeQuality, MIN_GENOTYPE_QUALITY),
+    (Depth, MIN_DIPLOID_DEPTH),
+    (MinDepth, MIN_DIPLOID_DEPTH),
+    ZERO_LIMITS[3],
+    ZERO_LIMITS[4],
+];
+
+/// What a call without reads means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadRule {
+    /// A joint caller writes `0/0` with DP 0 or GQ 0 for a sample without reads, so such a call is missing.
+    RemoveReferenceCalls,
+    /// In a block, [`CallJudge::columns_without_reads`] gets every such sample, whatever its call.
+    ListSamples,
+}
+
+/// Which calls get a quality. Carriers also get their phase.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum JudgedCalls {
+    None,
+    Carriers,
+    All,
+}
+
+#[derive(Default)]
+pub(super) struct CallJudge {
+    /// In ascending order.
+    pub columns_without_reads: Vec<u32>,
+    carriers: Vec<u64>,
+    selected_columns: Vec<u64>,
+}
+
+impl CallJudge {
+    /// `samples` has a column for each sample of `genotypes`.
+    #[inline]
+    pub fn judge_calls(
+        &mut self,
+        samples: &impl SampleFields,
+        read_rule: ReadRule,
+        judged_calls: JudgedCalls,
+        genotypes: &mut Genotypes,
+    ) {
+        self.columns_without_reads.clear();
+        let trusts_phase = genotypes.count_samples() <= MAX_PHASED_SAMPLE_COUNT;
+        let has_fields = samples.get_keys().contains_any(&JUDGED_KEYS);
+        if !has_fields && (!trusts_phase || judged_calls == JudgedCalls::None || !genotypes.has_carrier()) {
+            return;
+        }
+        let word_count = genotypes.count_samples().div_ceil(64) as usize;
+        self.carriers.resize(word_count, 0);
+        self.selected_columns.resize(word_count, 0);
+        genotypes.mark_carriers(&mut self.carriers);
+        let limits = if judged_calls == JudgedCalls::All { &QUALITY_LIMITS } else { &ZERO_LIMITS };
+        samples.search_small_numbers(limits, &mut self.selected_columns);
+        for (group_index, (word, &carriers)) in self.selected_columns.iter_mut().zip(&self.carriers).enumerate() {
+            if read_rule == ReadRule::RemoveReferenceCalls {
+                *word &= !(carriers | genotypes.bitmaps.get_group(group_index)[CallClass::Uncalled]);
+            }
+            *word |= if judged_calls == JudgedCalls::None { 0 } else { carriers };
+        }
+        samples.for_each_column(
+            &self.selected_columns,
+            #[inline(always)]
+            |column, fields| {
+                let is_carrier = self.carriers[column as usize / 64] >> (column % 64) & 1 == 1;
+                let numbers = CallNumbers::read(fields);
+                if (!is_carrier || read_rule == ReadRule::ListSamples) && numbers.lacks_reads(fields) {
+                    self.columns_without_reads.push(column);
+                } else if !is_carrier && judged_calls == JudgedCalls::All {
+                    judge_reference_call(column, numbers, genotypes);
+                }
+                if is_carrier && judged_calls >= JudgedCalls::Carriers {
+                    judge_carrier(column, (fields, numbers), trusts_phase, genotypes);
+                }
+            },
+        );
+        if read_rule == ReadRule::RemoveReferenceCalls && !self.columns_without_reads.is_empty() {
+            genotypes.remove_reference_calls(&self.columns_without_reads);
+        }
+    }
+}
+
+/// The first values of GQ, DP and MIN_DP.
+#[derive(Clone, Copy)]
+struct CallNumbers {
+    quality: Option<f64>,
+    depth: Option<f64>,
+    min_depth: Option<f64>,
+}
+
+impl CallNumbers {
+    #[inline(always)]
+    fn read(fields: &impl SampleColumn) -> Self {
+        Self {
+            quality: fields.get_number(GenotypeQuality, 0),
+            depth: fields.get_number(Depth, 0),
+            min_depth: fields.get_number(MinDepth, 0),
+        }
+    }
+
+    /// Returns whether a reference call is only the caller's default. An imputed one needs no reads.
+    #[inline(always)]
+    fn lacks_reads(self, fields: &impl SampleColumn) -> bool {
+        let has_number = |keys: [FieldKey; 2], is_selected: fn(f64) -> bool| {
+            keys.into_iter().any(|key| fields.get_value(key).is_some_and(|value| value.has_number(is_selected)))
+        };
+        let has_only_zeros = |keys| has_number(keys, |_| true) && !has_number(keys, |number| number != 0.0);
+        let has_zero = [self.quality, self.depth, self.min_depth].contains(&Some(0.0));
+        (has_zero || self.depth.is_none() && has_only_zeros([AlleleDepths, LocalAlleleDepths]))
+            && !has_number([GenotypeProbabilities, ImputedDosage], |_| true)
+    }
+
+    /// Returns the lower quality of GQ and of the depth.
+    #[inline(always)]
+    fn judge_quality(self, is_haploid: bool) -> CallQuality {
+        let min_depth = if is_haploid { MIN_HAPLOID_DEPTH } else { MIN_DIPLOID_DEPTH.get_value() };
+        judge_number(self.quality, MIN_GENOTYPE_QUALITY.get_value().into())
+            .min(judge_number(self.min_depth.or(self.depth), min_depth.into()))
+    }
+}
+
+#[inline(always)]
+fn judge_number(number: Option<f64>, threshold: f64) -> CallQuality {
+    number.map_or(CallQuality::Unknown, |number| if number >= threshold { CallQuality::High } else { CallQuality::Low })
+}
+
+#[inline(always)]
+fn judge_reference_call(column: u32, numbers: CallNumbers, genotypes: &mut Genotypes) {
+    let called_count = genotypes.get_called_count(column as usize);
+    let is_haploid = called_count == 1 && genotypes.half_called_columns.binary_search(&column).is_err();
+    if called_count > 0 && numbers.judge_quality(is_haploid) == CallQuality::Low {
+        genotypes.bitmaps.insert(CallClass::LowQuality, column as usize);
+    }
+}
+
+/// Returns the reads of `allele`. It is an index into the local alleles if the call `is_local`.
+#[inline(always)]
+fn find_allele_depth(fields: &impl SampleColumn, allele: u16, is_local: bool) -> Option<f64> {
+    let find_local_depth = || {
+        let mut alleles = (1..).map_while(|index| Some((index, fields.get_number(LocalAlleles, index - 1)?)));
+        fields.get_number(LocalAlleleDepths, alleles.find(|entry| entry.1 == f64::from(allele))?.0)
+    };
+    match is_local {
+        true => fields.get_number(LocalAlleleDepths, allele.into()),
+        false => fields.get_number(AlleleDepths, allele.into()).or_else(find_local_depth),
+    }
+}
+
+#[inline(always)]
+fn judge_carrier(
+    column: u32,
+    (fields, numbers): (&impl SampleColumn, CallNumbers),
+    trusts_phase: bool,
+    genotypes: &mut Genotypes,
+) {
+    let genotype = fields.get_value(Genotype).filter(|value| !value.is_missing());
+    let is_local = genotype.is_none();
+    let Some(genotype) = genotype.or_else(|| fields.get_value(LocalGenotype)) else { return };
+    let mut judge_alleles = |alleles: &[Option<u16>], is_phased: bool| {
+        let mut quality = numbers.judge_quality(alleles.len() == 1);
+        let called_alleles = || alleles.iter().flatten().copied();
+        if called_alleles().min() != called_alleles().max() {
+            for allele in called_alleles().filter(|&allele| allele > 0) {
+                let depths = find_allele_depth(fields, allele, is_local).zip(numbers.depth);
+                let margin = depths.map(|(allele_depth, depth)| allele_depth * MAX_DEPTH_PER_ALLELE_READ - depth);
+                quality = quality.min(judge_number(margin, 0.0));
+            }
+        }
+        match quality {
+            CallQuality::Low => genotypes.bitmaps.insert(CallClass::LowQuality, column as usize),
+            CallQuality::Unknown => {}
+            CallQuality::High => genotypes.bitmaps.insert(CallClass::HighQuality, column as usize),
+        }
+        if let [Some(first), Some(second)] = *alleles
+            && is_phased
+            && first != second
+            && !is_local
+        {
+            let value = fields.get_value(PhaseSet).filter(|value| !value.is_missing());
+            let phase_set = value.and_then(|value| value.get_number(0)).map(|number| number as u32);
+            if value.map_or(trusts_phase, |_| phase_set.is_some()) {
+                genotypes.phased_calls.push(PhasedCall { column, alleles: [first, second], phase_set });
+            }
+        }
+    };
+    match genotype.parse_short_diploid_call() {
+        Some((alleles, is_phased)) => judge_alleles(&alleles.map(Some), is_phased),
+        None => {
+            let (alleles, is_phased) = genotype.parse_genotype();
+            judge_alleles(&alleles, is_phased);
+        }
+    }
+}
