@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{FromRequestParts, MatchedPath, Request, State};
+use axum::extract::{FromRequestParts, MatchedPath, Request};
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEvent, AuditEventKind, DatasetState};
 use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
@@ -243,12 +242,12 @@ async fn is_foreign_query(state: &SharedState, caller: &Caller, path: &str) -> b
 }
 
 /// Runs a request that may be an admin action, and records it even if its client disconnects or this node crashes.
-async fn run_admin_action(
+async fn run_admin_action<F: Future<Output = Response>>(
     state: &SharedState,
     mut event: AuditEvent,
     route: &str,
     request: Request,
-    next: Next,
+    run_handler: impl FnOnce(Request) -> F,
 ) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     let needs_provisional_event = !parts.method.is_safe() && route != LOST_COORDINATOR_ROUTE;
@@ -267,7 +266,7 @@ async fn run_admin_action(
         }
         caller => caller,
     };
-    let Some(caller) = caller else { return Ok(next.run(Request::from_parts(parts, body)).await) };
+    let Some(caller) = caller else { return Ok(run_handler(Request::from_parts(parts, body)).await) };
     event.user = Some(caller.principal.user.to_string());
     let request_line = format!("{} {}", parts.method, parts.uri);
     let is_own_token = |text| Some(format_token_id(&hash_token(text))) == event.token_id;
@@ -285,7 +284,7 @@ async fn run_admin_action(
     }
     let ((resource_sender, resources), (outcome_sender, outcome)) = (watch::channel(None), oneshot::channel());
     let record = tokio::spawn(action.record_outcome(resources, outcome));
-    let mut response = COMMITTED_RESOURCE.scope(resource_sender, next.run(Request::from_parts(parts, body))).await;
+    let mut response = COMMITTED_RESOURCE.scope(resource_sender, run_handler(Request::from_parts(parts, body))).await;
     let resource = response.extensions_mut().remove().map(|AuditedResource(resource)| resource);
     // The provisional event lacks the resource, such as the role of a new token.
     let needs_outcome = resource.is_some();
@@ -302,22 +301,25 @@ fn is_refusal(status: StatusCode) -> bool {
     matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
 }
 
-pub async fn record_audit_events(State(state): State<SharedState>, request: Request, next: Next) -> Response {
+pub async fn record_audit_events<F: Future<Output = Response>>(
+    state: &SharedState,
+    route: Option<&MatchedPath>,
+    request: Request,
+    run_handler: impl FnOnce(Request) -> F,
+) -> Response {
     let (method, authorization) = (request.method().clone(), request.headers().get(header::AUTHORIZATION).cloned());
-    let Some((route, authorization)) = request.extensions().get::<MatchedPath>().cloned().zip(authorization) else {
-        return next.run(request).await;
-    };
-    let describe = |kind| create_event(&state, kind, &authorization, format!("{method} {}", route.as_str()));
+    let Some((route, authorization)) = route.zip(authorization) else { return run_handler(request).await };
+    let describe = |kind| create_event(state, kind, &authorization, format!("{method} {}", route.as_str()));
     let response = match is_admin_action(&method, route.as_str()) {
         true => {
             let event = describe(AuditEventKind::AdminAction);
-            Box::pin(run_admin_action(&state, event, route.as_str(), request, next)).await.into_response()
+            Box::pin(run_admin_action(state, event, route.as_str(), request, run_handler)).await.into_response()
         }
-        false => next.run(request).await,
+        false => run_handler(request).await,
     };
     if is_refusal(response.status()) {
         count_refusal(
-            &state,
+            state,
             AuditEvent { status: Some(response.status().as_u16()), ..describe(AuditEventKind::RefusedToken) },
         );
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::raft::{list_addresses, list_voter_addresses};
+use crate::raft::{find_node_id, list_voter_addresses};
 use crate::{Ledger, LedgerConfig};
 
 /// By how much a right clock can be behind a time that the cluster has logged. A larger change of a clock is a step.
@@ -215,13 +215,13 @@ impl Node {
     }
 
     pub fn get_unix_time_ms(&self) -> u64 {
-        let members = list_addresses(&self.get_membership());
-        let mut samples = self.samples.lock();
+        let (membership, mut samples) = (self.get_membership(), self.samples.lock());
         let own_time_ms = samples.read_own_clock(&self.config.wall_clock);
         let Some(previous_ms) = samples.previous_time.map(|(time_ms, time)| extrapolate_time(time_ms, time)) else {
             return own_time_ms;
         };
-        let peers = samples.peers.iter().filter(|(address, _)| members.is_empty() || members.contains(*address));
+        let is_member = |address| membership.nodes().next().is_none() || find_node_id(&membership, address).is_some();
+        let peers = samples.peers.iter().filter(|(address, _)| is_member(address));
         let clocks =
             peers.map(|(_, sample)| samples.estimate_peer_clock(sample).unwrap_or(previous_ms)).chain([own_time_ms]);
         // Of an even number of clocks, the middle one that has not stepped counts.

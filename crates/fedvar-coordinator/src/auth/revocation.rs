@@ -2,9 +2,6 @@
 
 use std::cell::Cell;
 
-use axum::extract::Request;
-use axum::middleware::Next;
-use axum::response::Response;
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::Catalog;
 
@@ -16,8 +13,8 @@ tokio::task_local! {
     static REQUEST_TOKEN: Cell<Option<Digest>>;
 }
 
-pub async fn track_request_token(request: Request, next: Next) -> Response {
-    REQUEST_TOKEN.scope(Cell::new(None), next.run(request)).await
+pub fn track_request_token<F: Future>(request: F) -> impl Future<Output = F::Output> {
+    REQUEST_TOKEN.scope(Cell::new(None), request)
 }
 
 pub(super) fn set_request_token(digest: Digest) {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
-use axum::http::{HeaderValue, header};
+use axum::extract::Request;
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -29,8 +29,8 @@ pub fn hash_authorization(value: &HeaderValue) -> Option<Digest> {
     value.to_str().ok()?.split_once(' ').map(|(_, secret)| hash_token(secret.trim()))
 }
 
-pub fn get_holder(request: &Request) -> Holder {
-    request.headers().get(header::AUTHORIZATION).and_then(hash_authorization)
+pub fn get_holder(headers: &HeaderMap) -> Holder {
+    headers.get(header::AUTHORIZATION).and_then(hash_authorization)
 }
 
 /// In bytes.
@@ -66,15 +66,16 @@ pub fn attach_reservation(content: Bytes, reservation: impl Send + 'static) -> B
 }
 
 /// Charges a large response to the budget until it is written, or replaces it with a busy response.
-pub async fn reserve_response_memory(State(state): State<SharedState>, request: Request, next: Next) -> Response {
-    let (holder, is_change) = (get_holder(&request), !request.method().is_safe());
+pub async fn reserve_response_memory(state: &SharedState, request: Request, next: Next) -> Response {
+    let (authorization, is_change) =
+        (request.headers().get(header::AUTHORIZATION).cloned(), !request.method().is_safe());
     let response = next.run(request).await;
     let size = response.body().size_hint().exact().unwrap_or(0) as usize;
     if size <= EXEMPT_BODY_SIZE {
         return response;
     }
     let charge_response = async {
-        let budgets = &state.body_budgets;
+        let (budgets, holder) = (&state.body_budgets, authorization.as_ref().and_then(hash_authorization));
         let reservation = budgets.responses.reserve(holder, size).or_else(|error| {
             if is_change && size <= CHANGE_RESPONSE_BUDGET_SIZE {
                 budgets.change_responses.reserve(holder, size)
@@ -93,12 +94,12 @@ pub async fn reserve_response_memory(State(state): State<SharedState>, request: 
         let content = axum::body::to_bytes(body, size).await.map_err(ApiError::internal)?;
         ApiResult::Ok(Response::from_parts(parts, Body::from(attach_reservation(content, reservation))))
     };
-    charge_response.await.into_response()
+    Box::pin(charge_response).await.into_response()
 }
 
 #[test]
 fn spellings_of_one_token_have_one_holder() {
     let [first, others @ .., different] = ["Bearer a", "Bearer   a", "bEARER a\t", "Bearer b"]
-        .map(|value| get_holder(&Request::builder().header(header::AUTHORIZATION, value).body(Body::empty()).unwrap()));
+        .map(|value| get_holder(&HeaderMap::from_iter([(header::AUTHORIZATION, value.parse().unwrap())])));
     assert!(others.iter().all(|other| *other == first) && different != first);
 }

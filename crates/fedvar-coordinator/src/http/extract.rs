@@ -39,7 +39,6 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
     async fn from_request(request: Request, state: &SharedState) -> ApiResult<Self> {
         let started_at = Instant::now();
         let max_size = if request.extensions().get::<Authenticated>().is_some() { MAX_SIZE } else { EXEMPT_BODY_SIZE };
-        let holder = get_holder(&request);
         let (mut parts, mut body) = request.into_parts();
         let needs_authentication =
             !body.is_end_stream() && matches!(parts.extensions.get(), Some(Authenticated::Confirmed));
@@ -51,7 +50,9 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
             }
             let transfer_time = Duration::from_secs_f64(content.len() as f64 / MIN_BYTES_PER_SECOND);
             let deadline = Instant::now().min(started_at + transfer_time) + BODY_TIMEOUT;
-            let frame = timeout_at(deadline, body.frame()).await.map_err(|_| {
+            // After the last byte, the connection would report the end only in its next poll.
+            let frame = if body.is_end_stream() { Ok(None) } else { timeout_at(deadline, body.frame()).await };
+            let frame = frame.map_err(|_| {
                 let message =
                     format!("the request body is too slow: {} bytes in {:.0?}", content.len(), started_at.elapsed());
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
@@ -59,7 +60,7 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
             let Some(frame) = frame else {
                 // The token can have expired or been revoked while the body arrived.
                 if needs_authentication {
-                    Caller::from_request_parts(&mut parts, state).await?;
+                    Box::pin(Caller::from_request_parts(&mut parts, state)).await?;
                 }
                 return Ok(Self(reservation.into_iter().fold(content.into(), attach_reservation)));
             };
@@ -68,7 +69,7 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
                 match &mut reservation {
                     Some(reservation) => reservation.grow(data.len())?,
                     None if size <= EXEMPT_BODY_SIZE => {}
-                    None => reservation = Some(state.body_budgets.requests.reserve(holder, size)?),
+                    None => reservation = Some(state.body_budgets.requests.reserve(get_holder(&parts.headers), size)?),
                 }
                 content.extend_from_slice(data);
             }

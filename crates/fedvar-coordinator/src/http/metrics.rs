@@ -17,14 +17,6 @@ struct ResponseLabels {
     status: u16,
 }
 
-/// Passes the pattern of the request's route on to [`HttpMetrics::record_response`].
-pub async fn attach_route(route: Option<MatchedPath>, mut response: Response) -> Response {
-    if let Some(route) = route {
-        response.extensions_mut().insert(route);
-    }
-    response
-}
-
 pub struct HttpMetrics {
     pub open_connections: Gauge,
     responses: Family<ResponseLabels, Counter>,

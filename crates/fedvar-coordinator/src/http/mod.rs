@@ -11,5 +11,4 @@ mod socket;
 pub use bodies::{BodyBudgets, attach_reservation, hash_authorization, reserve_response_memory};
 pub use end_marker::append_end_marker;
 pub use extract::{JsonBody, Parameters, PathId, RawBody, parse_json};
-pub use metrics::attach_route;
 pub use server::{HttpServer, bind_listener};

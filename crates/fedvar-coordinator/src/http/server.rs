@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use axum::Router;
 use fedvar_process::{Reloadable, load_reloadable};
-use fedvar_rpc::{Socket, load_https_acceptor};
+use fedvar_rpc::{Socket, load_https_acceptor, repoll_when_woken};
+use futures::future::join;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Version};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use prometheus_client::registry::Registry;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
@@ -37,6 +38,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Longer than the idle timeouts of common clients, so that the client closes first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// During a shutdown, a connection that sends nothing for this long is closed.
 const SHUTDOWN_STALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -101,17 +103,25 @@ impl HttpServer {
         let table = ConnectionTable::new(max_connection_count);
         let service = Arc::new(Service { router, acceptor, metrics, table, shutdown });
         let connections = TaskTracker::new();
-        while let Some((socket, slot)) =
-            service.shutdown.run_until_cancelled(service.accept_connection(&listener)).await
-        {
-            let service = service.clone();
-            connections.spawn(async move {
-                service.metrics.open_connections.inc();
-                // A separate task, so that the gauge is also right after a handler panics.
-                let _ = tokio::spawn(service.clone().serve_connection(socket, slot)).await;
-                service.metrics.open_connections.dec();
-            });
-        }
+        let accept_connections = async {
+            loop {
+                let ((socket, slot), service) = (service.accept_connection(&listener).await, service.clone());
+                connections.spawn(async move {
+                    service.metrics.open_connections.inc();
+                    // A separate task, so that the gauge is also right after a handler panics.
+                    let _ = tokio::spawn(repoll_when_woken(service.clone().serve_connection(socket, slot))).await;
+                    service.metrics.open_connections.dec();
+                });
+            }
+        };
+        let close_idle_connections = async {
+            loop {
+                sleep(IDLE_CHECK_INTERVAL).await;
+                while service.table.close_idle_connection(IDLE_TIMEOUT) {}
+            }
+        };
+        service.shutdown.run_until_cancelled(join(accept_connections, close_idle_connections)).await;
+        service.table.close_all_connections();
         connections.close();
         Ok(connections)
     }
@@ -167,21 +177,18 @@ impl Service {
         let (has_failed, is_closed_by_server) = {
             let mut connection = pin!(
                 http1::Builder::new()
-                    .timer(TokioTimer::new())
-                    .header_read_timeout(IDLE_TIMEOUT)
+                    .header_read_timeout(None)
                     .max_header_size(MAX_HEAD_SIZE)
                     .max_buf_size(MAX_BUFFER_SIZE)
                     .serve_connection(TokioIo::new(TimeoutSocket::new(&mut socket, events.clone())), handler)
             );
-            // A child token has its own lock, which every poll of the connection takes.
-            let shutdown = self.shutdown.child_token();
             tokio::select! {
                 biased;
                 result = &mut connection => (result.is_err_and(|error| !error.is_parse()), false),
-                _ = shutdown.run_until_cancelled(slot.wait_for_close_request()) => {
+                () = slot.wait_for_close_request() => {
                     connection.as_mut().graceful_shutdown();
                     let wait_for_stall = async {
-                        shutdown.cancelled().await;
+                        self.shutdown.cancelled().await;
                         events.wait_until_writes_stop(SHUTDOWN_STALL_TIMEOUT).await;
                     };
                     tokio::select! {

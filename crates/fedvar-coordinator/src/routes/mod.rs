@@ -30,8 +30,9 @@ mod tokens;
 mod warnings;
 mod watches;
 
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use fedvar_genome::text::abbreviate_text;
@@ -41,7 +42,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::audit_events::{AuditedResource, record_audit_events};
 use crate::auth::track_request_token;
 use crate::error::ApiError;
-use crate::http::{append_end_marker, attach_route, reserve_response_memory};
+use crate::http::{append_end_marker, reserve_response_memory};
 use crate::state::SharedState;
 
 pub use audit::format_time;
@@ -78,11 +79,20 @@ pub fn build_router(state: SharedState) -> Router {
     openapi::publish_document(api)
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(from_fn(track_request_token))
-        .layer(from_fn_with_state(state.clone(), reserve_response_memory))
-        .layer(from_fn_with_state(state.clone(), record_audit_events))
-        .layer(map_response(attach_route))
+        .layer(from_fn_with_state(state.clone(), run_route))
         .with_state(state)
+}
+
+/// What every route runs in. It is one layer, because each costs several allocations and dynamic calls.
+async fn run_route(State(state): State<SharedState>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let run_handler = |request| reserve_response_memory(&state, request, next);
+    let mut response = track_request_token(record_audit_events(&state, route.as_ref(), request, run_handler)).await;
+    // The server's metrics have the pattern of the route.
+    if let Some(route) = route {
+        response.extensions_mut().insert(route);
+    }
+    response
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {

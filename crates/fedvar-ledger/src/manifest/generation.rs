@@ -1,7 +1,6 @@
 //! The keys of consecutive finished queries, in memory until an index file replaces them.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{KeyHash, Location, OwnerHash};
