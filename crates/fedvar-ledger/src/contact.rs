@@ -84,7 +84,10 @@ impl Node {
 
 impl Ledger {
     /// Waits for `call`, unless this node is cut off from the voters.
-    pub async fn require_contact<T>(&self, call: impl Future<Output = LedgerResult<T>>) -> LedgerResult<T> {
-        self.node.require_contact(call).await
+    pub fn require_contact<T>(
+        &self,
+        call: impl Future<Output = LedgerResult<T>>,
+    ) -> impl Future<Output = LedgerResult<T>> {
+        self.node.require_contact(call)
     }
 }

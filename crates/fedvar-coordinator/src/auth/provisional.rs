@@ -34,14 +34,18 @@ impl FromRequestParts<SharedState> for ProvisionalCaller {
 
 impl ProvisionalCaller {
     /// `submission` has this caller's principal and catalog.
-    pub async fn submit_query(&self, state: &SharedState, submission: QuerySubmission) -> ApiResult<QueryDocument> {
+    pub async fn submit_query(
+        &self,
+        state: &SharedState,
+        submission: Box<QuerySubmission>,
+    ) -> ApiResult<QueryDocument> {
         let authenticate = |catalog| async {
             let (secret, now_s) = (parse_bearer_token(self.authorization.as_ref())?, state.get_unix_time_s());
             ApiResult::Ok(Caller::authenticate(state, secret, catalog, now_s).await?.principal)
         };
         // The token can have expired while the body arrived.
         if state.get_unix_time_s() != self.authentication_time_unix_s {
-            authenticate(submission.catalog.clone()).await?;
+            Box::pin(authenticate(submission.catalog.clone())).await?;
         }
         state.engine.submit_provisional_query(submission, authenticate).await
     }

@@ -108,18 +108,18 @@ async fn submit_query(
     Parameters(parameters): Parameters<WaitParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     AcceptsArrow(accepts_arrow): AcceptsArrow,
-    JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
+    JsonBody(request): JsonBody<Box<QueryRequest>, MAX_BODY_SIZE>,
 ) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let arrow_principal = accepts_arrow.then(|| principal.clone());
-    let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
+    let submission = Box::new(QuerySubmission { request: *request, principal, catalog, idempotency_key, wait });
     let document = provisional.submit_query(&state, submission).await?;
     match (arrow_principal, document.state) {
         (Some(principal), QueryState::Complete | QueryState::Partial) => {
             let location = [(CONTENT_LOCATION, format!("/v1/queries/{}", document.id))];
-            Ok((location, export_document(state.clone(), principal, document, ExportFormat::Arrow).await)
+            Ok((location, Box::pin(export_document(state.clone(), principal, document, ExportFormat::Arrow)).await)
                 .into_response())
         }
         _ => build_document_response(document),

@@ -52,14 +52,17 @@ impl QueryEngine {
         if matches!(record.state, QueryState::Running { .. }) && !wait.is_zero() {
             // If the wait fails, the record that was read before it is still a true answer.
             let later_record =
-                self.0.draining.run_until_cancelled(self.0.results.wait_for_query(record.id, wait)).await;
+                self.0.draining.run_until_cancelled(Box::pin(self.0.results.wait_for_query(record.id, wait))).await;
             record = later_record.and_then(Result::ok).unwrap_or(record);
         }
         self.render_record(&record).await
     }
 
     pub(super) async fn render_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
-        let document = self.build_document(record).await;
+        let document = match &record.state {
+            QueryState::Finished(outcome) => self.render_outcome(record.id, outcome).await,
+            QueryState::Running { .. } => Box::pin(self.render_running_record(record)).await,
+        };
         // An erasure can follow the read of `record`, and so can a new plan with more sites.
         self.0.results.check_not_erased(&record.sites)?;
         if let Some(query) = self.0.results.find_running_query(record.id) {
@@ -68,23 +71,20 @@ impl QueryEngine {
         document
     }
 
-    async fn build_document(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
-        let later_record;
-        let record = match record.state {
-            QueryState::Finished(_) => record,
-            QueryState::Running { .. } => match self.describe_running_query(record).await? {
-                Some(document) => return Ok(document),
-                None => {
-                    let wait = self.0.results.wait_for_query(record.id, UNPLANNED_QUERY_WAIT);
-                    later_record = self.0.draining.run_until_cancelled(wait).await.transpose()?;
-                    later_record.as_ref().unwrap_or(record)
-                }
-            },
-        };
-        let QueryState::Finished(outcome) = &record.state else {
+    async fn render_running_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
+        if let Some(document) = self.describe_running_query(record).await? {
+            return Ok(document);
+        }
+        let wait = self.0.results.wait_for_query(record.id, UNPLANNED_QUERY_WAIT);
+        let later_record = self.0.draining.run_until_cancelled(wait).await.transpose()?;
+        let Some(outcome) = later_record.as_ref().and_then(|record| record.state.get_outcome()) else {
             let message = "the query is running, but this coordinator cannot report its progress; retry later";
             return Err(QueryError::new(ErrorKind::Unavailable, "progress_unavailable", message));
         };
+        self.render_outcome(record.id, outcome).await
+    }
+
+    async fn render_outcome(&self, id: QueryId, outcome: &Outcome) -> Result<QueryDocument, QueryError> {
         let permits = &self.0.large_document_permits;
         let has_large_body = StoredDocument::read_body_size(&outcome.document)? >= MIN_LARGE_BODY_SIZE;
         let _body_permit = if has_large_body { permits.acquire().await.ok() } else { None };
@@ -95,11 +95,11 @@ impl QueryEngine {
         let _list_permit = if size.is_large() && !has_large_body { permits.acquire().await.ok() } else { None };
         let page = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
-                Some(self.read_page(outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
+                Some(Box::pin(self.read_page(outcome, answer, None, resolve_limit(document.echo.limit)?)).await?)
             }
             _ => None,
         };
-        Ok(render_document(record.id.to_string(), document, page))
+        Ok(render_document(id.to_string(), document, page))
     }
 
     pub(super) async fn read_record_page(

@@ -41,8 +41,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct RunningQuery {
     pub id: QueryId,
     pub stored_request: StoredRequest,
-    /// Replaced when the query is planned again.
-    progress: Mutex<Arc<Progress>>,
+    /// Replaced when the query is planned again. `None` once a query that was never registered has its outcome.
+    progress: Mutex<Option<Arc<Progress>>>,
     /// The sites of all its plans.
     sites: Mutex<BitSet>,
     /// Without sites. Set unless the query was committed before this run.
@@ -78,7 +78,12 @@ impl RunningQuery {
     }
 
     pub fn get_progress(&self) -> Arc<Progress> {
-        self.progress.lock().clone()
+        self.progress.lock().clone().expect("the query is registered or has no outcome")
+    }
+
+    /// Frees the plan while it is in this core's cache, so that the next query reuses its memory.
+    pub fn release_progress(&self) {
+        *self.progress.lock() = None;
     }
 }
 
@@ -241,7 +246,7 @@ impl QueryEngine {
         let row_reservation = (plan.echo.kind == QueryKind::Records)
             .then(|| self.0.row_budget.reserve_amount(&stored_request.principal.user, plan.estimate_row_count()));
         let sites = Mutex::new(self.0.ledger.number_sites(plan.list_queried_sites()));
-        let progress = Mutex::new(Progress::new(Arc::new(plan)));
+        let progress = Mutex::new(Some(Progress::new(Arc::new(plan))));
         Ok(Arc::new(RunningQuery {
             id,
             stored_request,
@@ -276,7 +281,7 @@ impl QueryEngine {
         let answer = async {
             let answer = self.compute_answer(&query, &mut sink).await?;
             if let Some(writer) = sink.writer.take() {
-                chunks = writer.finish().await?;
+                chunks = Box::pin(writer.finish()).await?;
             }
             Ok::<_, QueryError>(answer)
         };
@@ -330,7 +335,7 @@ impl QueryEngine {
         loop {
             if progress.plan.is_outline() {
                 progress = Progress::new(Arc::new(probe_outline(&progress.plan, directory, &context).await?));
-                *query.progress.lock() = progress.clone();
+                *query.progress.lock() = Some(progress.clone());
             }
             let permit = &query.permit;
             let outcome = if progress.plan.is_annotation {
@@ -354,7 +359,7 @@ impl QueryEngine {
                 Err(ExecutionError::Failed(error)) => return Err(error),
                 Err(ExecutionError::DatasetRetired) => sink.restart(),
             }
-            let catalog = self.0.ledger.read_catalog().await?;
+            let catalog = Box::pin(self.0.ledger.read_catalog()).await?;
             if catalog.version == progress.plan.catalog_version {
                 sleep(RETRY_DELAY).await;
             }
@@ -364,7 +369,7 @@ impl QueryEngine {
             }
             Box::pin(self.record_sites(query, &plan)).await?;
             progress = Progress::new(Arc::new(plan));
-            *query.progress.lock() = progress.clone();
+            *query.progress.lock() = Some(progress.clone());
         }
     }
 

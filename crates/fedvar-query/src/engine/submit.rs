@@ -2,13 +2,17 @@
 //!
 //! A query that ends within its `wait` and [`MAX_UNCOMMITTED_DURATION`] is committed once, together with its outcome.
 //! Any other query is committed as running before its ID is returned. Either has an audit record before its first task.
+//!
+//! Each `await` copies its whole future, and each future holds the largest that it awaits. So rare branches are boxed.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
+use fedvar_ledger::LedgerResult;
 use fedvar_protocol::catalog::{Catalog, Principal};
-use fedvar_results::{AuditPosition, CatalogCheck, IdempotencyKey, Submission};
+use fedvar_results::{AuditPosition, CatalogCheck, IdempotencyKey, Outcome, QueryRecord, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -16,6 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::redaction::redact_reasons;
 use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
+use crate::admission::Slot;
 use crate::request::{
     StoredRequest, append_catalog_version, check_repeated_request, encode_redacted, encode_versioned,
 };
@@ -50,12 +55,20 @@ impl SubmissionRun {
 struct UncommittedQuery {
     engine: QueryEngine,
     query: Arc<RunningQuery>,
+    /// Of its first plan.
+    catalog_version: u64,
     is_committed: bool,
+}
+
+enum Admitted<'a> {
+    /// An earlier query with the submission's key, or a query that waits for its sites.
+    Stored(QueryRecord),
+    New(UncommittedQuery, Option<Slot<'a>>),
 }
 
 impl UncommittedQuery {
     fn build_submission(&self) -> Submission {
-        self.engine.build_submission(&self.query).expect("start_query has set the submission")
+        self.engine.build_submission(&self.query).expect("admit_submission has set the submission")
     }
 
     fn confirm_commit(mut self) {
@@ -86,7 +99,9 @@ impl QueryEngine {
     pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
         let (key, run) =
             (hash_idempotency_key(&submission), SubmissionRun::new_confirmed(&submission.catalog, OnceLock::new()));
-        self.answer_submission(submission, key, &run).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+        self.answer_submission(submission.into(), key, &run)
+            .await
+            .inspect_err(|error| self.0.metrics.record_refusal(error))
     }
 
     /// As [`Self::submit_query`], on a local catalog that has passed no barrier. The query's first append confirms it.
@@ -94,7 +109,7 @@ impl QueryEngine {
     /// If it is outdated, the query starts again, for the caller that `authenticate` finds in the current catalog.
     pub async fn submit_provisional_query<E: From<QueryError>, F: Future<Output = Result<Principal, E>>>(
         &self,
-        submission: QuerySubmission,
+        submission: Box<QuerySubmission>,
         authenticate: impl FnOnce(Arc<Catalog>) -> F,
     ) -> Result<QueryDocument, E> {
         let key = hash_idempotency_key(&submission);
@@ -115,7 +130,8 @@ impl QueryEngine {
         let run_again = async {
             let catalog = self.0.ledger.get_local_catalog();
             let run = SubmissionRun::new_confirmed(&catalog, run.audit_position.clone());
-            let submission = QuerySubmission { principal: authenticate(catalog.clone()).await?, catalog, ..submission };
+            let principal = authenticate(catalog.clone()).await?;
+            let submission = Box::new(QuerySubmission { principal, catalog, ..*submission });
             let key = hash_idempotency_key(&submission);
             let result = self.answer_submission(submission, key, &run).await;
             Ok(result.inspect_err(|error| self.0.metrics.record_refusal(error))?)
@@ -125,12 +141,17 @@ impl QueryEngine {
 
     async fn answer_submission(
         &self,
-        submission: QuerySubmission,
+        submission: Box<QuerySubmission>,
         idempotency_key: Option<IdempotencyKey>,
         run: &Arc<SubmissionRun>,
     ) -> Result<QueryDocument, QueryError> {
-        let role = submission.principal.role.clone();
-        Ok(redact_reasons(self.start_query(submission, idempotency_key, run).await?, &role))
+        let (role, wait_deadline) = (submission.principal.role.clone(), Instant::now() + submission.wait);
+        let (record, _slot) = match Box::pin(self.admit_submission(submission, idempotency_key, run)).await? {
+            Admitted::Stored(record) => (record, None),
+            Admitted::New(query, slot) => (self.run_until_commit(query, run, wait_deadline).await?, slot),
+        };
+        let document = self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await?;
+        Ok(redact_reasons(document, &role))
     }
 
     /// Returns `None` for a query that was taken over.
@@ -149,34 +170,42 @@ impl QueryEngine {
         }
     }
 
-    async fn start_query(
+    /// Returns the query that has `key`, after a lookup in the local manifest has not shown it to be unused.
+    async fn find_repeated_query(
         &self,
-        submission: QuerySubmission,
+        submission: &QuerySubmission,
+        key: &mut IdempotencyKey,
+        check: &CatalogCheck,
+    ) -> Result<Option<QueryRecord>, QueryError> {
+        self.0.results.confirm_catalog(check).await?;
+        // The manifest can lack an ending or a release.
+        self.0.ledger.read_catalog().await?;
+        let Some(record) = self.0.results.find_query_by_key(key).await? else { return Ok(None) };
+        check_repeated_request(&record.request, &submission.request)?;
+        self.check_provider_groups(&submission.principal, &record)?;
+        Ok(Some(record))
+    }
+
+    async fn admit_submission(
+        &self,
+        submission: Box<QuerySubmission>,
         mut idempotency_key: Option<IdempotencyKey>,
         run: &Arc<SubmissionRun>,
-    ) -> Result<QueryDocument, QueryError> {
-        let QuerySubmission { request, principal, catalog, wait, .. } = submission;
+    ) -> Result<Admitted<'_>, QueryError> {
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
-        let (results, wait_deadline) = (&self.0.results, submission_time + wait);
-        let check = &run.check;
+        let (results, check) = (&self.0.results, &run.check);
         // The ID holds this replica's ledger time, by which the owner's queries are listed.
         if !check.is_confirmed() && (!self.0.ledger.has_current_clock() || results.knows_key(check)) {
             results.confirm_catalog(check).await?;
         }
-        if let Some(key) = &mut idempotency_key {
-            let mut lookup = results.find_query_by_key(key).await;
-            // The manifest can lack an ending or a release. The commit checks an unused key again.
-            if !matches!(lookup, Ok(None)) {
-                results.confirm_catalog(check).await?;
-                Box::pin(self.0.ledger.read_catalog()).await?;
-                lookup = results.find_query_by_key(key).await;
-            }
-            if let Some(record) = lookup? {
-                check_repeated_request(&record.request, &request)?;
-                self.check_provider_groups(&principal, &record)?;
-                return self.wait_for_document(record, wait).await;
-            }
+        // The commit checks an unused key again.
+        if let Some(key) = &mut idempotency_key
+            && !matches!(results.find_query_by_key(key).await, Ok(None))
+            && let Some(record) = Box::pin(self.find_repeated_query(&submission, key, check)).await?
+        {
+            return Ok(Admitted::Stored(record));
         }
+        let QuerySubmission { request, principal, catalog, wait, .. } = *submission;
         let slot = self.0.admission.acquire_slot(&principal.user, &self.0.directory).await?;
         results.request_admission(&principal.user).await?;
         let stored_request = StoredRequest { principal, request };
@@ -220,20 +249,30 @@ impl QueryEngine {
             let record = Box::pin(self.commit_waiting_query(submission, plan)).await?;
             self.0.variant_budget.charge_amount(&record.owner, locus_count);
             check_repeated_request(&record.request, &stored_request.request)?;
-            return self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await;
+            return Ok(Admitted::Stored(record));
         }
         let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
         if wait < MIN_REFUSAL_WAIT {
             self.admit_reads(&query)?;
         }
-        let _slot = query.permit.needs_slot().then_some(slot);
+        let slot = query.permit.needs_slot().then_some(slot);
         self.0.variant_budget.charge_amount(&user, locus_count);
         query.run.get_or_init(|| run.clone());
         let (request, sites) = (encoded_request, Default::default());
         let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };
         query.submission.get_or_init(|| submission);
-        let uncommitted = UncommittedQuery { engine: self.clone(), query: query.clone(), is_committed: false };
+        let catalog_version = catalog.version;
+        Ok(Admitted::New(UncommittedQuery { engine: self.clone(), query, catalog_version, is_committed: false }, slot))
+    }
 
+    /// Returns the record of `uncommitted`, or of a concurrent query with its key.
+    async fn run_until_commit(
+        &self,
+        uncommitted: UncommittedQuery,
+        run: &SubmissionRun,
+        wait_deadline: Instant,
+    ) -> Result<QueryRecord, QueryError> {
+        let (results, query) = (&self.0.results, uncommitted.query.clone());
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
         let early_outcome = tokio::select! {
             biased;
@@ -244,57 +283,80 @@ impl QueryEngine {
         };
         // A provisional result can be committed although its append fails, so it must not have an ID that a later run keeps.
         if early_outcome.is_none() || query.size_error.get().is_some() || run.audit_position.get().is_some() {
-            results.confirm_catalog(check).await?;
+            results.confirm_catalog(&run.check).await?;
         }
         if let Some(error) = query.size_error.get() {
-            // The query has read sites, so it needs an audit record. As a refused query, it keeps no ID and no key.
-            let submission = Submission { idempotency_key: None, ..uncommitted.build_submission() };
-            self.0.ledger.require_contact(Box::pin(results.submit_query(submission, early_outcome))).await?;
-            uncommitted.confirm_commit();
-            Box::pin(self.release_query(&query.id.to_string(), &query.stored_request.principal)).await?;
+            Box::pin(self.commit_refused_query(uncommitted, early_outcome)).await?;
             return Err(error.clone());
         }
-        let record = if let Some(outcome) = early_outcome {
-            let commit = results.log_query(uncommitted.build_submission(), outcome, check);
-            let commit = self.0.admission.observe_commit(commit);
-            self.0.ledger.require_contact(commit).await.inspect(|_| uncommitted.confirm_commit())?
-        } else {
-            let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
-            let (engine, mut submission) = (self.clone(), uncommitted.build_submission());
-            submission.request = append_catalog_version(&submission.request, catalog.version);
-            let (record_sender, record_receiver) = oneshot::channel();
-            // The task outlives the request, so a client that disconnects cannot orphan a committed query.
-            tokio::spawn(async move {
-                let id = submission.id;
-                let mut outcome = std::pin::pin!(maybe_done(outcome));
-                let run_query = async {
-                    outcome.as_mut().await;
-                    std::future::pending().await
-                };
-                let result = tokio::select! {
-                    biased;
-                    result = engine.0.results.submit_query(submission, None) => result,
-                    never = run_query => never,
-                };
-                let result = result.inspect(|_| uncommitted.confirm_commit());
-                // Another ID means that a concurrent request with the same idempotency key was first.
-                let is_committed = result.as_ref().is_ok_and(|record| record.id == id);
-                let _ = record_sender.send(result);
-                if is_committed {
-                    let take_outcome = async {
-                        outcome.as_mut().await;
-                        outcome.take_output().expect("the future has ended")
-                    };
-                    engine.finish_query(registration, take_outcome).await;
-                }
-            });
-            record_receiver.await.map_err(QueryError::internal)??
+        let record = match early_outcome {
+            Some(early_outcome) => {
+                drop(outcome);
+                query.release_progress();
+                let commit = pin!(results.log_query(uncommitted.build_submission(), early_outcome, &run.check));
+                let record = self.0.ledger.require_contact(self.0.admission.observe_commit(commit)).await?;
+                uncommitted.confirm_commit();
+                record
+            }
+            None => self.commit_running_query(uncommitted, outcome)?.await.map_err(QueryError::internal)??,
         };
         if record.id != query.id {
             check_repeated_request(&record.request, &query.stored_request.request)?;
         }
-        // A later run needs the admission permit.
-        drop(query);
-        self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await
+        Ok(record)
+    }
+
+    /// The query has read sites, so it needs an audit record. As a refused query, it keeps no ID and no key.
+    async fn commit_refused_query(
+        &self,
+        uncommitted: UncommittedQuery,
+        outcome: Option<Outcome>,
+    ) -> Result<(), QueryError> {
+        let (query, submission) = (uncommitted.query.clone(), uncommitted.build_submission());
+        let commit = self.0.results.submit_query(Submission { idempotency_key: None, ..submission }, outcome);
+        self.0.ledger.require_contact(commit).await?;
+        uncommitted.confirm_commit();
+        self.release_query(&query.id.to_string(), &query.stored_request.principal).await
+    }
+
+    /// Commits the query as running, and then its `outcome`. Returns the channel of the first commit's record.
+    ///
+    /// The task outlives the request, so a client that disconnects cannot orphan a committed query.
+    #[inline(never)]
+    fn commit_running_query(
+        &self,
+        uncommitted: UncommittedQuery,
+        outcome: impl Future<Output = Result<Outcome, QueryError>> + Send + 'static,
+    ) -> Result<oneshot::Receiver<LedgerResult<QueryRecord>>, QueryError> {
+        let registration =
+            self.register_query(&uncommitted.query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
+        let (engine, mut submission) = (self.clone(), uncommitted.build_submission());
+        submission.request = append_catalog_version(&submission.request, uncommitted.catalog_version);
+        let (record_sender, record_receiver) = oneshot::channel();
+        tokio::spawn(async move {
+            let id = submission.id;
+            let mut outcome = pin!(maybe_done(outcome));
+            let run_query = async {
+                outcome.as_mut().await;
+                std::future::pending().await
+            };
+            let result = tokio::select! {
+                biased;
+                result = engine.0.results.submit_query(submission, None) => result,
+                never = run_query => never,
+            };
+            let result = result.inspect(|_| uncommitted.confirm_commit());
+            // Another ID means that a concurrent request with the same idempotency key was first.
+            let is_committed = result.as_ref().is_ok_and(|record| record.id == id);
+            let _ = record_sender.send(result);
+            if is_committed {
+                let take_outcome = async {
+                    outcome.as_mut().await;
+                    outcome.take_output().expect("the future has ended")
+                };
+                engine.finish_query(registration, take_outcome).await;
+            }
+        });
+        Ok(record_receiver)
     }
 }

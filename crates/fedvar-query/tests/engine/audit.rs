@@ -146,7 +146,8 @@ async fn query_on_an_outdated_catalog_has_only_the_record_of_its_second_run() {
         cluster.change_catalog(CatalogChange::DeleteDataset(create_dataset("s1").dataset.id)).await;
         let principal =
             if is_revoked { Err(QueryError::from(fedvar_ledger::LedgerError::Busy)) } else { Ok(create_user("alice")) };
-        let result = cluster.engine.submit_provisional_query(submission, |_| std::future::ready(principal)).await;
+        let result =
+            cluster.engine.submit_provisional_query(submission.into(), |_| std::future::ready(principal)).await;
         sleep(Duration::from_secs(1)).await;
         let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
         assert_eq!(result.is_err(), is_revoked);

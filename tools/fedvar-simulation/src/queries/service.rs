@@ -140,7 +140,7 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
             let request = serde_json::from_str(&request_json).expect("the client sends valid requests");
             let (idempotency_key, authenticated) = (Some(idempotency_key), Ok::<_, QueryError>(principal.clone()));
             let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-            json!(engine.submit_provisional_query(submission, |_| std::future::ready(authenticated)).await?)
+            json!(engine.submit_provisional_query(submission.into(), |_| std::future::ready(authenticated)).await?)
         }
         Call::Get { id, wait } => json!(engine.get_query(&id, &principal, wait).await?),
         Call::GetRecords { id, cursor } => {
