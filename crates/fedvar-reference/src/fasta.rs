@@ -106,11 +106,11 @@ impl ContigSequence for IndexedContig {
 
     /// Panics like [`FastaFile::read_byte`].
     fn read_bases_after(&self, position: u64, length: usize) -> Vec<u8> {
-        let (end, mut bytes) = (position.saturating_add(length as u64).min(self.base_count), Vec::new());
-        if position < end {
-            let range = self.compute_offset(position)..self.compute_offset(end - 1) + 1;
-            self.file.read_range(range, &mut bytes).expect("the verified reference file is unchanged and readable");
+        let end = position.saturating_add(length as u64).min(self.base_count);
+        if position >= end {
+            return Vec::new();
         }
+        let mut bytes = self.file.read_bytes(self.compute_offset(position)..self.compute_offset(end - 1) + 1);
         bytes.make_ascii_uppercase();
         bytes.retain(u8::is_ascii_uppercase);
         bytes

@@ -13,8 +13,11 @@ use rayon::prelude::*;
 
 const PAGE_SIZE: u64 = 2048;
 const CHECKSUM_BUFFER_SIZE: u64 = 512 * PAGE_SIZE;
+/// Up to 256 KiB for each thread.
+const CACHED_PAGE_COUNT: usize = 128;
+const READ_INVARIANT: &str = "the verified reference file is unchanged and readable";
 
-/// The number of a file and the offset of a page.
+/// The number of a file and the index of a page.
 type PageKey = (u64, u64);
 
 pub struct FastaFile {
@@ -82,19 +85,41 @@ impl FastaFile {
     /// # Panics
     /// If the file has changed or cannot be read. That fails the task or the request, whereas any returned
     /// value could give a wrong answer.
+    #[inline]
     pub fn read_byte(&self, offset: u64) -> u8 {
-        thread_local! {
-            static PAGE: RefCell<(Option<PageKey>, Vec<u8>)> = RefCell::default();
+        self.visit_page(offset / PAGE_SIZE, |page| page[(offset % PAGE_SIZE) as usize])
+    }
+
+    /// Returns the bytes of `range`, which is inside the file. Panics like [`Self::read_byte`].
+    pub fn read_bytes(&self, range: Range<u64>) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        if range.end - range.start > PAGE_SIZE {
+            self.read_range(range, &mut bytes).expect(READ_INVARIANT);
+            return bytes;
         }
-        let start = offset - offset % PAGE_SIZE;
-        PAGE.with_borrow_mut(|(key, page)| {
-            if *key != Some((self.number, start)) {
+        for page_index in range.start / PAGE_SIZE..range.end.div_ceil(PAGE_SIZE) {
+            let [start, end] =
+                [range.start, range.end].map(|offset| offset.saturating_sub(page_index * PAGE_SIZE) as usize);
+            self.visit_page(page_index, |page| bytes.extend_from_slice(&page[start..end.min(page.len())]));
+        }
+        bytes
+    }
+
+    /// Each thread keeps its recent pages, because a query reads the same bases for each dataset and each nearby variant.
+    #[inline]
+    fn visit_page<T>(&self, page_index: u64, visit: impl FnOnce(&[u8]) -> T) -> T {
+        type Slot = (Option<PageKey>, Vec<u8>);
+        thread_local! {
+            static SLOTS: RefCell<[Slot; CACHED_PAGE_COUNT]> = const { RefCell::new([const { (None, Vec::new()) }; CACHED_PAGE_COUNT]) };
+        }
+        SLOTS.with_borrow_mut(|slots| {
+            let (key, page) = &mut slots[page_index as usize % CACHED_PAGE_COUNT];
+            if *key != Some((self.number, page_index)) {
                 *key = None;
-                self.read_range(start..start + PAGE_SIZE, page)
-                    .expect("the verified reference file is unchanged and readable");
-                *key = Some((self.number, start));
+                self.read_range(page_index * PAGE_SIZE..(page_index + 1) * PAGE_SIZE, page).expect(READ_INVARIANT);
+                *key = Some((self.number, page_index));
             }
-            page[(offset - start) as usize]
+            visit(page)
         })
     }
 }

@@ -131,7 +131,8 @@ impl Watches {
     }
 
     fn find_groups(&self, owner: &Owner, catalog: &Catalog) -> Option<Vec<Name>> {
-        CurrentRights::new(catalog, self.ledger.get_unix_time_ms() / 1000).find_groups(owner)
+        CurrentRights::new(catalog, self.ledger.get_unix_time_ms() / 1000, |user| *user == owner.name)
+            .find_groups(owner)
     }
 }
 

@@ -60,9 +60,10 @@ pub struct CurrentRights {
 }
 
 impl CurrentRights {
-    pub fn new(catalog: &Catalog, now_s: u64) -> Self {
+    /// Has only the users who are selected.
+    pub fn new(catalog: &Catalog, now_s: u64, is_selected: impl Fn(&Name) -> bool) -> Self {
         let mut stored_groups = BTreeMap::<_, BTreeSet<_>>::new();
-        for principal in catalog.iter_querying_principals(now_s) {
+        for principal in catalog.iter_querying_principals(now_s).filter(|principal| is_selected(&principal.user)) {
             stored_groups.entry(principal.user.clone()).or_default().extend(principal.groups.iter().cloned());
         }
         Self { stored_groups, now_s }
@@ -88,7 +89,7 @@ mod tests {
     fn groups_of_a_provider_expire() {
         let principal = Principal { user: "oidc:a".into(), role: Role::Researcher, groups: vec!["g".into()] };
         let owner = Owner { credential: Credential::from_provider(&principal, DAY_S + 5), ..Owner::default() };
-        let find_groups = |now_s| CurrentRights::new(&Catalog::default(), now_s).find_groups(&owner);
+        let find_groups = |now_s| CurrentRights::new(&Catalog::default(), now_s, |_| true).find_groups(&owner);
         assert_eq!(find_groups(91 * DAY_S - 1), Some(principal.groups));
         assert_eq!(find_groups(91 * DAY_S), None);
     }

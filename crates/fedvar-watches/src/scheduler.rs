@@ -122,7 +122,8 @@ impl Schedule {
             self.site_change_count += u64::from(versions != self.versions);
             (self.catalog, self.versions) = (catalog, versions);
         }
-        let rights = CurrentRights::new(&self.catalog, ledger.get_unix_time_ms() / 1000);
+        let rights =
+            CurrentRights::new(&self.catalog, ledger.get_unix_time_ms() / 1000, |user| self.owners.contains_key(user));
         for (name, state) in &self.owners {
             let inputs = Inputs {
                 owner_revision: state.owner.revision,

@@ -24,7 +24,7 @@ use crate::variant_type::MIN_STRUCTURAL_LENGTH;
 /// The most bases between two consecutive variants of a cluster.
 pub const MAX_CLUSTER_GAP: u64 = 10;
 /// The bases of a repeat, after its first unit, that show that it is one.
-const MIN_REPEATED_BASE_COUNT: u64 = 8;
+const MIN_REPEATED_BASE_COUNT: usize = 8;
 const MAX_REPEAT_LENGTH: u64 = 1000;
 
 /// Returns the interval that a variant must overlap to be in a composite that is related to a target with
@@ -59,28 +59,53 @@ pub fn find_related_pair_positions(query: &Variant, affected_bases: Interval) ->
 
 /// Extends `interval` by the tandem repeats that are adjacent to it, each by one unit and up to `max_length` bases.
 fn include_repeats(interval: Interval, max_length: u64, sequence: &dyn ContigSequence) -> Interval {
-    let left_length = measure_repeat(max_length, |distance| sequence.get_base(interval.start.checked_sub(distance)?));
-    let right_length = measure_repeat(max_length, |distance| sequence.get_base(interval.end + distance));
+    let last_left_position = interval.start.saturating_sub(1);
+    let read_left = |length: usize| {
+        let length = length.min(last_left_position as usize);
+        let mut bases = sequence.read_bases_after(last_left_position - length as u64, length);
+        // A position beyond the contig has no neighbor.
+        bases.truncate(if bases.len() == length { length } else { 0 });
+        bases.reverse();
+        bases
+    };
+    let left_length = measure_repeat(max_length, read_left);
+    let right_length = measure_repeat(max_length, |length| sequence.read_bases_after(interval.end, length));
     interval.extend_left(left_length).extend_right(right_length)
 }
 
-/// Returns the length of the longest repeat of a short unit in the bases at the distances from 1 on, or 0.
-fn measure_repeat(max_length: u64, get_base: impl Fn(u64) -> Option<u8>) -> u64 {
-    let Some(first_base) = get_base(1).filter(|&base| is_base(base)) else { return 0 };
-    // Each period compares the same bases, so each is read once. The index is the distance less 1.
-    let mut bases = Vec::with_capacity(2 * MIN_STRUCTURAL_LENGTH as usize);
-    let mut get_base = |distance: u64| {
-        while (bases.len() as u64) < distance {
-            bases.push(get_base(bases.len() as u64 + 1));
+/// Returns the length of the longest repeat of a short unit at the start of a sequence, or 0. `read_bases` returns up to
+/// the given number of its first bases.
+fn measure_repeat(max_length: u64, read_bases: impl Fn(usize) -> Vec<u8>) -> u64 {
+    const MAX_PERIOD: usize = MIN_STRUCTURAL_LENGTH as usize - 1;
+    let mut bases = read_bases(MAX_PERIOD + MIN_REPEATED_BASE_COUNT);
+    let Some(&start) = bases.first_chunk::<MIN_REPEATED_BASE_COUNT>().filter(|start| is_base(start[0])) else {
+        return 0;
+    };
+    let windows = bases.windows(MIN_REPEATED_BASE_COUNT).enumerate().skip(1);
+    let periods = Vec::from_iter(windows.filter(|(_, window)| **window == start).map(|(period, _)| period));
+    if !periods.is_empty() {
+        bases = read_bases(MAX_PERIOD + max_length as usize);
+    }
+    let measure_period = |period: usize| {
+        let pairs = bases.iter().zip(&bases[period..]).take(max_length as usize);
+        period + pairs.take_while(|(left, right)| left == right).count()
+    };
+    periods.into_iter().map(measure_period).max().unwrap_or(0) as u64
+}
+
+#[cfg(test)]
+mod repeat_tests {
+    use super::*;
+
+    #[test]
+    fn interval_includes_each_adjacent_repeat() {
+        let sequence = format!("G{}TGCAT{}T", "CA".repeat(10), "AAG".repeat(30)).into_bytes();
+        let include = |start, end, max_length| include_repeats(Interval::new(start, end), max_length, &sequence);
+        assert_eq!(include(22, 26, 1000), Interval::new(2, 116));
+        // Each multiple of the unit up to 48 bases is a period too.
+        assert_eq!(include(22, 26, 10), Interval::new(2, 84));
+        for (start, end) in [(1, 22), (23, 25), (200, 300)] {
+            assert_eq!(include(start, end, 1000), Interval::new(start, end));
         }
-        bases[distance as usize - 1]
-    };
-    let measure_period = |period: u64| {
-        get_base(1 + period).filter(|&base| base == first_base)?;
-        let is_repeated =
-            |&distance: &u64| get_base(distance).is_some_and(|base| get_base(distance + period) == Some(base));
-        let repeated_count = (1..=max_length).take_while(is_repeated).count() as u64;
-        (repeated_count >= MIN_REPEATED_BASE_COUNT).then_some(period + repeated_count)
-    };
-    (1..MIN_STRUCTURAL_LENGTH).filter_map(measure_period).max().unwrap_or(0)
+    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryRequest};
 use fedvar_protocol::catalog::{Catalog, Principal};
+use fedvar_protocol::task::WorkClass;
 use fedvar_results::Submission;
 
 use super::QueryEngine;
@@ -49,6 +50,8 @@ impl QueryEngine {
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let mut plan = self.plan_request(&stored_request, catalog, UncoveredContigs::Accept).await?;
         plan.checks_people_values = checks_people_values;
+        // Nobody waits for it, and a registration starts one for each user who has watches.
+        plan.class = plan.class.max(WorkClass::Batch);
         drop(planning_permit);
         let request = encode_redacted(&stored_request, &plan.target.redacted_entries);
         let (id, submitted_at_unix_ms) = (self.0.ledger.create_query_id(), self.0.ledger.get_unix_time_ms());
