@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
@@ -86,6 +86,7 @@ def test_quota_after_crash_of_executor(tmp_path):
     with (
         start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation,
         Site(tmp_path, federation.service) as site,
+        ExitStack() as stack,
     ):
         site.RequestHandlerClass = StallingHandler
         service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
@@ -94,21 +95,30 @@ def test_quota_after_crash_of_executor(tmp_path):
         federation.write_vcf("chr1", "P1", records, compression_level=1)
         federation.write_vcf("chr2", "P1", [format_snv(50, contig="chr2")])
         federation.add_dataset("chr1.vcf.gz", "chr2.vcf.gz", site_id="b")
-        StallingHandler.is_enabled = True
 
         def get_stored_byte_count():
             return federation.get_status()["storage"]["byte_count"]
 
-        def are_rows_written():
-            byte_count = get_stored_byte_count()
-            time.sleep(3)
-            return 500_000 < byte_count == get_stored_byte_count()
-
         request = {"kind": "records", "assembly": "GRCh38", "regions": ["chr1", "chr2"], "timeout_s": 600}
-        path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
-        wait_until(are_rows_written)
-        assert service.send_request("GET", path).json()["state"] == "running"
-        kill_node(coordinator)
-        with restart_node(coordinator):
-            wait_until(lambda: service.send_request("DELETE", path).status == 200)
-            wait_until(lambda: get_stored_byte_count() < 100_000)
+        # The crash must follow the first stored rows, and precede the query's end.
+        process = None
+        for _ in range(20):
+            StallingHandler.is_enabled = False
+            path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
+            while get_stored_byte_count() < 200_000:
+                time.sleep(0.001)
+            if process:
+                process.kill()
+                process.wait()
+            else:
+                kill_node(coordinator)
+            StallingHandler.is_enabled = True
+            process = stack.enter_context(restart_node(coordinator))
+            wait_until(lambda path=path: service.send_request("GET", path).status in (200, 202))
+            if service.send_request("GET", path).json()["state"] == "running":
+                break
+            assert service.send_request("DELETE", f"{path}/records").status == 204
+        else:
+            pytest.fail("each query ended before the crash")
+        wait_until(lambda: service.send_request("DELETE", path).status == 200)
+        wait_until(lambda: get_stored_byte_count() < 100_000)

@@ -314,6 +314,12 @@ impl Baseline {
         !self.tracks.is_empty() && needs_position && self.as_view().find_tracks(position).is_none()
     }
 
+    /// Returns a copy that serves only [`Self::lacks_variant`].
+    pub fn copy_without_content(&self) -> Self {
+        let tracks = self.tracks.iter().map(|tracks| Tracks { interval: tracks.interval, bytes: Default::default() });
+        Self { coverage: self.coverage.clone(), person_counts: Vec::new(), tracks: tracks.collect() }
+    }
+
     pub fn byte_count(&self) -> usize {
         self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
     }

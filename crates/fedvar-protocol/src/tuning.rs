@@ -152,7 +152,7 @@ impl Default for WorkerTuning {
 pub struct QueryTuning {
     /// The least source size of a run, the consecutive shards that one reader serves. Tests lower it.
     pub run_size_kib: u64,
-    /// The row batches that one query holds or has requested. A larger list is merged as it arrives. Tests lower it.
+    /// The row batches that one query holds or has requested. The rest waits on disk. Tests lower it.
     pub row_buffer_kib: u64,
     /// The recent queries of a block after which a coordinator loads it. Tests lower it.
     pub hot_block_query_count: u32,

@@ -8,15 +8,14 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::RowKey;
 use fedvar_protocol::task::TaskAnswer;
-use fedvar_results::{ChunkWriter, LeasedRows, RowLease};
+use fedvar_results::SpillFile;
 use itertools::Itertools;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, probe_sites};
-use crate::fallback::FallbackTrigger;
 use crate::hot::HotView;
 use crate::merge::{
     Acceptance, BaselineError, CompleteDatasets, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass,
@@ -26,6 +25,7 @@ use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
 use crate::result_size::{ListSize, OutputBudget, OutputUsage};
 use crate::round::{Pass, Round};
+use crate::row_buffer::RowBuffer;
 
 /// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
@@ -48,15 +48,7 @@ pub(crate) trait ChunkSink: Send + Sync {
     /// Discards the chunks so far.
     fn restart(&mut self);
 
-    /// As [`Self::restart`], but waits until the chunks no longer count in the quota. Cancel safe.
-    fn release_chunks(&mut self) -> impl Future<Output = ()> + Send;
-
-    fn get_writer(&self) -> Option<&ChunkWriter>;
-
-    fn create_row_lease(&self, rows: LeasedRows) -> RowLease;
-
-    /// Returns a sink for another run of the same query.
-    fn create_empty_sink(&self) -> Self;
+    fn create_spill_file(&self) -> impl Future<Output = Result<Arc<SpillFile>, QueryError>> + Send;
 }
 
 /// The index and the reason of each failed site.
@@ -70,22 +62,10 @@ pub(crate) struct EarlierResults {
 }
 
 pub(crate) struct RunState<'a> {
-    /// `None` in the fallback run.
-    pub fallback_trigger: Option<&'a FallbackTrigger>,
     /// Those of the query's previous plan. A run that meets a retired dataset leaves its own here.
     pub earlier_results: &'a mut Option<EarlierResults>,
     /// Set for a query with `wait_for_sites`.
     pub round: Option<&'a Round>,
-}
-
-impl RunState<'_> {
-    /// A fallback run takes no buffer, because the first runs that it would wait for keep theirs until it has ended.
-    async fn reserve_row_buffer(&self, plan: &Plan, permit: &AdmissionPermit, deadline: Instant) -> impl Send + use<> {
-        match self.fallback_trigger {
-            Some(_) => timeout_at(deadline, permit.reserve_row_buffer(plan)).await.ok().flatten(),
-            None => None,
-        }
-    }
 }
 
 #[derive(Debug)]
@@ -105,8 +85,7 @@ impl From<QueryError> for ExecutionError {
 #[derive(Clone, Copy, Default)]
 struct Window {
     queued_count: usize,
-    /// The tasks that no longer use memory: accepted ones, or in a streaming merge consumed ones.
-    released_count: usize,
+    accepted_count: usize,
     /// A moving maximum of the size of the dataset's row batches.
     batch_size: Option<u64>,
 }
@@ -126,17 +105,15 @@ struct Execution<'a, S> {
     reread_datasets: BTreeSet<usize>,
     checkpoint: MergeCheckpoint,
     windows: Vec<Window>,
-    /// The rows do not fit the buffer, so they are merged while later tasks run.
-    is_streaming: bool,
+    row_buffer: RowBuffer,
+    /// The rows are expected to exceed the largest buffer.
+    has_large_rows: bool,
     /// Set once the row merge has taken a batch.
-    row_merge: Option<(RowMerger<'a>, RowEncoder)>,
+    row_encoder: Option<RowEncoder>,
     /// The source of the rows, if that is not the tasks' batches.
     hot_rows: Option<HotView<'a>>,
     /// A frequency plan keeps these in place of its rows.
     common_variants: CommonVariants,
-    /// The task for which a streaming merge waits, and the time from which the other sites need the rest.
-    blocking_task: Option<(usize, Instant)>,
-    fallback_trigger: Option<&'a FallbackTrigger>,
     pass: Option<Pass<'a>>,
     sink: &'a mut S,
     has_read_site: bool,
@@ -211,8 +188,6 @@ async fn run_own_tasks(
 ) -> Result<Answer, ExecutionError> {
     let plan = &*progress.plan;
     plan.set_common_variants(frequency_run.common_variants);
-    // After the deadline, the execution sends no task and names every site as incomplete.
-    let _row_buffer = state.reserve_row_buffer(plan, permit, context.deadline).await;
     let view = match state.round {
         // The rows of a hot block are summed over sites.
         Some(_) => None,
@@ -223,7 +198,7 @@ async fn run_own_tasks(
         false => &record_reads(context, sink).await?,
     };
     let mut execution = Execution::new(progress, directory, context, permit, sink, state.round);
-    (execution.has_read_site, execution.fallback_trigger) = (frequency_run.has_read_site, state.fallback_trigger);
+    execution.has_read_site = frequency_run.has_read_site;
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
     }
@@ -310,9 +285,8 @@ async fn run_frequency_plan(
 ) -> Result<FrequencyRun, ExecutionError> {
     let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
-    let _row_buffer = state.reserve_row_buffer(plan, permit, deadline).await;
     let mut execution = Execution::new(&progress, directory, &context, permit, sink, state.round);
-    (execution.has_read_site, execution.fallback_trigger) = (earlier_run.has_read_site, state.fallback_trigger);
+    execution.has_read_site = earlier_run.has_read_site;
     for (site_index, reason) in earlier_run.failures {
         execution.fail_site(site_index, reason);
     }
@@ -370,12 +344,11 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             checkpoint: MergeCheckpoint::default(),
             searched_open_count: None,
             windows: vec![Window::default(); plan.datasets.len()],
-            is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
-            row_merge: None,
+            row_buffer: RowBuffer::new(plan, permit),
+            has_large_rows: plan.estimate_row_bytes() > plan.row_buffer_size,
+            row_encoder: None,
             hot_rows: None,
             common_variants: Vec::new(),
-            blocking_task: None,
-            fallback_trigger: None,
             sink,
             has_read_site: false,
         };
@@ -398,27 +371,26 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn use_hot_blocks(&mut self, view: HotView<'a>) {
         self.hot_rows = view.answer_datasets(&mut self.merger);
-        self.is_streaming &= self.hot_rows.is_none();
         (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
     }
 
     /// Returns `None` once the row merge has taken a batch.
     fn into_earlier_results(self) -> Option<EarlierResults> {
-        self.row_merge.is_none().then(|| EarlierResults {
+        self.row_encoder.is_none().then(|| EarlierResults {
             datasets: self.merger.take_complete_datasets(self.progress.plan.clone()),
             usage: self.output_budget.into_usage(),
             has_read_site: self.has_read_site,
         })
     }
 
-    /// A streaming merge has no memory for the batches of whole datasets.
     fn reuse_results(&mut self, results: EarlierResults) -> Result<(), QueryError> {
-        if self.is_streaming || self.hot_rows.is_some() {
+        if self.hot_rows.is_some() {
             return Ok(());
         }
         self.has_read_site |= results.has_read_site;
         for indexes in self.merger.reuse_datasets(results.datasets) {
             self.output_budget.add_earlier_outputs(&results.usage, indexes)?;
+            self.plan.datasets[indexes.1].tasks.clone().for_each(|index| self.row_buffer.add_task(&self.merger, index));
         }
         (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
         Ok(())
@@ -437,11 +409,14 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.fill_window(dataset_index));
         let mut events = Vec::new();
+        let max_merge_reserve = self.deadline.saturating_duration_since(Instant::now()) / 4;
         let late_time = Instant::now() + LATENESS_THRESHOLD.saturating_sub(self.plan.probe_duration);
         let mut median_count = Some((self.merger.count_open_datasets() + self.plan.count_probed_datasets()) / 2);
         loop {
             let now = Instant::now();
-            if !self.merger.is_finished() && now >= self.deadline {
+            if !self.merger.is_finished()
+                && now + self.row_buffer.estimate_merge_duration().min(max_merge_reserve) >= self.deadline
+            {
                 self.fail_unfinished_sites();
             }
             if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
@@ -451,38 +426,35 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 self.next_search_time = now + EARLY_ROW_SEARCH_INTERVAL;
                 self.start_second_pass();
             }
-            if let Some(pass) = self.pass.as_ref().filter(|_| self.merger.is_finished() && self.row_merge.is_none()) {
-                pass.record_sites(&self.merger)?;
-            }
-            let is_merging = self.plan.has_row_tasks()
-                && self.hot_rows.is_none()
-                && (self.is_streaming || self.merger.is_finished());
-            if is_merging {
-                match self.merge_rows().await? {
-                    MergeStep::Finished if self.merger.is_finished() => break,
-                    // A dataset that adds no rows is still running.
-                    MergeStep::Finished => self.wait_for_events(&mut events).await,
-                    MergeStep::Paused => {
-                        // Refilled windows are sent, and arrived results are taken, without waiting.
-                        tokio::select! {
-                            biased;
-                            () = self.wait_for_events(&mut events) => {}
-                            () = tokio::task::yield_now() => {}
-                        }
-                    }
-                    MergeStep::Blocked(task_index) if self.check_blocking_task(task_index, permit) => continue,
-                    MergeStep::Blocked(_) => self.wait_for_events(&mut events).await,
+            if !self.merger.is_finished() {
+                if self.row_buffer.has_excess() {
+                    Box::pin(self.row_buffer.spill_excess(&mut self.merger, self.sink)).await?;
                 }
-            } else if self.merger.is_finished() {
-                break;
-            } else {
                 self.wait_for_events(&mut events).await;
+                // The next plan can reuse the outputs that arrive together with a retirement.
+                events.sort_by_key(|event| matches!(event, Event::DatasetRetired));
+                events.drain(..).try_for_each(|event| self.handle_event(event))?;
+                continue;
             }
-            // The next plan can reuse the outputs that arrive together with a retirement.
-            events.sort_by_key(|event| matches!(event, Event::DatasetRetired));
-            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            if self.pass.is_some() {
+                Box::pin(self.record_parts()).await?;
+            }
+            if !self.plan.has_row_tasks() || self.hot_rows.is_some() {
+                return Ok(());
+            }
+            match Box::pin(self.merge_rows()).await? {
+                Ok(()) => return Ok(()),
+                Err(error) => self.discard_rows(error),
+            }
         }
-        Ok(())
+    }
+
+    /// Fails if the query must wait for further sites.
+    async fn record_parts(&mut self) -> Result<(), QueryError> {
+        for task_index in 0..self.plan.tasks.len() {
+            self.merger.load_rows(task_index).await?;
+        }
+        self.pass.as_ref().map_or(Ok(()), |pass| pass.record_sites(&self.merger))
     }
 
     /// Cancel safe.
@@ -501,8 +473,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let variants = if is_regions { Vec::new() } else { merge_lookups(&self.merger) };
         let mut rows = RowIndex::default();
         if self.plan.echo.kind == QueryKind::Records {
-            let mut encoder =
-                self.row_merge.map_or_else(|| RowEncoder::new(self.plan.target.clone()), |(_, encoder)| encoder);
+            let mut encoder = self.row_encoder.unwrap_or_else(|| RowEncoder::new(self.plan.target.clone()));
             if let Some(view) = &self.hot_rows {
                 view.push_rows(&mut self.merger, &mut encoder);
             }
@@ -531,9 +502,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let window = &mut self.windows[dataset_index];
         let size = match (self.plan.get_dataset_kind(dataset_index), &self.plan.target.form) {
             // A hit ends the dataset, so the window grows only as tasks come back without one.
-            (QueryKind::Exists, TargetForm::Regions) => (2 + 2 * window.released_count).min(TASK_WINDOW),
-            _ if self.is_streaming => {
-                let share = self.plan.row_buffer_size / self.plan.datasets.len() as u64;
+            (QueryKind::Exists, TargetForm::Regions) => (2 + 2 * window.accepted_count).min(TASK_WINDOW),
+            // The results in flight take about as much memory as the buffer.
+            _ if self.has_large_rows => {
+                let share = self.row_buffer.get_capacity() / self.plan.datasets.len() as u64;
                 window
                     .batch_size
                     .map_or(0, |batch_size| (share / batch_size.max(1)) as usize)
@@ -543,7 +515,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             _ => TASK_WINDOW,
         };
         let tasks = &self.plan.datasets[dataset_index].tasks;
-        while window.queued_count < tasks.len().min(window.released_count + size) {
+        while window.queued_count < tasks.len().min(window.accepted_count + size) {
             self.dispatcher.queue_task(tasks.start + window.queued_count, self.merger.get_min_margin(dataset_index));
             window.queued_count += 1;
         }
@@ -563,7 +535,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         if self.merger.is_open(dataset_index) && self.hot_rows.take_if(|view| view.lacks_rows(dataset_index)).is_some()
         {
             // Its site has recovered since the blocks were loaded.
-            self.is_streaming = self.plan.estimate_row_bytes() > self.plan.row_buffer_size;
             self.restart_datasets();
             return Ok(());
         }
@@ -577,17 +548,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         if self.merger.is_open(dataset_index) && !self.merger.is_accepted(task_index) {
             self.output_budget.add_output(dataset_index, &output)?;
         }
-        match self.merger.accept_output(task_index, min_margin, output) {
+        let acceptance = self.merger.accept_output(task_index, min_margin, output);
+        if acceptance == Acceptance::Accepted {
+            self.row_buffer.add_task(&self.merger, task_index);
+        }
+        match acceptance {
             Acceptance::Ignored => return Ok(()),
             Acceptance::Accepted if self.merger.is_open(dataset_index) => {
-                window.released_count += usize::from(!self.is_streaming || !dataset.adds_counts);
+                window.accepted_count += 1;
                 self.fill_window(dataset_index);
             }
             Acceptance::Accepted => self.dispatcher.cancel_tasks(dataset.tasks.clone()),
-            Acceptance::MarginExceeded => {
-                self.restart_dataset(dataset_index);
-                self.restart_row_merge();
-            }
+            Acceptance::MarginExceeded => self.restart_dataset(dataset_index),
             Acceptance::Invalid => {
                 self.fail_site(dataset.site_index, INVALID_RESULT_REASON.into());
             }
@@ -602,22 +574,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
-            self.restart_row_merge();
         }
     }
 
-    /// In a streaming merge, a site that delivered its last batch is lost with the merged rows.
     fn fail_unfinished_sites(&mut self) {
         let timeout_s = self.plan.timeout.as_secs_f64();
         let reason = format!("it answered too late to read the other sites at its rows within timeout_s {timeout_s}");
         std::mem::take(&mut self.checkpoint).restore(&mut self.merger, &reason);
-        while !self.merger.is_finished() {
-            self.fail_open_sites();
-        }
-    }
-
-    fn fail_open_sites(&mut self) {
-        let timeout_s = self.plan.timeout.as_secs_f64();
         for site_index in 0..self.plan.sites.len() {
             let missing_task_count = self.merger.count_missing_tasks(site_index);
             if missing_task_count > 0 {
@@ -649,69 +612,44 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         self.fill_window(dataset_index);
     }
 
-    /// Merged rows hold counts of every dataset, so all datasets start again when one is discarded.
-    fn restart_row_merge(&mut self) {
-        if self.row_merge.take().is_some() {
-            self.sink.restart();
-            self.common_variants.clear();
-            self.restart_datasets();
-        }
-    }
-
     fn restart_datasets(&mut self) {
         self.checkpoint = MergeCheckpoint::default();
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
         (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
     }
 
-    async fn merge_rows(&mut self) -> Result<MergeStep, QueryError> {
-        if self.row_merge.is_none() {
-            // A site that fails before the merge starts costs the other sites nothing.
-            let datasets = self.plan.datasets.iter().enumerate();
-            let mut first_tasks = datasets
-                .filter(|(index, dataset)| dataset.adds_counts && self.merger.is_open(*index))
-                .map(|(_, dataset)| dataset.tasks.start);
-            if let Some(task_index) = first_tasks.find(|&task_index| !self.merger.is_accepted(task_index)) {
-                return Ok(MergeStep::Blocked(task_index));
+    /// Every site must have ended.
+    async fn merge_rows(&mut self) -> Result<Result<(), BaselineError>, QueryError> {
+        let (mut row_merger, encoder) =
+            (RowMerger::new(&self.merger), self.row_encoder.insert(RowEncoder::new(self.plan.target.clone())));
+        loop {
+            let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, key, totals| {
+                if self.plan.max_rare_frequency.is_none() {
+                    encoder.push_row(contig_index, key, totals);
+                } else if is_common(self.plan, key.alternate, &totals) {
+                    self.common_variants.push((contig_index, key.to_variant()));
+                }
+            });
+            for chunk in encoder.take_chunks() {
+                self.sink.append_chunk(chunk).await?;
+            }
+            match step {
+                Ok(MergeStep::NeedsRows(task_index)) => self.merger.load_rows(task_index).await?,
+                Ok(MergeStep::Paused) => tokio::select! {
+                    biased;
+                    () = self.progress.serve_snapshots(&self.merger) => {}
+                    () = tokio::task::yield_now() => {}
+                },
+                Ok(MergeStep::Finished) => return Ok(Ok(())),
+                Err(error) => return Ok(Err(error)),
             }
         }
-        let (row_merger, encoder) = self
-            .row_merge
-            .get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::new(self.plan.target.clone())));
-        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, key, totals| {
-            if self.plan.max_rare_frequency.is_none() {
-                encoder.push_row(contig_index, key, totals);
-            } else if is_common(self.plan, key.alternate, &totals) {
-                self.common_variants.push((contig_index, key.to_variant()));
-            }
-        });
-        let step = match step {
-            Ok(step) => step,
-            Err(error) => return Ok(self.discard_rows(error)),
-        };
-        for chunk in encoder.take_chunks() {
-            self.fallback_trigger.inspect(|trigger| trigger.blocked_rows.set_writer(None));
-            self.sink.append_chunk(chunk).await?;
-        }
-        if self.is_streaming {
-            for (dataset_index, next_task) in row_merger.list_next_tasks().collect::<Vec<_>>() {
-                self.windows[dataset_index].released_count = next_task - self.plan.datasets[dataset_index].tasks.start;
-                self.fill_window(dataset_index);
-            }
-        }
-        Ok(step)
     }
 
     /// Reads the datasets with reference blocks again if they lack the start of a row of the complete sites.
-    ///
-    /// A streaming merge finds such rows by itself, and gives up a site that blocks it.
     fn start_second_pass(&mut self) {
         let open_count = self.merger.count_open_datasets();
-        if self.is_streaming
-            || self.row_merge.is_some()
-            || !self.plan.has_row_tasks()
-            || self.searched_open_count.replace(open_count) == Some(open_count)
-        {
+        if !self.plan.has_row_tasks() || self.searched_open_count.replace(open_count) == Some(open_count) {
             return;
         }
         let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else {
@@ -732,47 +670,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
     }
 
-    fn discard_rows(&mut self, error: BaselineError) -> MergeStep {
+    /// Merged rows hold counts of every dataset, so all datasets start again.
+    fn discard_rows(&mut self, error: BaselineError) {
         match error {
             BaselineError::EarlyRows(positions) => {
                 _ = self.plan.add_early_positions(positions, 0..self.plan.datasets.len())
             }
             BaselineError::Malformed { site_index } => self.fail_site(site_index, INVALID_RESULT_REASON.into()),
         }
-        self.restart_row_merge();
-        MergeStep::Paused
-    }
-
-    /// Once a task has blocked the merge for half of the remaining time, starts the fallback run without its site.
-    /// The fallback run itself fails such a site. Returns whether it did.
-    fn check_blocking_task(&mut self, task_index: usize, permit: &AdmissionPermit) -> bool {
-        let now = Instant::now();
-        self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
-        let remaining_time = self.deadline.saturating_duration_since(now);
-        let (_, limit) = *self.blocking_task.get_or_insert((task_index, now + remaining_time / 2));
-        if let Some(trigger) = self.fallback_trigger {
-            trigger.blocked_rows.set_writer(self.sink.get_writer().filter(|_| now >= limit));
-        }
-        if now < limit {
-            return false;
-        }
-        if let Some(trigger) = self.fallback_trigger.filter(|trigger| trigger.failures.initialized()) {
-            if permit.has_row_buffer_waiters() {
-                trigger.buffer_contention.notify_waiters();
-            }
-            return false;
-        }
-        let site_index = self.plan.get_task_dataset(task_index).site_index;
-        let reason = format!(
-            "a task did not end in time to merge the rows within timeout_s {}",
-            self.plan.timeout.as_secs_f64()
-        );
-        let reason = self.append_last_error(site_index, reason);
-        match self.fallback_trigger {
-            Some(trigger) => _ = trigger.failures.set([self.list_failures(), vec![(site_index, reason)]].concat()),
-            None => self.fail_site(site_index, reason),
-        }
-        self.fallback_trigger.is_none()
+        self.row_encoder = None;
+        self.sink.restart();
+        self.common_variants.clear();
+        self.restart_datasets();
     }
 
     fn list_failures(&self) -> SiteFailures {

@@ -60,7 +60,7 @@ async fn run_plan(
     sink: &mut impl ChunkSink,
     failures: SiteFailures,
 ) -> Result<Answer, ExecutionError> {
-    let state = RunState { fallback_trigger: None, earlier_results: &mut None, round: None };
+    let state = RunState { earlier_results: &mut None, round: None };
     Box::pin(execute_plan(&Progress::new(plan), directory, context, permit, sink, state, failures)).await
 }
 

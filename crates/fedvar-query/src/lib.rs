@@ -16,7 +16,6 @@ mod engine;
 mod error;
 mod execute;
 mod execute_annotation;
-mod fallback;
 mod format_1;
 mod hot;
 mod interim;
@@ -29,6 +28,7 @@ mod progress;
 mod request;
 mod result_size;
 mod round;
+mod row_buffer;
 
 pub use config::QueryConfig;
 pub use engine::{

@@ -20,7 +20,7 @@ mod wal;
 pub use audit::{AuditFilter, AuditPage, AuditPosition, AuditRecord, AuditSubject, EventDraft};
 pub use background::StoreStatus;
 pub use queries::{
-    ChunkSet, ChunkWriter, IdempotencyKey, LeasedRows, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, RowLease,
+    ChunkSet, ChunkWriter, IdempotencyKey, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, SpillFile, SpilledBytes,
     Submission,
 };
 pub use store::ResultStore;

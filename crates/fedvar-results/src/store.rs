@@ -19,7 +19,7 @@ use crate::audit::{MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
 use crate::directory::Directory;
 use crate::index::IndexCache;
 use crate::metrics::Metrics;
-use crate::queries::{RowLeases, UploadedChunks};
+use crate::queries::UploadedChunks;
 use crate::segment::local::LocalCopies;
 use crate::segment::placement::HolderLatencies;
 use crate::segment::remote::{AppendFrames, MeasureDamage, ReadSpans, add_holder_method};
@@ -50,7 +50,6 @@ pub(crate) struct Store {
     pub uploads: Mutex<Vec<Weak<UploadedChunks>>>,
     /// By query, the time of an upload or a first commit whose result is unknown. No drop releases such rows.
     pub unconfirmed_query_ids: Mutex<BTreeMap<QueryId, Instant>>,
-    pub row_leases: Arc<RowLeases>,
     pub upload_permits: Arc<Semaphore>,
     pub audit_search_permits: Semaphore,
     /// A lower bound on the bytes of each heavy user in the audit segments.
@@ -131,7 +130,6 @@ impl ResultStore {
             index_cache: Default::default(),
             uploads: Default::default(),
             unconfirmed_query_ids: Default::default(),
-            row_leases: Default::default(),
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             audit_search_permits: Semaphore::new(MAX_AUDIT_SEARCH_COUNT),
             audit_byte_counts: Default::default(),
@@ -155,7 +153,7 @@ impl ResultStore {
     }
 
     pub fn build_router(&self) -> Router {
-        let router = self.store.row_leases.clone().add_method(wal::add_methods(Router::new(), &self.store));
+        let router = wal::add_methods(Router::new(), &self.store);
         let router = add_holder_method::<AppendFrames>(router, &self.store);
         let router = add_holder_method::<MeasureDamage>(router, &self.store);
         add_holder_method::<SearchAudit>(add_holder_method::<ReadSpans>(router, &self.store), &self.store)

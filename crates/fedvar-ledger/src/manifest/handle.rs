@@ -190,6 +190,11 @@ impl Ledger {
         self.node.has_restored_copies.load(Ordering::Relaxed)
     }
 
+    /// Returns the free bytes of this node's disk beyond `min_free_disk_mib`.
+    pub fn count_spare_disk_bytes(&self) -> u64 {
+        self.node.get_available_byte_count().saturating_sub(self.node.config.min_free_disk_mib.saturating_mul(1 << 20))
+    }
+
     /// Returns the number of bytes to free, so that `reserve_mib` are free beyond `min_free_disk_mib`.
     pub fn compute_disk_shortage(&self, reserve_mib: u64) -> u64 {
         let required_mib = self.node.config.min_free_disk_mib.saturating_add(reserve_mib);

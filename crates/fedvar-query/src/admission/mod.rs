@@ -22,7 +22,7 @@ use fedvar_protocol::task::WorkClass;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::delay::StandingDelay;
@@ -40,8 +40,8 @@ use crate::plan::Plan;
 const UNIT_SIZE: u64 = 64 << 10;
 /// By [`WorkClass`], the units at most (1 GiB in total) and the least units of one query.
 const CLASS_UNITS: [(u64, u64); 3] = [(8192, 1), (4096, 8), (4096, 8)];
-/// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
-const ROW_BUFFER_UNITS: u32 = 8192;
+/// The row buffers of all queries. One that gets none keeps its rows on disk.
+const ROW_BUFFER_UNITS: usize = 8192;
 /// The groups and the rows of entries of all queries, whose size no plan can predict.
 const RESULT_UNITS: usize = 10_240;
 /// One user's part of [`RESULT_UNITS`]. It fits one query of the largest size.
@@ -60,29 +60,6 @@ const MAX_LIGHT_QUERY_COUNT: u64 = 16;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
 
-#[derive(Clone)]
-struct RowBuffers {
-    semaphore: Arc<Semaphore>,
-    /// Each waiting query holds a receiver.
-    waiters: watch::Sender<()>,
-}
-
-impl RowBuffers {
-    fn new(unit_count: u32) -> Self {
-        Self { semaphore: Arc::new(Semaphore::new(unit_count as usize)), waiters: watch::Sender::new(()) }
-    }
-
-    async fn acquire_units(&self, unit_count: u32) -> Option<OwnedSemaphorePermit> {
-        let _waiter = self.waiters.subscribe();
-        self.semaphore.clone().acquire_many_owned(unit_count).await.ok()
-    }
-
-    /// A semaphore assigns its free units to its first waiter.
-    fn has_waiters(&self) -> bool {
-        self.waiters.receiver_count() > 0 && self.semaphore.available_permits() == 0
-    }
-}
-
 struct UserUsage {
     /// By [`WorkClass`].
     unit_counts: [u64; 3],
@@ -90,8 +67,8 @@ struct UserUsage {
     uncached_count: u64,
     /// Follows the lateness of the user's queries while the user is heavy.
     uncached_limit: AdaptiveLimit,
-    /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
-    row_buffers: RowBuffers,
+    /// Half of the row buffers.
+    row_buffers: Arc<Semaphore>,
     result_memory: Arc<Semaphore>,
 }
 
@@ -101,7 +78,7 @@ impl UserUsage {
             unit_counts: [0; 3],
             uncached_count: 0,
             uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, LATENESS_INTERVAL),
-            row_buffers: RowBuffers::new(ROW_BUFFER_UNITS / 2),
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS / 2)),
             result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
         }
     }
@@ -138,7 +115,7 @@ pub(crate) struct Admission {
     window: Window,
     commit_delay: Mutex<StandingDelay>,
     pacer: Arc<Pacer>,
-    row_buffers: RowBuffers,
+    row_buffers: Arc<Semaphore>,
     result_memory: Semaphore,
     merge_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
@@ -156,7 +133,7 @@ pub(crate) struct AdmissionPermit {
     is_light: OnceLock<bool>,
     is_uncached: bool,
     is_in_backlog: AtomicBool,
-    user_row_buffers: RowBuffers,
+    user_row_buffers: Arc<Semaphore>,
     user_result_memory: Arc<Semaphore>,
     is_paced: bool,
     ticket: Mutex<Option<Ticket>>,
@@ -229,7 +206,7 @@ impl Admission {
             commit_delay: Mutex::new(StandingDelay::new()),
             pacer: Pacer::new(),
             delay_gauge,
-            row_buffers: RowBuffers::new(ROW_BUFFER_UNITS),
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS)),
             result_memory: Semaphore::new(RESULT_UNITS),
             merge_memory: Semaphore::new(MERGE_UNITS as usize),
         })
@@ -268,7 +245,7 @@ impl Admission {
     ) -> Result<AdmissionPermit, QueryError> {
         let (class, (max_unit_count, min_unit_count)) = (plan.class, CLASS_UNITS[plan.class as usize]);
         let is_interactive = class == WorkClass::Interactive;
-        let row_size = if is_interactive { plan.estimate_row_buffer_size() } else { 0 };
+        let row_size = plan.estimate_row_bytes().min(plan.get_min_row_buffer_size());
         let unit_count =
             (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_unit_count / 2);
         let is_uncached = is_interactive && !directory.cached_windows.is_cached(plan);
@@ -344,21 +321,11 @@ impl AdmissionPermit {
         }
     }
 
-    /// Waits for the memory in which a batch or scan query buffers its rows.
-    pub async fn reserve_row_buffer(&self, plan: &Plan) -> Option<[OwnedSemaphorePermit; 2]> {
-        let unit_count =
-            plan.estimate_row_buffer_size().div_ceil(UNIT_SIZE).min(u64::from(ROW_BUFFER_UNITS / 2)) as u32;
-        if self.class == WorkClass::Interactive || unit_count == 0 {
-            return None;
-        }
-        let user_permit = self.user_row_buffers.acquire_units(unit_count).await?;
-        Some([user_permit, self.admission.row_buffers.acquire_units(unit_count).await?])
-    }
-
-    /// Returns whether a query waits for memory that this query's row buffer takes.
-    pub fn has_row_buffer_waiters(&self) -> bool {
-        self.class != WorkClass::Interactive
-            && (self.user_row_buffers.has_waiters() || self.admission.row_buffers.has_waiters())
+    /// Returns `None` unless `size` bytes of the row buffers are free.
+    pub fn reserve_row_buffer(&self, size: u64) -> Option<[OwnedSemaphorePermit; 2]> {
+        let unit_count = u32::try_from(size.div_ceil(UNIT_SIZE)).ok()?;
+        let reserve_units = |semaphore: &Arc<Semaphore>| semaphore.clone().try_acquire_many_owned(unit_count).ok();
+        Some([reserve_units(&self.user_row_buffers)?, reserve_units(&self.admission.row_buffers)?])
     }
 
     /// Call it once, when half of the query's datasets have ended or the query becomes late.

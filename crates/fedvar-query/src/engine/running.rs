@@ -9,9 +9,8 @@ use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
-use fedvar_results::{AuditPosition, ChunkSet, ChunkWriter, LeasedRows, Outcome, QueryState, RowLease, Submission};
+use fedvar_results::{AuditPosition, ChunkSet, ChunkWriter, Outcome, QueryState, SpillFile, Submission};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -22,9 +21,8 @@ use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
-use crate::execute::{ChunkSink, ExecutionError, probe_outline};
+use crate::execute::{ChunkSink, ExecutionError, RunState, execute_plan, probe_outline};
 use crate::execute_annotation::execute_annotation;
-use crate::fallback::execute_with_fallback;
 use crate::plan::{Plan, Planner, UncoveredContigs};
 use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, encode_versioned, validate_request};
@@ -105,8 +103,6 @@ struct ResultSink<'a> {
     engine: &'a QueryEngine,
     query: &'a RunningQuery,
     writer: Option<ChunkWriter>,
-    /// The tasks that release the chunks of earlier writers.
-    pending_releases: Vec<JoinHandle<()>>,
 }
 
 impl ChunkSink for ResultSink<'_> {
@@ -132,28 +128,11 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     fn restart(&mut self) {
-        self.pending_releases.extend(self.writer.take().map(|writer| tokio::spawn(writer.release_chunks())));
+        self.writer = None;
     }
 
-    async fn release_chunks(&mut self) {
-        self.restart();
-        while let Some(release) = self.pending_releases.last_mut() {
-            // A task that has panicked has dropped its writer, which also releases the chunks.
-            drop(release.await);
-            self.pending_releases.pop();
-        }
-    }
-
-    fn get_writer(&self) -> Option<&ChunkWriter> {
-        self.writer.as_ref()
-    }
-
-    fn create_row_lease(&self, rows: LeasedRows) -> RowLease {
-        self.engine.0.results.create_row_lease(rows)
-    }
-
-    fn create_empty_sink(&self) -> Self {
-        Self { writer: None, pending_releases: Vec::new(), ..*self }
+    async fn create_spill_file(&self) -> Result<Arc<SpillFile>, QueryError> {
+        Ok(self.engine.0.results.create_spill_file().await?)
     }
 }
 
@@ -276,7 +255,7 @@ impl QueryEngine {
 
     /// Fails only if a later attempt can succeed. Every other error is a `failed` outcome.
     pub(super) async fn compute_outcome(self, query: Arc<RunningQuery>) -> Result<Outcome, QueryError> {
-        let mut sink = ResultSink { engine: &self, query: &query, writer: None, pending_releases: Vec::new() };
+        let mut sink = ResultSink { engine: &self, query: &query, writer: None };
         let mut chunks = ChunkSet::default();
         let answer = async {
             let answer = self.compute_answer(&query, &mut sink).await?;
@@ -308,8 +287,7 @@ impl QueryEngine {
 
     /// Returns the answer of a query without rows, which is not encoded or stored.
     pub(super) async fn compute_unstored_answer(&self, query: &RunningQuery) -> Result<Answer, QueryError> {
-        self.compute_answer(query, &mut ResultSink { engine: self, query, writer: None, pending_releases: Vec::new() })
-            .await
+        self.compute_answer(query, &mut ResultSink { engine: self, query, writer: None }).await
     }
 
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
@@ -341,7 +319,8 @@ impl QueryEngine {
             let outcome = if progress.plan.is_annotation {
                 Box::pin(execute_annotation(&progress.plan, directory, &context, permit, sink)).await
             } else {
-                execute_with_fallback(&progress, directory, &context, permit, sink, &mut earlier_results, round).await
+                let state = RunState { earlier_results: &mut earlier_results, round };
+                execute_plan(&progress, directory, &context, permit, sink, state, Vec::new()).await
             };
             match outcome {
                 // A default timeout does not count a pause of this process, so the query runs again for that long.

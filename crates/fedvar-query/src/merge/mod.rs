@@ -3,6 +3,7 @@
 //! A site is complete when every planned task of its datasets has one accepted result. The first
 //! result of a task wins and repeats are ignored, so retries and hedges cannot count twice.
 
+mod batches;
 mod combination;
 mod dataset;
 mod early_rows;
@@ -18,10 +19,11 @@ mod verdicts;
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Baseline, LookupResult, RegionCounts, RowBatch};
+use fedvar_evaluate::{LookupResult, RegionCounts};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 use serde::{Deserialize, Serialize};
 
+use self::batches::TaskRows;
 pub(crate) use self::dataset::DatasetTotals;
 pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
 pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups, sum_dataset_counts};
@@ -30,12 +32,6 @@ pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
 use crate::plan::{Plan, Work};
-
-#[derive(Clone, Serialize, Deserialize)]
-struct TaskRows {
-    rows: RowBatch,
-    baseline: Baseline,
-}
 
 #[derive(Serialize, Deserialize)]
 struct DatasetMerge {
@@ -131,7 +127,7 @@ impl<'a> Merger<'a> {
             {
                 let (rows, baseline) = (std::mem::take(&mut answer.rows), std::mem::take(&mut answer.baseline));
                 if kind == QueryKind::Records {
-                    self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline }));
+                    self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline, spilled: None }));
                 }
                 merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
                 let possible_intervals = std::mem::take(&mut answer.possible_intervals).into_iter();

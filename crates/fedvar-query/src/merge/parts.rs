@@ -36,7 +36,7 @@ pub(crate) fn compute_site_fingerprints(plan: &Plan) -> Vec<Digest> {
 }
 
 impl Merger<'_> {
-    /// The site must be complete, so it has no sets of people, and no batch of it can be merged.
+    /// The site must be complete, so it has no sets of people, and its batches must be in memory. No batch of it can be merged.
     pub fn encode_site(&self, site_index: usize) -> Bytes {
         assert!(self.is_complete(site_index));
         let encode_dataset = |index: usize| {

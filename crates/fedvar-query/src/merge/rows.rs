@@ -34,8 +34,8 @@ struct Cursor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MergeStep {
-    /// The merge needs the result of this task.
-    Blocked(usize),
+    /// The merge needs the rows of this task, which are on disk.
+    NeedsRows(usize),
     /// The call's row budget is used.
     Paused,
     Finished,
@@ -102,11 +102,6 @@ impl<'a> RowMerger<'a> {
         }
     }
 
-    /// Lists each dataset with the first task whose batch has not been taken.
-    pub fn list_next_tasks(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.cursors.iter().map(|cursor| (cursor.dataset_index, cursor.tasks.start))
-    }
-
     /// Takes batches from `merger`, and emits the contig index, the variant and the totals of each
     /// existing variant in order. Returns after about `row_budget` input rows.
     pub fn merge_rows(
@@ -120,7 +115,7 @@ impl<'a> RowMerger<'a> {
             while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
                 match cursor.fill_table(&mut self.table, merger, self.contig_index, &mut self.dataset_row_budget) {
                     Ok(row_count) => input_row_count += 1 + row_count,
-                    Err(task_index) => return Ok(MergeStep::Blocked(task_index)),
+                    Err(task_index) => return Ok(MergeStep::NeedsRows(task_index)),
                 }
                 self.next_cursor_index += 1;
             }
@@ -248,7 +243,7 @@ impl Cursor {
         self.baselines.front_mut().map_or(Ok(()), |(_, baseline)| sum.add_baseline(baseline, starts))
     }
 
-    /// Adds the dataset's rows in `table`, and returns their number, or else the task that is missing.
+    /// Adds the dataset's rows in `table`, and returns their number, or else the task whose rows are on disk.
     fn fill_table(
         &mut self,
         table: &mut RowTable,
@@ -274,8 +269,9 @@ impl Cursor {
             match next_task.and_then(|task| task.work.get_selection()).filter(|_| next_position.is_none()) {
                 None => self.next_position = next_position,
                 Some(selection) => {
-                    let TaskRows { rows, baseline } =
-                        *merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?;
+                    let TaskRows { rows, baseline, .. } = *merger.batches[self.tasks.start]
+                        .take_if(|batch| batch.spilled.is_none())
+                        .ok_or(self.tasks.start)?;
                     self.rows = RowCursor::new(rows);
                     self.baselines.push_back((selection.interval.end, BaselineCursor::new(baseline)));
                     self.tasks.start += 1;

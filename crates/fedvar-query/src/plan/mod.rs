@@ -56,6 +56,7 @@ pub(crate) const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
 pub(crate) const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
 const TASK_MEMORY_SIZE: u64 = 160;
+const MIN_ROW_BUFFER_SIZE: u64 = 512 << 10;
 /// The memory for the totals and the result of one variant, and for one dataset's encoded answer to it.
 const VARIANT_MEMORY_SIZE: u64 = 1500;
 const LOOKUP_MEMORY_SIZE: u64 = 16;
@@ -273,20 +274,6 @@ impl Planner<'_> {
 }
 
 impl Plan {
-    /// Returns a copy without the common variants and the early positions that a run has added.
-    pub fn copy_initial_plan(&self) -> Self {
-        let copy_plan = |plan: &Arc<Self>| Arc::new(plan.copy_initial_plan());
-        Self {
-            sites: self.sites.clone(),
-            datasets: self.datasets.clone(),
-            tasks: self.tasks.clone(),
-            probed_results: self.probed_results.clone(),
-            frequency_plan: self.frequency_plan.as_ref().map(copy_plan),
-            value_plan: self.value_plan.as_ref().map(copy_plan),
-            ..self.copy_without_datasets()
-        }
-    }
-
     fn copy_without_datasets(&self) -> Self {
         Self {
             echo: self.echo.clone(),
@@ -363,6 +350,11 @@ impl Plan {
     pub fn estimate_row_count(&self) -> u64 {
         let max_byte_count = self.sites.iter().map(|site| site.cost.max_row_byte_count).max().unwrap_or(0);
         (max_byte_count as f64 * self.estimate_row_bytes() as f64).sqrt() as u64 / cost::ROW_SIZE
+    }
+
+    /// Returns the memory for rows that the query has without a reservation.
+    pub fn get_min_row_buffer_size(&self) -> u64 {
+        self.row_buffer_size.min(MIN_ROW_BUFFER_SIZE)
     }
 
     pub fn estimate_row_buffer_size(&self) -> u64 {

@@ -58,7 +58,7 @@ async fn hung_site_is_incomplete_within_the_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_site_in_a_streaming_merge_has_the_whole_timeout() {
+async fn slow_site_beside_spilled_rows_has_the_whole_timeout() {
     let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
     let cluster = Cluster::start_with_tuning(create_datasets(), tuning).await;
     for (delays_ms, expected_sites) in
@@ -73,7 +73,7 @@ async fn slow_site_in_a_streaming_merge_has_the_whole_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hung_site_in_a_streaming_merge_leaves_a_slowed_site_complete() {
+async fn hung_site_beside_spilled_rows_leaves_a_slowed_site_complete() {
     let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
     let cluster = Cluster::start_with_tuning(crate::balancing::create_wide_datasets(3), tuning).await;
     let request = json!({"kind": "records", "region": "chr1", "timeout_s": 300});

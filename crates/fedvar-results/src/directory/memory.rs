@@ -156,6 +156,11 @@ impl Directory for MemoryDirectory {
         self.open_file(name)
     }
 
+    fn create_unnamed_file(&self) -> io::Result<Box<dyn File>> {
+        let (read_fault, is_full) = (self.read_fault.clone(), self.is_full.clone());
+        Ok(Box::new(MemoryFile { name: String::new(), read_fault, content: Arc::default(), is_full }))
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         let mut files = self.files.lock();
         let content = files.remove(name).ok_or(io::ErrorKind::NotFound)?;

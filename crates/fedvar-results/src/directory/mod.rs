@@ -24,6 +24,8 @@ pub trait Directory: Send + Sync + 'static {
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Keeps the content of an existing file.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// The file is in no listing, and is removed when it is dropped or the process ends.
+    fn create_unnamed_file(&self) -> io::Result<Box<dyn File>>;
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()>;
     /// Succeeds if the file does not exist.
     fn remove_file(&self, name: &str) -> io::Result<()>;

@@ -67,6 +67,11 @@ impl Directory for RealDirectory {
         Ok(Box::new(fs::File::options().read(true).write(true).create(true).truncate(false).open(self.0.join(name))?))
     }
 
+    fn create_unnamed_file(&self) -> io::Result<Box<dyn File>> {
+        fs::create_dir_all(&self.0)?;
+        Ok(Box::new(tempfile::tempfile_in(&self.0)?))
+    }
+
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
         fs::rename(self.0.join(name), self.0.join(new_name))
     }

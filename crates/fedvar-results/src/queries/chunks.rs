@@ -168,7 +168,7 @@ pub struct ChunkWriter {
     query_id: Option<QueryId>,
     buffer: Vec<Bytes>,
     buffer_size: usize,
-    pub(super) upload: Option<Arc<UploadedChunks>>,
+    upload: Option<Arc<UploadedChunks>>,
     pending_uploads: VecDeque<JoinHandle<LedgerResult<Vec<Location>>>>,
     locations: Vec<Location>,
 }
@@ -206,7 +206,7 @@ impl ChunkWriter {
         {
             store.ledger.change_manifest(ManifestCommand::DiscardQueryRows { id: query.id, executor }).await?;
         }
-        store.reclaim_quota(self.owner).await
+        store.check_quota(self.owner)
     }
 
     pub async fn append_chunk(&mut self, chunk: Bytes) -> LedgerResult<()> {
@@ -259,23 +259,11 @@ impl ChunkWriter {
         while self.pending_uploads.len() > max_pending_count
             && let Some(upload) = self.pending_uploads.front_mut()
         {
-            // The upload stays in the queue until it has ended, so that `release_chunks` finds it after a cancellation.
             let result = upload.await;
             self.pending_uploads.pop_front();
             self.locations.extend(result.map_err(|error| LedgerError::NoQuorum(error.to_string()))??);
         }
         Ok(())
-    }
-
-    /// Unlike a drop, waits until the chunks no longer count in the quota, unless the ledger is unavailable.
-    pub async fn release_chunks(mut self) {
-        futures::future::join_all(self.pending_uploads.drain(..)).await;
-        if let Some(upload) = &self.upload
-            && let Some(command) = upload.build_release_command()
-            && self.store.ledger.change_manifest(command).await.is_ok()
-        {
-            upload.locations.lock().clear();
-        }
     }
 
     pub async fn finish(mut self) -> LedgerResult<ChunkSet> {

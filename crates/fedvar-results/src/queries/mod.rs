@@ -5,7 +5,7 @@ mod lookup;
 mod lost_index;
 mod record;
 mod release;
-mod revocation;
+mod spill;
 mod submit;
 
 pub use self::chunks::{ChunkSet, ChunkWriter};
@@ -14,7 +14,6 @@ pub(crate) use self::lookup::ignore_removal;
 pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
-pub(crate) use self::revocation::RowLeases;
-pub use self::revocation::{LeasedRows, RowLease};
+pub use self::spill::{SpillFile, SpilledBytes};
 pub use self::submit::MAX_QUERY_SIZE;
 pub(crate) use self::submit::{FinishedQuery, NewQuery};

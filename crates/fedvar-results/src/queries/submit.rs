@@ -260,6 +260,16 @@ impl ResultStore {
         self.store.check_audit_share(owner)
     }
 
+    /// As [`Self::check_admission`], but a refusal for the quota follows a barrier, because the manifest can lack a release.
+    pub async fn request_admission(&self, owner: &str) -> LedgerResult<()> {
+        let result = self.check_admission(owner);
+        if !matches!(result, Err(LedgerError::QuotaExceeded { .. })) {
+            return result;
+        }
+        Box::pin(self.store.pass_barrier()).await?;
+        self.check_admission(owner)
+    }
+
     /// Commits a query: finished if `outcome` is given, otherwise running at this node.
     ///
     /// If the owner has used the idempotency key before, returns that query, which has another ID.

@@ -113,6 +113,13 @@ impl LocalCopies {
         receiver.await.map_err(|_| io::Error::other("a storage job did not complete"))?
     }
 
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn Directory) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.run_job(&self.read_permits, job).await
+    }
+
     pub async fn run_write<T: Send + 'static>(
         &self,
         job: impl FnOnce(&dyn Directory) -> io::Result<T> + Send + 'static,

@@ -45,7 +45,7 @@ pub(super) fn is_waiting_request(encoded_request: &[u8]) -> bool {
     decode_request(encoded_request).is_ok_and(|request| request.wait_for_sites)
 }
 
-/// Rows that exceed the buffer are merged while they arrive, so a site's own are never whole in memory.
+/// The parts of a query are encoded in memory, and every voter stores them.
 fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
     let size =
         plan.frequency_plan.as_deref().into_iter().chain([plan]).map(Plan::estimate_row_bytes).max().unwrap_or(0);
