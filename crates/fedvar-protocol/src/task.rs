@@ -70,6 +70,11 @@ pub struct PeopleQuery {
 }
 
 impl PeopleQuery {
+    /// Returns whether everybody counts, in one group.
+    pub fn is_everybody(&self) -> bool {
+        self.conditions.is_empty() && self.group_by.is_empty()
+    }
+
     /// Returns for each condition its values that only a sheet can confirm, because its column is undeclared.
     pub fn list_unchecked_values(&self) -> Vec<Vec<&String>> {
         let is_declared = |column: &str| self.declarations.contains_key(column);

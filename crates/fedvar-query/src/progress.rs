@@ -57,7 +57,8 @@ impl Progress {
             let probed_count = if plan.is_outline() { 0 } else { site.unplanned.queried_count.into() };
             let progress = SiteProgress { completed_task_count: probed_count, task_count: site.count_tasks() as u64 };
             let duration = (probed_count == progress.task_count).then_some(plan.probe_duration);
-            SiteStatus { progress, duration, ..SiteStatus::default() }
+            let has_hit = site.unplanned.sums.as_ref().is_some_and(|sums| sums.hits.has_hit());
+            SiteStatus { progress, duration, has_hit, ..SiteStatus::default() }
         };
         Arc::new(Self {
             sites: Mutex::new(plan.sites.iter().map(create_status).collect()),
@@ -71,8 +72,8 @@ impl Progress {
         let status = &mut self.sites.lock()[site_index];
         status.progress.completed_task_count =
             status.progress.task_count - merger.count_missing_tasks(site_index) as u64;
-        status.has_hit =
-            self.plan.sites[site_index].datasets.clone().any(|index| merger.get_hit_counts(index).has_hit());
+        status.has_hit = merger.get_summed_hits(site_index).has_hit()
+            || self.plan.sites[site_index].datasets.clone().any(|index| merger.get_hit_counts(index).has_hit());
         status.failure = merger.get_failure(site_index).map(str::to_owned);
         let has_ended = status.failure.is_some() || status.is_complete();
         status.duration = has_ended.then(|| status.duration.unwrap_or_else(|| self.start_time.elapsed()));

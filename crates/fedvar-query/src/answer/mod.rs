@@ -92,16 +92,17 @@ impl OmittedSites {
     /// Returns false, and adds nothing, if the document needs more of `site` than these totals.
     fn add_site(&mut self, site: &SiteAnswer) -> bool {
         let is_plain = |dataset: &DatasetAnswer| {
-            let DatasetAnswer { hits, decision, is_unverified, lift_index, id: _, coverage: _, sample_count: _ } =
+            let DatasetAnswer { hits, is_unverified, lift_index, id: _, decision: _, coverage: _, sample_count: _ } =
                 dataset;
-            hits.is_none() && *decision != Some(Decision::Present) && !is_unverified && lift_index.is_none()
+            hits.is_none() && !is_unverified && lift_index.is_none()
         };
-        if site.failure.is_some() || site.is_stale || !site.datasets.iter().all(is_plain) {
+        if site.failure.is_some() || site.is_stale || site.has_hit() || !site.datasets.iter().all(is_plain) {
             return false;
         }
         self.site_count += 1;
         self.sample_count += site.other_datasets.sample_count;
         self.uncovered_dataset_count += site.other_datasets.uncovered_count as usize;
+        self.partly_covered_dataset_count += site.other_datasets.partly_covered_count as usize;
         for dataset in &site.datasets {
             self.sample_count += u64::from(dataset.sample_count);
             self.uncovered_dataset_count += usize::from(dataset.coverage == Coverage::None);
@@ -114,8 +115,10 @@ impl OmittedSites {
 /// The datasets of a complete site that add only these totals to the document.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct OtherDatasets {
+    pub hits: HitCounts,
     pub sample_count: u64,
     pub uncovered_count: u32,
+    pub partly_covered_count: u32,
     /// If there are any, and the document shows the site: the IDs of all of its datasets.
     pub all_ids: Option<Arc<[Name]>>,
 }

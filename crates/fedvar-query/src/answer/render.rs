@@ -47,9 +47,7 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             let failures = answer.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
             document.incomplete_reasons = failures.collect();
             document.stale_sites = list_stale_sites(&answer);
-            let has_hit =
-                |site: &SiteAnswer| site.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present));
-            let shown_sites = answer.sites.iter().filter(|site| is_site_shown(renderer.request, || has_hit(site)));
+            let shown_sites = answer.sites.iter().filter(|site| is_site_shown(renderer.request, || site.has_hit()));
             document.sites = shown_sites.clone().map(|site| render_site(site, renderer.has_counts)).collect();
             for (result, site) in document.sites.iter_mut().zip(shown_sites.clone()) {
                 let variant_text = renderer.request.variant.as_deref().unwrap_or_default();
@@ -151,13 +149,6 @@ fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
     result
 }
 
-/// Datasets hold different people, so their counts add.
-fn sum_hits<'a>(datasets: impl IntoIterator<Item = &'a DatasetAnswer>) -> HitCounts {
-    let mut sum = HitCounts::default();
-    datasets.into_iter().filter_map(|dataset| dataset.hits.as_ref()).for_each(|hits| sum += hits.counts);
-    sum
-}
-
 /// Returns `carrier_count` and `allele_count`, which are null if all evidence is uncounted.
 fn render_counts(counts: HitCounts, has_counts: bool) -> (Nullable<u64>, Nullable<u64>) {
     let is_known = counts.has_carrier || !counts.has_uncounted_evidence;
@@ -166,9 +157,10 @@ fn render_counts(counts: HitCounts, has_counts: bool) -> (Nullable<u64>, Nullabl
 }
 
 fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
-    let evidence: Evidence = site.datasets.iter().filter_map(|dataset| dataset.decision).collect();
+    let mut evidence: Evidence = site.datasets.iter().filter_map(|dataset| dataset.decision).collect();
+    evidence.counts += site.other_datasets.hits;
     let is_complete = site.failure.is_none();
-    let (carrier_count, allele_count) = render_counts(sum_hits(&site.datasets), has_counts && is_complete);
+    let (carrier_count, allele_count) = render_counts(site.sum_hits(), has_counts && is_complete);
     SiteResult {
         id: site.id.to_string(),
         state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
@@ -208,13 +200,18 @@ fn render_coverage(
     let complete_sites = sites.iter().filter(|site| site.failure.is_none());
     let sample_count = complete_sites.map(SiteAnswer::count_samples).sum::<u64>() + omitted.sample_count;
     if !request.names_datasets() {
-        let other_count: usize = sites.iter().map(|site| site.other_datasets.uncovered_count as usize).sum();
+        let (mut uncovered_count, mut partly_covered_count) =
+            (omitted.uncovered_dataset_count, omitted.partly_covered_dataset_count);
+        for site in sites {
+            uncovered_count += site.other_datasets.uncovered_count as usize;
+            partly_covered_count += site.other_datasets.partly_covered_count as usize;
+        }
         let omit_zero = |count: usize| (count > 0).then_some(count as u32);
         return QueryResult {
             sample_count,
             uncounted_dataset_count: Some(uncounted.count() as u32),
-            uncovered_dataset_count: Some((uncovered.count() + other_count + omitted.uncovered_dataset_count) as u32),
-            partly_covered_dataset_count: omit_zero(partly_covered.count() + omitted.partly_covered_dataset_count),
+            uncovered_dataset_count: Some((uncovered.count() + uncovered_count) as u32),
+            partly_covered_dataset_count: omit_zero(partly_covered.count() + partly_covered_count),
             lifted_dataset_count: omit_zero(lifted.count()),
             unverified_dataset_count: omit_zero(unverified.count()),
             unconsulted_dataset_count: Some(unconsulted_datasets.len() as u32),
@@ -272,7 +269,8 @@ impl<'a> Renderer<'a> {
             &answer.unconsulted_datasets,
             &answer.unconsulted_details,
         );
-        let counts = sum_hits(answer.sites.iter().flat_map(|site| &site.datasets));
+        let mut counts = HitCounts::default();
+        answer.sites.iter().for_each(|site| counts += site.sum_hits());
         self.set_decision(&mut result, answer.decision);
         (result.carrier_count, result.allele_count) = render_counts(counts, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());

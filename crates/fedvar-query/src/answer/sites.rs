@@ -1,7 +1,7 @@
 //! The sites of an answer. A dataset that a probe has left out of the plan costs nothing, unless the document names it.
 
 use fedvar_api::query::{DatasetRow, QueryKind, SiteDetail};
-use fedvar_evaluate::{Coverage, Decision};
+use fedvar_evaluate::{Coverage, Decision, HitCounts};
 use fedvar_protocol::dataset::Dataset;
 use itertools::Either;
 
@@ -10,6 +10,18 @@ use crate::merge::{Merger, VariantTotals, sum_dataset_counts};
 use crate::plan::Plan;
 
 impl SiteAnswer {
+    pub(super) fn has_hit(&self) -> bool {
+        self.other_datasets.hits.has_hit()
+            || self.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present))
+    }
+
+    /// Datasets hold different people, so their counts add.
+    pub(super) fn sum_hits(&self) -> HitCounts {
+        let mut sum = self.other_datasets.hits;
+        self.datasets.iter().filter_map(|dataset| dataset.hits.as_ref()).for_each(|hits| sum += hits.counts);
+        sum
+    }
+
     pub(super) fn count_samples(&self) -> u64 {
         self.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum::<u64>()
             + self.other_datasets.sample_count
@@ -139,14 +151,17 @@ impl<'a> SiteBuilder<'a> {
         }
         site.datasets.extend(planned.datasets.clone().map(|index| self.build_dataset(index)));
         if planned.unplanned.count > 0 {
-            let misses = planned.unplanned.misses.as_deref().copied().unwrap_or_default();
-            let is_shown = plan.echo.site_detail == Some(SiteDetail::Hits)
-                && site.datasets.iter().any(|dataset| dataset.decision == Some(Decision::Present));
+            let sums = planned.unplanned.sums.as_deref().copied().unwrap_or_default();
             site.other_datasets = OtherDatasets {
-                sample_count: misses.sample_count,
-                uncovered_count: planned.unplanned.count.saturating_sub(misses.covered_dataset_count),
-                all_ids: is_shown.then(|| plan.scope.dataset_ids[site_index].clone()),
+                hits: sums.hits,
+                sample_count: sums.sample_count,
+                uncovered_count: planned.unplanned.count.saturating_sub(sums.covered_dataset_count),
+                partly_covered_count: sums.partly_covered_dataset_count,
+                all_ids: None,
             };
+            if plan.echo.site_detail == Some(SiteDetail::Hits) && site.has_hit() {
+                site.other_datasets.all_ids = Some(plan.scope.dataset_ids[site_index].clone());
+            }
         }
         site
     }

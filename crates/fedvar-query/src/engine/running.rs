@@ -162,7 +162,7 @@ impl QueryEngine {
 
     /// Adds the sites of a new `plan` to the audit record of `query`, which a cancellation can end at any time.
     async fn record_sites(&self, query: &RunningQuery, plan: &Plan) -> Result<(), QueryError> {
-        query.sites.lock().insert_all(&self.0.ledger.number_sites(plan.list_queried_sites()));
+        query.sites.lock().insert_all(&plan.number_queried_sites(&self.0.ledger));
         if !self.0.running_queries.lock().contains_key(&query.id) {
             // The query's first commit will have the sites.
             return Ok(());
@@ -224,7 +224,7 @@ impl QueryEngine {
         let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
         let row_reservation = (plan.echo.kind == QueryKind::Records)
             .then(|| self.0.row_budget.reserve_amount(&stored_request.principal.user, plan.estimate_row_count()));
-        let sites = Mutex::new(self.0.ledger.number_sites(plan.list_queried_sites()));
+        let sites = Mutex::new(plan.number_queried_sites(&self.0.ledger));
         let progress = Mutex::new(Some(Progress::new(Arc::new(plan))));
         Ok(Arc::new(RunningQuery {
             id,

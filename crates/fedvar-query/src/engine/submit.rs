@@ -242,7 +242,7 @@ impl QueryEngine {
             ));
         }
         if stored_request.request.wait_for_sites {
-            let sites = self.0.ledger.number_sites(plan.list_queried_sites());
+            let sites = plan.number_queried_sites(&self.0.ledger);
             let submission =
                 Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request: encoded_request, sites };
             results.confirm_catalog(check).await?;

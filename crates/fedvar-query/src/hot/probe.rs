@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use fedvar_evaluate::MissTotals;
 use fedvar_protocol::probe::{SiteProbe, VariantProbe};
 use tokio::time::Instant;
 
@@ -56,14 +55,9 @@ fn look_up_variant(
     let Some(query) = block.build_query(outline) else { return false };
     block.merged.prepare_lookup(&query, |lookup| {
         for (probe, site) in probes.iter_mut().zip(&sources.sites) {
-            let Some(SiteProbe { misses, datasets, .. }) = probe else { continue };
+            let Some(probe) = probe else { continue };
             for &(index, part_index) in &site.parts {
-                match lookup.look_up_part(part_index as usize) {
-                    Some(result) if variant.sums_misses && result.is_plain_miss() => {
-                        misses.get_or_insert_with(MissTotals::default).add_result(&result, query.is_existence_test)
-                    }
-                    result => datasets.push((index, result)),
-                }
+                probe.add_result(variant, index, lookup.look_up_part(part_index as usize));
             }
         }
     })

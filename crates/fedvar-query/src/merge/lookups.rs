@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{
-    Decision, Evidence, MAX_RELATED_VARIANT_COUNT, MissTotals, Reason, Reasons, RelatedVariant, VariantCounts,
+    DatasetSums, Decision, Evidence, MAX_RELATED_VARIANT_COUNT, Reason, Reasons, RelatedVariant, VariantCounts,
 };
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
@@ -107,8 +107,8 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
         (UncoveredDatasets::new(builders.len(), max_name_count), UnlistedRuns::default());
     for (site_index, site) in plan.sites.iter().enumerate() {
         let is_complete = merger.is_complete(site_index);
-        if let Some(misses) = site.unplanned.misses.as_deref().filter(|_| is_complete) {
-            builders[0].add_misses(misses);
+        if let Some(sums) = site.unplanned.sums.as_deref().filter(|_| is_complete) {
+            builders[0].add_sums(sums, site_index);
         }
         for dataset_index in site.datasets.clone() {
             let (mut next_index, locus_count) = (0, builders.len());
@@ -174,10 +174,11 @@ fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupR
 }
 
 impl VariantBuilder {
-    fn add_misses(&mut self, misses: &MissTotals) {
-        self.evidence.witnesses.merge(&misses.to_witnesses());
-        self.sample_count += misses.sample_count;
-        self.totals.counts += misses.counts;
+    fn add_sums(&mut self, sums: &DatasetSums, site_index: usize) {
+        self.evidence.counts += sums.hits;
+        self.evidence.witnesses.merge(&sums.to_witnesses());
+        self.sample_count += sums.sample_count;
+        self.totals.add_counts(sums.counts, site_index as u32);
     }
 
     /// Adds `counts`, the sum of any datasets, as if they were those of one more site.

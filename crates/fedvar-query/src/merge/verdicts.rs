@@ -20,6 +20,12 @@ impl Merger<'_> {
         }
     }
 
+    /// Returns the hits of the datasets of a site that its probe has summed, unless the site has failed.
+    pub fn get_summed_hits(&self, site_index: usize) -> HitCounts {
+        let sums = self.plan.sites[site_index].unplanned.sums.as_deref();
+        sums.filter(|_| self.get_failure(site_index).is_none()).map(|sums| sums.hits).unwrap_or_default()
+    }
+
     pub fn get_coverage(&self, dataset_index: usize) -> Coverage {
         self.plan.datasets[dataset_index].coverage.min(self.get_totals(dataset_index).coverage.unwrap_or_default())
     }
@@ -57,6 +63,12 @@ impl Merger<'_> {
             _ => self.merge_entries(variants),
         };
         self.list_complete_datasets().for_each(|index| evidence.counts += self.get_hit_counts(index));
+        for site_index in 0..self.plan.sites.len() {
+            let hits = self.get_summed_hits(site_index);
+            if hits.has_hit() && self.is_complete(site_index) {
+                evidence.counts += hits;
+            }
+        }
         evidence.reasons |= self.list_query_reasons();
         evidence.decide_verdict()
     }

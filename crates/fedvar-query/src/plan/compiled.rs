@@ -1,9 +1,10 @@
 //! The datasets of a scope on one contig, as arrays that are derived once for each catalog version.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetVersion};
 
@@ -21,6 +22,8 @@ pub(crate) struct CompiledContig {
     pub has_targets: bool,
     /// For each site of the scope.
     pub sites: Vec<CompiledSite>,
+    /// The ledger's numbers of the sites with the contig.
+    pub site_numbers: OnceLock<BitSet>,
 }
 
 #[derive(Default)]

@@ -3,16 +3,18 @@
 //! The *outline* is a plan with every site, its class and its timeout, and without datasets. Workers probe its datasets,
 //! and the final plan has only those that need a task or have a result of their own (journal/compiled-plans.md).
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::MissTotals;
+use fedvar_evaluate::DatasetSums;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
+use fedvar_ledger::Ledger;
+use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::dataset::DatasetVersion;
-use fedvar_protocol::probe::{ProbeTarget, SiteProbe, VariantProbe};
+use fedvar_protocol::probe::{ProbeTarget, RegionProbe, SiteProbe, VariantProbe};
 use fedvar_protocol::task::MIN_RIGHT_MARGIN;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::Reference;
@@ -38,8 +40,8 @@ pub(crate) struct UnplannedDatasets {
     pub count: u32,
     /// Those that have the target's contig. In an outline they await their probe or their tasks.
     pub queried_count: u32,
-    /// The totals of those that are not silent.
-    pub misses: Option<Box<MissTotals>>,
+    /// The sums of those that are not silent.
+    pub sums: Option<Box<DatasetSums>>,
     /// That of the site's probe.
     pub data_age_ms: u64,
 }
@@ -88,8 +90,23 @@ impl Plan {
 
     /// Returns the number of datasets that a probe has answered, and that cover or list the target.
     pub fn count_probed_datasets(&self) -> usize {
-        let misses = self.sites.iter().filter_map(|site| site.unplanned.misses.as_deref());
-        self.probed_results.len() + misses.map(|misses| misses.covered_dataset_count as usize).sum::<usize>()
+        let sums = self.sites.iter().filter_map(|site| site.unplanned.sums.as_deref());
+        self.probed_results.len() + sums.map(|sums| sums.covered_dataset_count as usize).sum::<usize>()
+    }
+
+    /// Returns the numbers of [`Self::list_queried_sites`]. All outlines of a scope's contig have the same.
+    pub fn number_queried_sites(&self, ledger: &Ledger) -> BitSet {
+        let kept_numbers =
+            self.probe_target.as_ref().map(|target| &self.scope.compile_contig(&target.contig).site_numbers);
+        if let Some(numbers) = kept_numbers.and_then(OnceLock::get) {
+            return numbers.clone();
+        }
+        let numbers = ledger.number_sites(self.list_queried_sites());
+        if let Some(kept_numbers) = kept_numbers.filter(|_| numbers.iter().count() == self.list_queried_sites().count())
+        {
+            kept_numbers.get_or_init(|| numbers.clone());
+        }
+        numbers
     }
 
     fn build_probe_target(&self, reference: Option<&Reference>) -> Option<ProbeTarget> {
@@ -108,7 +125,7 @@ impl Plan {
                     return None;
                 }
                 let interval = region.extend_left(REGION_MARGIN).extend_right(REGION_MARGIN);
-                Some(ProbeTarget { contig, interval, lists_rows, variant: None })
+                Some(ProbeTarget { contig, interval, lists_rows, variant: None, region: self.build_region_probe() })
             }
             (TargetForm::Variant, [locus]) if self.matcher.is_none() && !locus.is_structural() => {
                 let lookup = locus.build_lookup(&contig)?;
@@ -120,12 +137,22 @@ impl Plan {
                     lookup,
                     options: self.build_unfiltered_options(self.echo.kind == QueryKind::Exists),
                     required_detail: self.get_required_detail(),
-                    sums_misses: !self.names_all_datasets(),
+                    allows_sums: !self.names_all_datasets(),
                 };
-                Some(ProbeTarget { contig, interval, lists_rows: false, variant: Some(variant) })
+                Some(ProbeTarget { contig, interval, lists_rows: false, variant: Some(variant), region: None })
             }
             _ => None,
         }
+    }
+
+    fn build_region_probe(&self) -> Option<RegionProbe> {
+        let [locus] = &self.target.loci[..] else { return None };
+        let is_existence_test = self.echo.kind == QueryKind::Exists;
+        let pass_only = self.build_unfiltered_options(is_existence_test).select_totals().ok()?.pass_only;
+        let is_filtered = self.matcher.is_some() || !self.target.consequences.filters.is_empty();
+        let (interval, required_detail) = (locus.interval, self.get_required_detail());
+        let probe = RegionProbe { interval, pass_only, is_existence_test, required_detail };
+        (!is_filtered && !self.has_row_tasks() && !self.names_all_datasets()).then_some(probe)
     }
 
     fn outline_sites(&self, contig: &CompiledContig) -> Vec<PlannedSite> {
@@ -192,7 +219,7 @@ impl Plan {
             site.unplanned = UnplannedDatasets {
                 count: outlined.unplanned.count - site.datasets.len() as u32,
                 queried_count,
-                misses: probe.misses.map(Box::new),
+                sums: probe.sums,
                 data_age_ms: probe.data_age_ms,
             };
             plan.sites.push(site);

@@ -218,7 +218,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
             .cache
             .get_value::<SheetColumns>(dataset, key)
             .is_some_and(|sheet| is_too_old(sheet.read_time.elapsed())),
-        CacheKey::SliceTotals { .. } => is_unconfirmed(ObjectKind::Summary, 0),
+        CacheKey::SliceTotals { .. } | CacheKey::RegionSums(_) => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];

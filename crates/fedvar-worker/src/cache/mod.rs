@@ -17,12 +17,16 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::resident::ResidentStore;
+use crate::task::region_sums::RegionKey;
 
 /// The bytes that the cache's tables and the allocator use for an entry.
 const ENTRY_OVERHEAD_SIZE: usize = 160;
 const SCAN_PARTITION_DIVISOR: u64 = 8;
 /// Most pages are never used again, and filling gigabytes with them costs a page fault for each 4 KiB.
 const RECENT_PARTITION_SIZE: u64 = 64 << 20;
+/// Its entries are so small that gigabytes of them would make each purge slow.
+const MAX_REGION_SUMS_PARTITION_SIZE: u64 = 24 << 20;
+const REGION_SUMS_PARTITION_DIVISOR: u64 = 64;
 /// The assumed mean size of an entry, from which the number of remembered evictions follows.
 const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
 /// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
@@ -53,6 +57,7 @@ pub(crate) enum CacheKey {
         offset: u64,
         totals: TotalsKey,
     },
+    RegionSums(RegionKey),
     /// Identifies only a load, whose result the dataset keeps.
     RemainingStrata {
         contig_number: u32,
@@ -102,6 +107,7 @@ pub(crate) struct Cache {
     scan: Partition,
     /// In a large cache, the summary pages that were used once. A second use moves a page to `main`.
     recent: Partition,
+    region_sums: Partition,
     /// Change it through [`Self::update_resident`], unless its size stays.
     pub resident: ResidentStore,
     /// Its capacity is what the others do not use.
@@ -112,11 +118,13 @@ impl Cache {
     pub fn new(capacity: u64) -> Self {
         let scan_capacity = capacity / SCAN_PARTITION_DIVISOR;
         let recent_capacity = if capacity >= 16 * RECENT_PARTITION_SIZE { RECENT_PARTITION_SIZE } else { 0 };
+        let sums_capacity = (capacity / REGION_SUMS_PARTITION_DIVISOR).min(MAX_REGION_SUMS_PARTITION_SIZE);
         Self {
             capacity,
             // A quarter of the cache is left to indexes and to the data that queries ask for.
             resident: ResidentStore::new(capacity / 4 * 3),
-            main: create_partition(capacity - scan_capacity - recent_capacity),
+            main: create_partition(capacity - scan_capacity - recent_capacity - sums_capacity),
+            region_sums: create_partition(sums_capacity),
             recent: create_partition(recent_capacity),
             scan: create_partition(scan_capacity),
             rows: create_partition(capacity),
@@ -127,6 +135,7 @@ impl Cache {
     pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
         let entry = match (dataset.load_id, key) {
             key @ (_, CacheKey::ShardRows(_)) => self.rows.get(&key),
+            key @ (_, CacheKey::RegionSums(_)) => self.region_sums.get(&key),
             key => self.main.get(&key).or_else(|| self.scan.get(&key)).or_else(|| self.promote_entry(dataset, key.1)),
         };
         entry?.value.downcast().ok()
@@ -153,6 +162,7 @@ impl Cache {
             CacheKey::ShardRows(_) => &self.rows,
             CacheKey::ShardTotals { .. } => &self.scan,
             CacheKey::Window(..) => &self.main,
+            CacheKey::RegionSums(_) => &self.region_sums,
             CacheKey::SummaryPage { .. } if class == WorkClass::Interactive && size < self.recent.capacity() / 2 => {
                 &self.recent
             }
@@ -166,8 +176,8 @@ impl Cache {
     fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {
         let key = (dataset.load_id, key);
         partition.insert(key, entry);
-        // The other partitions leave all of the capacity of `recent` free.
-        if !std::ptr::eq(partition, &self.recent) {
+        // The other partitions leave all of the capacity of these two free.
+        if !std::ptr::eq(partition, &self.recent) && !std::ptr::eq(partition, &self.region_sums) {
             self.divide_capacity();
         }
         // A purge can have run since the load started.
@@ -177,7 +187,11 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.recent.weight() + self.scan.weight() + self.resident.get_size() + self.rows.weight()
+        self.list_partitions().map(Partition::weight).iter().sum::<u64>() + self.resident.get_size()
+    }
+
+    fn list_partitions(&self) -> [&Partition; 5] {
+        [&self.main, &self.recent, &self.region_sums, &self.scan, &self.rows]
     }
 
     /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
@@ -195,14 +209,12 @@ impl Cache {
         if scan_capacity != self.scan.capacity() {
             self.scan.set_capacity(scan_capacity);
         }
-        let main_capacity =
-            self.capacity.saturating_sub(self.scan.capacity() + self.recent.capacity() + self.resident.get_size());
+        let reserved_size = self.recent.capacity() + self.region_sums.capacity() + self.resident.get_size();
+        let main_capacity = self.capacity.saturating_sub(self.scan.capacity() + reserved_size);
         if main_capacity != self.main.capacity() {
             self.main.set_capacity(main_capacity);
         }
-        self.rows.set_capacity(self.capacity.saturating_sub(
-            self.main.weight() + self.recent.capacity() + self.scan.weight() + self.resident.get_size(),
-        ));
+        self.rows.set_capacity(self.capacity.saturating_sub(self.main.weight() + self.scan.weight() + reserved_size));
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -217,7 +229,7 @@ impl Cache {
     pub fn purge_datasets(&self, datasets: &[Arc<LoadedDataset>]) {
         datasets.iter().for_each(|dataset| self.resident.remove_dataset(dataset));
         let load_ids: foldhash::HashSet<_> = datasets.iter().map(|dataset| dataset.load_id).collect();
-        for partition in [&self.main, &self.recent, &self.scan, &self.rows] {
+        for partition in self.list_partitions() {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
         self.divide_capacity();
@@ -225,7 +237,7 @@ impl Cache {
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.recent, &self.scan, &self.rows] {
+        for partition in self.list_partitions() {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }

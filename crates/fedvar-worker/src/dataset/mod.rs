@@ -1,5 +1,6 @@
 //! A dataset's definition, arranged for finding files.
 
+pub(crate) mod compiled;
 pub(crate) mod footprint;
 pub(crate) mod handover;
 mod interval_tree;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use fedvar_genome::contig::ContigKey;
 use fedvar_lease::{CatalogView, LeaseKeeper};
 use fedvar_people::ColumnTypes;
 use fedvar_protocol::Name;
@@ -23,6 +24,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::cache::Cache;
 use crate::cache::single_flight::SingleFlight;
+use crate::dataset::compiled::{CompiledDataset, CompiledSite, CompiledSites};
 use crate::dataset::handover::IndexHandover;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::describe_panic;
@@ -36,6 +38,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 struct StoreState {
     catalog: CatalogView,
     datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
+    /// They have only entries of `datasets`.
+    compiled_sites: RwLock<CompiledSites>,
     /// They outlive a purge of their dataset.
     changed_objects: HashMap<DatasetVersion, Arc<ChangedObjects>>,
     handovers: Vec<IndexHandover>,
@@ -52,7 +56,7 @@ fn get_terms(site: &Site) -> (&str, bool, u64, Residency) {
 
 /// See [`DatasetStore::check_references`].
 #[inline]
-fn needs_reload(dataset: &LoadedDataset) -> bool {
+pub(crate) fn needs_reload(dataset: &LoadedDataset) -> bool {
     dataset.reference.as_ref().is_some_and(|reference| reference.is_known_stale())
 }
 
@@ -61,8 +65,16 @@ pub(crate) struct DatasetsGuard<'a>(RwLockReadGuard<'a, StoreState>);
 
 impl DatasetsGuard<'_> {
     #[inline]
-    pub fn get_dataset(&self, version: DatasetVersion) -> Option<&LoadedDataset> {
-        self.0.datasets.get(&version).map(Arc::as_ref).filter(|dataset| !needs_reload(dataset))
+    pub fn get_dataset(&self, version: DatasetVersion) -> Option<&Arc<LoadedDataset>> {
+        self.0.datasets.get(&version).filter(|dataset| !needs_reload(dataset))
+    }
+
+    pub fn compile_site(&self, contig: &ContigKey, versions: &[DatasetVersion]) -> CompiledSite {
+        versions.iter().map(|&version| CompiledDataset::new(self.get_dataset(version)?, contig)).collect()
+    }
+
+    pub fn get_compiled_sites(&self) -> &RwLock<CompiledSites> {
+        &self.0.compiled_sites
     }
 }
 
@@ -175,6 +187,7 @@ impl DatasetStore {
             is_retired(catalog, version) || has_other_terms(&dataset.definition.site)
         };
         let datasets: Vec<_> = state.datasets.extract_if(is_obsolete).map(|(_, dataset)| dataset).collect();
+        state.compiled_sites.get_mut().remove_datasets(&datasets);
         for dataset in &datasets {
             let is_candidate = |&(&version, site): &(&DatasetVersion, &Name)| {
                 version > previous_catalog.version && *site == dataset.definition.site
@@ -236,6 +249,7 @@ impl DatasetStore {
         dataset.versions.changed_objects = state.changed_objects.entry(version).or_default().clone();
         let is_stale = state.datasets.get(&version).is_some_and(|loaded| needs_reload(loaded));
         let stale_dataset = is_stale.then(|| state.datasets.remove(&version)).flatten();
+        state.compiled_sites.get_mut().remove_datasets(stale_dataset.as_slice());
         let dataset = state.datasets.entry(version).or_insert(Arc::new(dataset)).clone();
         drop(state);
         self.unload_datasets(stale_dataset.as_slice());

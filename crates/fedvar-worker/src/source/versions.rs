@@ -14,6 +14,7 @@ use fedvar_storage::ReadError;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
@@ -97,7 +98,7 @@ impl Default for AtomicTime {
 
 pub(crate) struct FileVersions {
     /// By file and kind, the start of the last request that the site answered with the registered version.
-    confirmation_times: Vec<[AtomicTime; 2]>,
+    confirmation_times: SmallVec<[[AtomicTime; 2]; 1]>,
     /// The kind of object that every file has.
     pub main_kind: ObjectKind,
     pub changed_objects: Arc<ChangedObjects>,

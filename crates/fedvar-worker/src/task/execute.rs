@@ -22,6 +22,7 @@ use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::long_intervals::add_long_intervals;
 use crate::task::preemption::run_preemptible;
 use crate::task::pseudoautosomal::CrossingSearch;
+use crate::task::region_sums::keep_region_sums;
 use crate::task::split::answer_operation;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
 use crate::task::unknown_values::{add_undecided_people, create_carrier_task};
@@ -49,6 +50,9 @@ pub(crate) async fn execute_task(
         let is_site_silent = |duration| site.reader.is_silent_for(duration);
         Box::pin(run_preemptible(&site.worker.group_memory, &site.site.id, is_site_silent, run_attempt)).await
     };
+    if let Ok(output) = &outcome {
+        keep_region_sums(&access, &task, &output.answer);
+    }
     match &outcome {
         Ok(output) if output.has_read_site => site.reader.record_content_error(dataset_id, None),
         Err(TaskError::InvalidData(error @ (DataFailure::InvalidFile { .. } | DataFailure::InvalidSummary { .. }))) => {

@@ -42,7 +42,7 @@ pub(super) async fn divide_people(
     data_age_ms: &AtomicU64,
 ) -> Result<Option<PeopleGroups>, TaskError> {
     let query = &task.people;
-    if query.conditions.is_empty() && query.group_by.is_empty() {
+    if query.is_everybody() {
         return Ok(None);
     }
     let sheet = Box::pin(get_sheet(access, query, data_age_ms)).await?;

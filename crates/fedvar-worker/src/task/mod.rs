@@ -12,6 +12,7 @@ mod long_intervals;
 mod preemption;
 mod probe;
 mod pseudoautosomal;
+pub(crate) mod region_sums;
 pub(crate) mod service;
 mod split;
 mod uncounted_evidence;

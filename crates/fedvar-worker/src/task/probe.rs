@@ -4,26 +4,24 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, MissTotals, Probe};
+use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, Probe};
 use fedvar_genome::interval::{Interval, overlaps_any};
-use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::probe::{ProbeDatasets, ProbeTarget, SiteProbe, VariantProbe};
 
+use super::region_sums::find_region_sums;
 use crate::dataset::LoadedDataset;
+use crate::dataset::compiled::CompiledDataset;
+use crate::dataset::footprint::BinSet;
+use crate::dataset::store::needs_reload;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::source::summary::probe_resident_pages;
 use crate::source::versions::ObjectKind;
 use crate::worker::Worker;
 
-enum Outcome {
-    Silent,
-    Answered(LookupResult),
-    NeedsTask,
-}
-
 struct Prober<'a> {
     worker: &'a Arc<Worker>,
     target: &'a ProbeTarget,
+    target_bins: BinSet,
     /// For the datasets that add no counts.
     existence_options: EvaluationOptions,
     silent_count: u64,
@@ -31,61 +29,83 @@ struct Prober<'a> {
 }
 
 pub(crate) fn probe_datasets(worker: &Arc<Worker>, request: &ProbeDatasets) -> Vec<SiteProbe> {
-    let options = request.target.variant.as_ref().map(|variant| variant.options.clone()).unwrap_or_default();
+    let ProbeDatasets { target, versions, dataset_counts } = request;
+    let options = target.variant.as_ref().map(|variant| variant.options.clone()).unwrap_or_default();
     let existence_options = EvaluationOptions { is_existence_test: true, ..options };
-    let mut prober = Prober { worker, target: &request.target, existence_options, silent_count: 0, answered_count: 0 };
+    let target_bins = BinSet::new(&[target.interval]);
+    let mut prober = Prober { worker, target, target_bins, existence_options, silent_count: 0, answered_count: 0 };
     // All datasets of a probe have one assembly.
-    worker.datasets.check_references(request.versions.iter().copied(), 1);
-    let mut versions = &request.versions[..];
-    let site_versions = request.dataset_counts.iter().map_while(|&count| versions.split_off(..count as usize));
-    let sites = site_versions.map(|versions| prober.probe_site(versions)).collect();
+    worker.datasets.check_references(versions.iter().copied(), 1);
+    // A purge waits for the guard, so no dataset is used after its site's pause has been applied.
+    let (datasets, now) = (worker.datasets.read_datasets(), Instant::now());
+    let (compiled_sites, mut versions) = (datasets.get_compiled_sites().read(), &versions[..]);
+    let (compiled_contig, mut new_sites) = (compiled_sites.get_contig(&target.contig), Vec::new());
+    let mut probes = Vec::with_capacity(dataset_counts.len());
+    for versions in dataset_counts.iter().map_while(|&count| versions.split_off(..count as usize)) {
+        if let Some(site) = compiled_contig.and_then(|contig| contig.get(versions)) {
+            probes.push(prober.probe_site(site, now));
+            continue;
+        }
+        let site = datasets.compile_site(&target.contig, versions);
+        probes.push(prober.probe_site(&site, now));
+        new_sites.extend(site.iter().all(Option::is_some).then_some((versions, site)));
+    }
+    drop(compiled_sites);
+    if !new_sites.is_empty() {
+        let mut compiled_sites = datasets.get_compiled_sites().write();
+        new_sites.into_iter().for_each(|(versions, site)| compiled_sites.insert_site(&target.contig, versions, site));
+    }
     worker.metrics.silent_datasets.inc_by(prober.silent_count);
     worker.metrics.answered_datasets.inc_by(prober.answered_count);
-    worker.metrics.key_hits.inc_by(prober.answered_count);
-    sites
+    worker.metrics.key_hits.inc_by(if target.variant.is_some() { prober.answered_count } else { 0 });
+    probes
 }
 
 impl Prober<'_> {
-    fn probe_site(&mut self, versions: &[DatasetVersion]) -> SiteProbe {
-        // A purge waits for the guard, so no dataset is used after its site's pause has been applied.
-        let datasets = self.worker.datasets.read_datasets();
-        let site = versions.iter().find_map(|&version| datasets.get_dataset(version)).and_then(|dataset| {
-            SiteAccess::new(self.worker.clone(), &dataset.definition.site, BACKGROUND_CONTEXT).ok()
+    fn probe_site(&mut self, datasets: &[Option<CompiledDataset>], now: Instant) -> SiteProbe {
+        let site = datasets.iter().flatten().next().and_then(|compiled| {
+            SiteAccess::new(self.worker.clone(), &compiled.dataset.definition.site, BACKGROUND_CONTEXT).ok()
         });
-        let (mut probe, now) = (SiteProbe::default(), Instant::now());
-        for (index, &version) in (0..).zip(versions) {
-            let confirmed_dataset = (datasets.get_dataset(version).zip(site.as_ref()))
-                .and_then(|(dataset, site)| Some((dataset, find_data_age_ms(site, dataset, now)?)));
-            let Some((dataset, data_age_ms)) = confirmed_dataset else {
-                probe.datasets.push((index, None));
-                continue;
-            };
-            match self.probe_dataset(dataset) {
-                Outcome::NeedsTask => {
-                    probe.datasets.push((index, None));
-                    continue;
-                }
-                Outcome::Silent => self.silent_count += 1,
-                Outcome::Answered(result) => {
-                    self.answered_count += 1;
-                    self.add_result(&mut probe, (index, dataset), result);
-                }
+        let mut probe = SiteProbe::default();
+        for (index, compiled) in (0..).zip(datasets) {
+            let data_age_ms = compiled.as_ref().zip(site.as_ref()).and_then(|(compiled, site)| {
+                let data_age_ms = find_data_age_ms(site, &compiled.dataset, now)?;
+                self.probe_dataset(compiled, index, &mut probe).map(|()| data_age_ms)
+            });
+            match data_age_ms {
+                Some(data_age_ms) => probe.data_age_ms = probe.data_age_ms.max(data_age_ms),
+                None => probe.datasets.push((index, None)),
             }
-            probe.data_age_ms = probe.data_age_ms.max(data_age_ms);
         }
         probe
     }
 
-    fn probe_dataset(&self, dataset: &LoadedDataset) -> Outcome {
-        let Some(contig_number) = dataset.find_contig_number(&self.target.contig) else { return Outcome::NeedsTask };
-        let contig = &dataset.contigs[contig_number as usize];
-        match (contig.footprint.get(), &self.target.variant) {
-            (Some(footprint), _) if footprint.is_silent(self.target) => Outcome::Silent,
-            (Some(footprint), Some(variant)) if !footprint.has_long_intervals => {
-                self.look_up_variant(dataset, contig_number, variant).map_or(Outcome::NeedsTask, Outcome::Answered)
-            }
-            _ => Outcome::NeedsTask,
+    /// Adds what the dataset at `index` has to say to `probe`, or returns `None` if it needs a task.
+    #[inline]
+    fn probe_dataset(&mut self, compiled: &CompiledDataset, index: u32, probe: &mut SiteProbe) -> Option<()> {
+        let (target, dataset, contig_number) = (self.target, &*compiled.dataset, compiled.contig_number);
+        if compiled.footprint.is_silent(target, &self.target_bins)
+            || dataset.contigs[contig_number as usize].footprint.get()?.is_silent(target)
+        {
+            self.silent_count += 1;
+            return Some(());
         }
+        if needs_reload(dataset) {
+            return None;
+        }
+        if let Some(variant) = target.variant.as_ref().filter(|_| !compiled.footprint.has_long_intervals) {
+            let result = Some(self.look_up_variant(dataset, contig_number, variant)?);
+            match adds_counts(dataset, variant) {
+                true => probe.add_result(variant, index, result),
+                false => probe.datasets.push((index, result)),
+            }
+        } else {
+            let region = target.region.filter(|region| dataset.definition.max_detail >= region.required_detail)?;
+            let sums = find_region_sums(&self.worker.cache, (dataset, contig_number), &region)?;
+            **probe.sums.get_or_insert_default() += &*sums;
+        }
+        self.answered_count += 1;
+        Some(())
     }
 
     fn look_up_variant(
@@ -103,16 +123,6 @@ impl Prober<'_> {
             }
         });
         answer
-    }
-
-    fn add_result(&self, probe: &mut SiteProbe, (index, dataset): (u32, &LoadedDataset), result: LookupResult) {
-        match &self.target.variant {
-            Some(variant) if variant.sums_misses && result.is_plain_miss() && adds_counts(dataset, variant) => {
-                let misses = probe.misses.get_or_insert_with(MissTotals::default);
-                misses.add_result(&result, variant.options.is_existence_test);
-            }
-            _ => probe.datasets.push((index, Some(result))),
-        }
     }
 }
 

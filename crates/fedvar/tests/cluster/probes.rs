@@ -137,15 +137,24 @@ impl Network {
         let variants = [10_100, 10_200, 10_300, 10_400, 30_000, 40_100, 40_200, 80_000, 90_000];
         let variants = variants.map(|position| format!("chr1:{position}:A:C"));
         let regions = ["10001-10500", "25000-26000", "29000-31000", "39000-41000", "59900-60010", "80000-81000"];
+        // For a panel, these differ from one another only in silent bases.
+        let regions = regions.into_iter().chain(["5000-15000", "9000-20000", "10001-11000", "10001-20000", "1-100000"]);
         let targets = variants.into_iter().chain(regions.map(|region| format!("chr1:{region}")));
-        let options = [json!({}), json!({"site_detail": "hits"}), json!({"include_datasets": true})];
+        let options = [
+            json!({}),
+            json!({"site_detail": "hits"}),
+            json!({"site_detail": "none"}),
+            json!({"include_datasets": true}),
+        ];
         for (target, kind, options) in iproduct!(targets, ["exists", "count", "records"], &options) {
             let mut request = options.clone();
             (request["kind"], request["assembly"], request["target"]) = (json!(kind), json!("test"), json!(target));
-            let actual = self.fetch_document(request.clone()).await;
+            // The tasks of the first query can leave sums for the probe of the second.
+            let actual = [self.fetch_document(request.clone()).await, self.fetch_document(request.clone()).await];
             // Such a query has no probe.
             request["wait_for_sites"] = json!(true);
-            assert_eq!(actual, self.fetch_document(request.clone()).await, "{request}");
+            let expected = self.fetch_document(request.clone()).await;
+            actual.iter().for_each(|actual| assert_eq!(*actual, expected, "{request}"));
         }
     }
 }
@@ -160,6 +169,21 @@ async fn documents_equal_those_of_whole_plans() {
     network.cluster.fetch_result(json!({"kind": "count", "assembly": "test", "region": "chr1:80000-91000"})).await;
     assert_eq!(network.count_tasks().await, task_count + 1);
     assert_eq!(sum_worker_metric(&network.cluster, SILENT_DATASETS).await, silent_count + 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn count_with_the_same_targets_as_an_earlier_one_needs_no_task() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    network.wait_for_probes().await;
+    let count_carriers = async |region: &str| {
+        let task_count = network.count_tasks().await;
+        let request = json!({"kind": "count", "assembly": "test", "region": region, "datasets": ["panel"], "site_detail": "hits"});
+        let carrier_count = network.cluster.fetch_result(request).await["carrier_count"].as_u64().unwrap();
+        (carrier_count, network.count_tasks().await - task_count)
+    };
+    assert_eq!(count_carriers("chr1:5000-15000").await, (1, 1));
+    assert_eq!(count_carriers("chr1:6000-25000").await, (1, 0));
+    assert_eq!(count_carriers("chr1:6000-35000").await, (2, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
