@@ -18,6 +18,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [cluster-time](cluster-time.md): One node's clock and settings
 - [cohort-size](cohort-size.md): No query isolates a person by their values
 - [commit-cost](commit-cost.md): The cost of a commit
+- [compiled-plans](compiled-plans.md): A query costs only the datasets that have something to say
 - [consequences](consequences.md): Consequences are computed from the reference, as one more predicate on variants
 - [consortium](consortium.md): Generating 20 million people
 - [control-plane](control-plane.md): Keeping overload away from the control plane
@@ -89,6 +90,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [site-health](site-health.md): Cut links and hung sites
 - [site-scheduling](site-scheduling.md): Sharing a site between scans and interactive reads
 - [site-server](site-server.md): The site server
+- [step-counting](step-counting.md): Tracks of a subset of people are counted by cohort
 - [summary-format](summary-format.md): The summary format
 - [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports

@@ -10,7 +10,7 @@ use fedvar_api::query::QueryKind;
 use fedvar_evaluate::DatasetSums;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_genome::variant_type::MIN_STRUCTURAL_LENGTH;
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 use fedvar_ledger::Ledger;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::dataset::DatasetVersion;
@@ -129,7 +129,9 @@ impl Plan {
             }
             (TargetForm::Variant, [locus]) if self.matcher.is_none() && !locus.is_structural() => {
                 let lookup = locus.build_lookup(&contig)?;
-                if classify_allele(&lookup.variant.alternate) != AlleleKind::Sequence {
+                let (reference, alternate) = (&lookup.variant.reference, &lookup.variant.alternate);
+                let is_small = VariantClass::classify_for_coverage(reference, alternate).is_small();
+                if !is_small || classify_allele(alternate) != AlleleKind::Sequence {
                     return None;
                 }
                 let interval = lookup.interval.enclose(lookup.search_interval).enclose(lookup.variant.span());

@@ -39,15 +39,15 @@ impl BinSet {
 pub(crate) struct CoarseFootprint {
     bins: BinSet,
     covers_structural_variants: bool,
-    /// An answer anywhere on the contig can depend on the summary's table of long intervals.
-    pub has_long_intervals: bool,
+    /// A region anywhere on the contig can depend on the summary's table of long intervals. No small variant does.
+    has_long_intervals: bool,
 }
 
 impl CoarseFootprint {
     #[inline]
     fn depends_on_intervals(&self, target: &ProbeTarget) -> bool {
         let counts_distant_rows = target.lists_rows && self.covers_structural_variants;
-        !(self.has_long_intervals || counts_distant_rows)
+        !(counts_distant_rows || (self.has_long_intervals && target.variant.is_none()))
     }
 
     /// Implies [`ContigFootprint::is_silent`]. `target_bins` are those of the target's interval.

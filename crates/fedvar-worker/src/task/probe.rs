@@ -93,7 +93,7 @@ impl Prober<'_> {
         if needs_reload(dataset) {
             return None;
         }
-        if let Some(variant) = target.variant.as_ref().filter(|_| !compiled.footprint.has_long_intervals) {
+        if let Some(variant) = &target.variant {
             let result = Some(self.look_up_variant(dataset, contig_number, variant)?);
             match adds_counts(dataset, variant) {
                 true => probe.add_result(variant, index, result),
