@@ -26,6 +26,7 @@ pub(crate) struct SnvRow<'a> {
     pub position: u64,
     pub bases: Bases,
     pub classes: &'a [u8],
+    pub sets: &'a [u8],
 }
 
 impl<'a> RowReader<'a> {
@@ -34,10 +35,8 @@ impl<'a> RowReader<'a> {
     pub(crate) fn split_snv(mut self) -> Option<(SnvRow<'a>, Self)> {
         let bases = Bases::decode_plain_key(&mut self.input, &mut self.position)?;
         let classes = read_byte_string(&mut self.input)?;
-        if self.detail > Detail::Counts {
-            read_byte_string(&mut self.input)?;
-        }
-        Some((SnvRow { position: self.position, bases, classes }, self))
+        let sets = if self.detail == Detail::Counts { &[] } else { read_byte_string(&mut self.input)? };
+        Some((SnvRow { position: self.position, bases, classes, sets }, self))
     }
 
     /// Skips the next rows, as long as they are [`SnvRow`]s before `position`.
@@ -196,6 +195,35 @@ impl Row<'_> {
         )?;
         totals.uncounted_row_count += u64::from(has_evidence);
         Ok(())
+    }
+
+    /// Inserts all carriers of the row into `carriers`, and returns the alleles of those in `group`. Returns `None`,
+    /// possibly after some insertions, if the row has uncounted evidence, lacks sets or is malformed.
+    #[inline(always)]
+    pub(crate) fn sum_group_alleles(
+        &self,
+        pass_only: bool,
+        (group, number_count): (&Group, u32),
+        decoder: &mut SetDecoder,
+        carriers: &mut SampleSet,
+    ) -> Option<u64> {
+        if self.detail != Detail::Calls || self.sites_only_evidence.is_visible(pass_only) {
+            return None;
+        }
+        let (mut classes, mut sets, mut allele_count) = (self.classes, self.sets, 0u64);
+        while !classes.is_empty() {
+            let genotype = CallClass::decode(&mut classes, 0)?.0.call.get_genotype(pass_only).unwrap_or_default();
+            if genotype.is_uncounted_evidence {
+                return None;
+            } else if genotype.copy_count == 0 {
+                read_byte_string(&mut sets)?;
+            } else {
+                let people = decoder.decode_set(&mut sets, number_count)?;
+                allele_count += u64::from(genotype.copy_count) * u64::from(people.count_in(&group.people));
+                carriers.insert_members(people);
+            }
+        }
+        Some(allele_count)
     }
 
     /// Visits each class with the number of its people who are in `group`, or of all its people.

@@ -96,6 +96,10 @@ impl Evaluator<'_> {
         (0..self.groups.map_or(1, <[_]>::len)).map(|index| self.groups.map(|groups| &groups[index]))
     }
 
+    fn find_only_group(&self) -> Option<&Group> {
+        self.groups.filter(|groups| groups.len() == 1).map(|groups| &groups[0])
+    }
+
     fn get_person_counts<'a>(&'a self, group: Option<&'a Group>) -> &'a [u32] {
         group.map_or(self.strata.person_counts(), |group| &group.person_counts)
     }

@@ -194,6 +194,9 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let uses_totals = self.select_shared_totals().is_ok();
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
+        let has_plain_options = self.options.select_totals().is_ok() && !self.coverage.has_ploidies();
+        let only_group =
+            self.find_only_group().filter(|_| has_plain_options).map(|group| (group, self.strata.number_count()));
         for block in blocks {
             let is_whole =
                 selection.interval.contains(block.interval) && selection.min_position == block.interval.start;
@@ -204,7 +207,12 @@ impl Evaluator<'_> {
                     self.add_totals(&block.sum_rows(selection, self.options.pass_only, number_count)?, answer)
                 }
                 None => visit_rows(std::slice::from_ref(block), selection, |row| {
-                    if self.options.keeps_variant(&row.key, self.sequence) {
+                    let sum_alleles =
+                        |group| row.sum_group_alleles(self.options.pass_only, group, &mut decoder, &mut carriers);
+                    if let Some(allele_count) = only_group.and_then(sum_alleles) {
+                        answer.groups[0].allele_count = answer.groups[0].allele_count.saturating_add(allele_count);
+                        answer.evidence.counts.has_carrier |= allele_count > 0;
+                    } else if self.options.keeps_variant(&row.key, self.sequence) {
                         self.add_alleles(&row, &mut decoder, answer)?;
                         if !has_all_carriers {
                             self.insert_carriers(&row, &mut decoder, &mut carriers)?;

@@ -98,7 +98,7 @@ impl Evaluator<'_> {
         let mut lister = RowLister {
             evaluator: self,
             answer,
-            table: CallTable::new(self),
+            table: CallTable::new(self, blocks),
             keeps_every_variant,
             carriers: self.has_uncovered_stratum(selection.interval).then(SampleSet::default),
             decoder: SetDecoder::default(),

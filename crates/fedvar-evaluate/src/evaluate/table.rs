@@ -1,16 +1,18 @@
-//! A fast path for rows without groups: counts are linear in the number of people in each class.
+//! A fast path for the rows of everybody or of one group: counts are linear in the number of people in each class.
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
-use crate::block::{Row, RowReader};
+use crate::block::{Block, Detail, REMAINDER_MARKER, Row, RowReader};
 use crate::call::{CallClass, ClassCode};
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::row_batch::RowBatch;
 use crate::row_counts::{CountsWord, WordFactor, WordSum};
+use crate::sample_set::SetDecoder;
+use crate::strata::Group;
 
 /// A class, and an index into [`CallTable::coverages`].
 type FactorKey = (ClassCode, u8);
@@ -27,6 +29,8 @@ struct Factors {
 /// Remembers what [`RowCounter`] adds for one person of each class that it has met.
 pub(super) struct CallTable<'a> {
     evaluator: &'a Evaluator<'a>,
+    group: Option<&'a Group>,
+    decoder: SetDecoder,
     /// The distinct coverages so far.
     coverages: Vec<VariantCoverage>,
     /// By stratum, the index into `coverages` for every SNV up to `coverage_end`.
@@ -40,10 +44,13 @@ pub(super) struct CallTable<'a> {
 }
 
 impl<'a> CallTable<'a> {
-    /// Returns `None` with groups.
-    pub fn new(evaluator: &'a Evaluator<'a>) -> Option<Self> {
-        evaluator.groups.is_none().then(|| Self {
+    /// Returns `None` with several groups, or with one whose people `blocks` do not show.
+    pub fn new(evaluator: &'a Evaluator<'a>, blocks: &[Block]) -> Option<Self> {
+        let group = evaluator.find_only_group().filter(|_| blocks.iter().all(|block| block.detail == Detail::Calls));
+        (evaluator.groups.is_none() || group.is_some()).then(|| Self {
             evaluator,
+            group,
+            decoder: SetDecoder::default(),
             coverages: Vec::new(),
             snv_coverage_indexes: vec![None; evaluator.strata.person_counts().len()],
             other_coverage_indexes: Vec::new(),
@@ -57,12 +64,28 @@ impl<'a> CallTable<'a> {
     /// counts. Returns whether one has a carrier.
     #[inline(never)]
     pub fn pack_snvs(&mut self, reader: &mut RowReader<'_>, starts: Interval, batch: &mut RowBatch) -> bool {
+        // The loop for everybody is compiled without the code for a group.
+        match self.group {
+            None => self.pack_snvs_of(None, reader, starts, batch),
+            group => self.pack_snvs_of(group, reader, starts, batch),
+        }
+    }
+
+    #[inline(always)]
+    fn pack_snvs_of(
+        &mut self,
+        group: Option<&Group>,
+        reader: &mut RowReader<'_>,
+        starts: Interval,
+        batch: &mut RowBatch,
+    ) -> bool {
         let (mut carrier_counts, mut unread_rows) = (0, *reader);
         while let Some((row, later_rows)) = unread_rows.split_snv() {
             let span = Interval::new(row.position, row.position);
-            let Some(word) =
-                starts.contains(span).then(|| self.pack_classes(row.classes, span, VariantClass::Snv.into())).flatten()
-            else {
+            if !starts.contains(span) {
+                break;
+            }
+            let Some(word) = self.pack_classes(group, (row.classes, row.sets), span, VariantClass::Snv.into()) else {
                 break;
             };
             batch.push_snv(row.position, row.bases, word);
@@ -77,7 +100,7 @@ impl<'a> CallTable<'a> {
         if row.sites_only_evidence != SitesOnlyEvidence::None {
             return None;
         }
-        self.pack_classes(row.classes, row.key.get_certain_interval(), row.key.classify())
+        self.pack_classes(self.group, (row.classes, row.sets), row.key.get_certain_interval(), row.key.classify())
     }
 
     /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if those depend on more than the
@@ -88,7 +111,8 @@ impl<'a> CallTable<'a> {
         }
         let (mut counts, mut is_listed) = (VariantCounts::default(), false);
         self.visit_factors(
-            row.classes,
+            self.group,
+            (row.classes, row.sets),
             row.key.get_certain_interval(),
             row.key.classify(),
             |factors, person_count| {
@@ -100,10 +124,17 @@ impl<'a> CallTable<'a> {
     }
 
     #[inline(always)]
-    fn pack_classes(&mut self, classes: &[u8], span: Interval, types: TypeSet) -> Option<CountsWord> {
+    fn pack_classes(
+        &mut self,
+        group: Option<&Group>,
+        classes_and_sets: (&[u8], &[u8]),
+        span: Interval,
+        types: TypeSet,
+    ) -> Option<CountsWord> {
         let (mut sum, mut is_listed) = (WordSum::default(), false);
         self.visit_factors(
-            classes,
+            group,
+            classes_and_sets,
             span,
             types,
             #[inline(always)]
@@ -115,11 +146,13 @@ impl<'a> CallTable<'a> {
         sum.finish().filter(|_| is_listed)
     }
 
-    /// Visits the factors and the number of people of each of the encoded `classes`. Rows come in ascending order.
+    /// Visits the factors and the number of people in `group` of each of the encoded `classes`. Rows come in ascending
+    /// order.
     #[inline(always)]
     fn visit_factors(
         &mut self,
-        mut classes: &[u8],
+        group: Option<&Group>,
+        (mut classes, mut sets): (&[u8], &[u8]),
         span: Interval,
         types: TypeSet,
         mut visit: impl FnMut(&Factors, u32),
@@ -127,13 +160,29 @@ impl<'a> CallTable<'a> {
         if span.start > self.coverage_end {
             self.start_coverage_run(span.start);
         }
-        let (mut stratum, mut coverage) = (0, None);
+        let (mut stratum, mut coverage, mut listed_count) = (0, None, 0u32);
         while !classes.is_empty() {
             let (class_bytes, previous_stratum) = (classes, stratum);
-            let (code, person_count) = CallClass::decode_code(&mut classes, &mut stratum)?;
+            let (code, mut person_count) = CallClass::decode_code(&mut classes, &mut stratum)?;
+            if let Some(group) = group {
+                listed_count = if stratum == previous_stratum { listed_count } else { 0 };
+                person_count = match sets.strip_prefix(&[REMAINDER_MARKER]) {
+                    Some(later_sets) => {
+                        sets = later_sets;
+                        group.person_counts.get(stratum as usize)?.checked_sub(listed_count)?
+                    }
+                    None => {
+                        self.decoder.count_set_in(&mut sets, self.evaluator.strata.number_count(), &group.people)?
+                    }
+                };
+                listed_count = listed_count.saturating_add(person_count);
+                if person_count == 0 {
+                    continue;
+                }
+            }
             let coverage_index = match coverage {
-                Some(index) if stratum == previous_stratum => index,
-                _ => *coverage.insert(self.find_coverage(stratum, span, types)?),
+                Some((known_stratum, index)) if stratum == known_stratum => index,
+                _ => coverage.insert((stratum, self.find_coverage(stratum, span, types)?)).1,
             };
             let entry_index = match self.find_entry((code, coverage_index)) {
                 Ok(index) => index,

@@ -86,6 +86,18 @@ impl SetDecoder {
         self.bitmap.insert_encoded(input, sample_count)?;
         Some(self.bitmap.as_members())
     }
+
+    /// Does [`Self::decode_set`], and returns the number of its members that are in `mask`.
+    #[inline(always)]
+    pub(crate) fn count_set_in(&mut self, input: &mut &[u8], sample_count: u32, mask: &SampleSet) -> Option<u32> {
+        let (mut remainder, mut count) = (*input, 0);
+        let [SPARSE_TAG, gaps @ ..] = read_byte_string(&mut remainder)? else {
+            return Some(self.decode_set(input, sample_count)?.count_in(mask));
+        };
+        *input = remainder;
+        read_gaps(gaps, sample_count, |number| count += u32::from(mask.contains(number)))?;
+        Some(count)
+    }
 }
 
 /// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.
