@@ -196,3 +196,17 @@ async fn foreign_stale_or_corrupt_summary_gives_no_answer() {
     assert!(find_failure(&cluster, "chr1").await.unwrap().contains("changed"));
     assert_rejected("chr1", "chr1.fvs", "summary").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_variant_at_the_edge_of_a_window_needs_no_read() {
+    let (cluster, site) = start_cluster(&[]).await;
+    // Each is asked too rarely for a hot block.
+    for position in [(1 << 19) - 5, (2 << 19) + 1, (3 << 19) + 10] {
+        let request = json!({"kind": "count", "assembly": "test", "variant": format!("chr1:{position}:A:C")});
+        for _ in 0..3 {
+            site.server.reset_counters();
+            assert_eq!(cluster.fetch_result(request.clone()).await["verdict"], "absent");
+        }
+        assert_eq!(site.server.get_counters().read_count, 0, "{position}");
+    }
+}

@@ -1,5 +1,7 @@
 //! The cached blocks of a cell: a window or a shard.
 
+use std::sync::Arc;
+
 use fedvar_evaluate::{Block, Detail, EvaluateError};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, TaskError};
@@ -15,6 +17,15 @@ pub(crate) struct CellBlocks {
 }
 
 impl CellBlocks {
+    /// Returns the blocks of the consecutive `cells`, unless there is none.
+    pub fn join_cells(mut cells: Vec<Arc<Self>>) -> Option<Arc<Self>> {
+        if cells.len() <= 1 {
+            return cells.pop();
+        }
+        let blocks = cells.iter().flat_map(|cell| &cell.blocks).cloned().collect();
+        Some(Self { blocks, max_left_shift: cells.iter().map(|cell| cell.max_left_shift).max()? }.into())
+    }
+
     pub fn memory_size(&self) -> usize {
         size_of::<Self>() + self.blocks.iter().map(Block::memory_size).sum::<usize>()
     }
@@ -40,13 +51,19 @@ pub(super) fn create_cell_key(context: &TaskContext, cell: u64) -> CellKey {
     CellKey { contig_number: context.contig_number, cell, right_margin, calls: context.options.calls }
 }
 
+/// Returns the bases that the blocks for the lookups of `operation` must hold, and those in which their records can be.
+/// A cell can lack an earlier variant that ends on its first base, so the former start one base earlier.
+pub(super) fn enclose_lookups(operation: &Operation) -> Option<(Interval, Interval)> {
+    let Operation::Lookup(lookups) = operation else { return None };
+    let intervals = lookups.iter().map(|lookup| (lookup.interval.extend_left(1), lookup.search_interval));
+    intervals.reduce(|left, right| (left.0.enclose(right.0), left.1.enclose(right.1)))
+}
+
 /// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that the lookups of
 /// `operation` need.
 pub(super) fn holds_lookups(interval: Interval, key: CellKey, operation: &Operation) -> bool {
-    let Operation::Lookup(lookups) = operation else { return true };
-    lookups.iter().all(|lookup| {
-        interval.contains(lookup.interval.extend_left(1))
-            && interval.extend_right(key.right_margin).contains(lookup.search_interval)
+    enclose_lookups(operation).is_none_or(|(bases, searched_interval)| {
+        interval.contains(bases) && interval.extend_right(key.right_margin).contains(searched_interval)
     })
 }
 

@@ -11,7 +11,7 @@ use fedvar_protocol::task::{Operation, Selection, TaskError, WorkClass};
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
-use super::cells::{CellBlocks, confirm_sources, create_cell_key, holds_lookups};
+use super::cells::{CellBlocks, confirm_sources, create_cell_key, enclose_lookups};
 use super::recent_misses::Miss;
 use super::records::{read_answer, read_records};
 use crate::cache::CacheKey;
@@ -32,19 +32,23 @@ pub(crate) type WindowLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result
 enum WindowSource {
     Cached(Arc<CellBlocks>),
     Load,
-    Bypass,
 }
 
-/// Answers the lookups of `operation`, whose variants start in `window`.
+/// Answers the lookups of `operation`, whose variants start in `window`. Their neighborhoods can be in the adjacent windows.
 pub(crate) async fn look_up_in_window(
     context: &TaskContext,
     window: u64,
     operation: Operation,
 ) -> Result<PartAnswer, TaskError> {
-    let (interval, key) = (context.get_contig().windows.get_interval(window), create_cell_key(context, window));
-    let is_inside = holds_lookups(interval, key, &operation);
-    let source = if is_inside { select_source(context, window) } else { WindowSource::Bypass };
-    answer_from_source(context, window..=window, source, operation).await
+    let (grid, key) = (&context.get_contig().windows, create_cell_key(context, window));
+    let (interval, searched_interval) = enclose_lookups(&operation).expect("the operation has a lookup");
+    let windows = grid.find_cell(interval.start).min(window)..=grid.find_cell(interval.end).max(window);
+    let is_adjacent = window - windows.start() <= 1 && windows.end() - window <= 1;
+    if !is_adjacent || !grid.get_interval(window).extend_right(key.right_margin).contains(searched_interval) {
+        return answer_from_sources(context, window..=window, Vec::new(), operation).await;
+    }
+    let sources = windows.clone().map(|window| select_source(context, window)).collect::<Option<_>>();
+    answer_from_sources(context, windows, sources.unwrap_or_default(), operation).await
 }
 
 /// Answers `operation` on `selection`. Consecutive windows that bypass the cache are one read.
@@ -56,21 +60,21 @@ pub(crate) async fn answer_in_windows(
     let [first, last] = [selection.interval.start, selection.interval.end]
         .map(|position| context.get_contig().windows.find_cell(position));
     if last - first >= MAX_VISITED_WINDOW_COUNT {
-        return answer_from_source(context, first..=last, WindowSource::Bypass, operation.with_selection(selection))
-            .await;
+        return answer_from_sources(context, first..=last, Vec::new(), operation.with_selection(selection)).await;
     }
-    let mut runs: Vec<(RangeInclusive<u64>, WindowSource, Selection)> = Vec::new();
+    let mut runs: Vec<(RangeInclusive<u64>, Option<WindowSource>, Selection)> = Vec::new();
     for (window, part) in context.get_contig().windows.split_selection(selection) {
         match (runs.last_mut(), select_source(context, window)) {
-            (Some((windows, WindowSource::Bypass, run)), WindowSource::Bypass) => {
+            (Some((windows, None, run)), None) => {
                 *windows = *windows.start()..=window;
                 run.interval.end = part.interval.end;
             }
             (_, source) => runs.push((window..=window, source, part)),
         }
     }
-    let answer_run =
-        |(windows, source, part)| answer_from_source(context, windows, source, operation.with_selection(part));
+    let answer_run = |(windows, source, part)| {
+        answer_from_sources(context, windows, Vec::from_iter(source), operation.with_selection(part))
+    };
     Ok(PartAnswer::combine(try_join_all(runs.into_iter().map(answer_run)).await?))
 }
 
@@ -82,14 +86,15 @@ fn create_window_key(context: &TaskContext, window: u64) -> CacheKey {
     CacheKey::Window(create_cell_key(context, window), select_detail(context))
 }
 
-fn select_source(context: &TaskContext, window: u64) -> WindowSource {
+/// Returns `None` to bypass the cache.
+fn select_source(context: &TaskContext, window: u64) -> Option<WindowSource> {
     let (worker, dataset, contig) = (context.get_worker(), &context.access.dataset, context.get_contig());
     if !context.may_cache() || !worker.tuning.caches_windows {
-        return WindowSource::Bypass;
+        return None;
     }
     let key = create_window_key(context, window);
     if let Some(blocks) = worker.cache.get_value(dataset, key) {
-        return WindowSource::Cached(blocks);
+        return Some(WindowSource::Cached(blocks));
     }
     let ReadContext { class, user } = context.access.site.context;
     let is_admitted = || {
@@ -97,10 +102,10 @@ fn select_source(context: &TaskContext, window: u64) -> WindowSource {
             || worker.window_loads.is_loading(&(dataset.load_id, key, class))
     };
     if !worker.cache.has_capacity() || !is_admitted() {
-        return WindowSource::Bypass;
+        return None;
     }
     if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {
-        return WindowSource::Load;
+        return Some(WindowSource::Load);
     }
     let access = context.access.with_class(WorkClass::Scan);
     let context = TaskContext { access, usage: Arc::default(), ..context.clone() };
@@ -109,33 +114,39 @@ fn select_source(context: &TaskContext, window: u64) -> WindowSource {
             .window_loads
             .join_detached_load((dataset.load_id, key, WorkClass::Scan), || load_window(context, window)),
     );
-    WindowSource::Bypass
+    None
 }
 
-async fn answer_from_source(
-    context: &TaskContext,
-    windows: RangeInclusive<u64>,
-    source: WindowSource,
-    operation: Operation,
-) -> Result<PartAnswer, TaskError> {
-    let (worker, dataset, window) = (context.get_worker(), &context.access.dataset, *windows.start());
-    let blocks = match source {
+async fn get_blocks(context: &TaskContext, window: u64, source: WindowSource) -> Result<Arc<CellBlocks>, TaskError> {
+    let (worker, dataset) = (context.get_worker(), &context.access.dataset);
+    match source {
         WindowSource::Cached(blocks) => {
             worker.metrics.window_hits.inc();
             let interval = context.get_contig().windows.get_interval(window);
             confirm_sources(context, interval, create_cell_key(context, window)).await?;
-            Some(blocks)
+            Ok(blocks)
         }
         WindowSource::Load => {
             context.record_site_read();
             let key = (dataset.load_id, create_window_key(context, window), context.access.site.context.class);
-            Some(worker.window_loads.join_load(key, || load_window(context.clone(), window)).await?)
+            worker.window_loads.join_load(key, || load_window(context.clone(), window)).await
         }
-        WindowSource::Bypass => None,
-    };
-    if let Some(Ok(answer)) = blocks.map(|blocks| blocks.answer_operation(context, &operation)) {
+    }
+}
+
+/// `sources` has one for each of `windows`, or is empty to bypass the cache.
+async fn answer_from_sources(
+    context: &TaskContext,
+    windows: RangeInclusive<u64>,
+    sources: Vec<WindowSource>,
+    operation: Operation,
+) -> Result<PartAnswer, TaskError> {
+    let cells =
+        try_join_all(windows.clone().zip(sources).map(|(window, source)| get_blocks(context, window, source))).await?;
+    if let Some(Ok(answer)) = CellBlocks::join_cells(cells).map(|blocks| blocks.answer_operation(context, &operation)) {
         return Ok(answer);
     }
+    let worker = context.get_worker();
     worker.metrics.window_bypasses.inc_by((!context.get_contig().has_no_parts).into());
     record_miss(context, windows.clone(), true);
     let answer = Box::pin(read_answer(context, operation)).await?;
