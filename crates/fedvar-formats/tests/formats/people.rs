@@ -442,7 +442,8 @@ fn baseline_joins_equal_lines_without_alternate_allele() {
     assert_ne!(measure_baseline(1), 0);
     // The offset of the correction before the last base is a varint of two bytes for both counts.
     assert_eq!(measure_baseline(8_000), measure_baseline(200));
-    assert!(measure_baseline(20_000) <= measure_baseline(200) + 2, "only varints grow with the number of lines");
+    // The offsets of the two last steps and of that correction each get a third byte.
+    assert!(measure_baseline(20_000) <= measure_baseline(200) + 3, "only varints grow with the number of lines");
 }
 
 /// Returns whether the head and every page of `summary` are valid.
