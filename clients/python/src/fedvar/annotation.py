@@ -16,7 +16,7 @@ from fedvar.errors import ApiError, PartialAnnotationError
 from fedvar.transport import Transport
 
 if TYPE_CHECKING:
-    import pyarrow  # type: ignore[import-untyped]
+    import pyarrow  # type: ignore[import-untyped, unused-ignore]
 
 BATCH_LENGTH = 16_000
 BATCH_SIZE = 2 << 20
