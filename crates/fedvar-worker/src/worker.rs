@@ -15,6 +15,7 @@ use crate::cache::loading::LoadingDatasets;
 use crate::dataset::store::DatasetStore;
 use crate::metrics::WorkerMetrics;
 use crate::schedule::decode_pool::DecodePool;
+use crate::schedule::group_memory::GroupMemory;
 use crate::schedule::memory_budget::MemoryBudget;
 use crate::schedule::scan_runtime::start_scan_runtime;
 use crate::source::file::shard_jobs::ShardJobs;
@@ -29,7 +30,7 @@ const OLDEST_QUERY_TURN_COUNT: u32 = 1;
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];
 /// The estimated source size of the jobs in progress, for each work class.
 const JOB_MEMORY_SIZES: [u64; 3] = [256 << 20, 192 << 20, 96 << 20];
-/// The bitmaps and counts of the tasks with many groups.
+/// The bitmaps and counts of the tasks with many groups, in each tier.
 const GROUP_MEMORY_SIZE: u64 = 512 << 20;
 /// The parsed headers and indexes of the files that are being registered.
 const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
@@ -46,7 +47,7 @@ pub(crate) struct Worker {
     pub scan_runtime: Option<Handle>,
     pub read_memory: [Arc<MemoryBudget>; 3],
     pub job_memory: [Arc<MemoryBudget>; 3],
-    pub group_memory: Arc<MemoryBudget>,
+    pub group_memory: GroupMemory,
     pub inspection_memory: Arc<MemoryBudget>,
     pub entry_loads: EntryLoads,
     pub window_loads: WindowLoads,
@@ -82,7 +83,7 @@ impl Worker {
             scan_runtime: tuning.reserves_network_threads.then(start_scan_runtime).transpose()?,
             read_memory: READ_MEMORY_SIZES.map(create_budget),
             job_memory: JOB_MEMORY_SIZES.map(create_budget),
-            group_memory: create_budget(GROUP_MEMORY_SIZE),
+            group_memory: GroupMemory::new(|| create_budget(GROUP_MEMORY_SIZE)),
             inspection_memory: create_budget(INSPECTION_MEMORY_SIZE),
             entry_loads: EntryLoads::default(),
             window_loads: WindowLoads::default(),

@@ -5,7 +5,6 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::task::UserKey;
@@ -13,22 +12,15 @@ use foldhash::HashMap;
 use futures::future::Either;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
 
 use crate::schedule::turn_queue::TurnQueue;
 
 /// A site can hold this fraction of the capacity while another site's request waits for memory.
 const MIN_SHARE_DIVISOR: u64 = 256;
-/// A site that has neither got nor returned a permit for this long is stalled.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The most memory of stalled sites that is granted again, as a multiple of the capacity.
-const MAX_OVERDRAFT_FACTOR: u64 = 2;
 
 struct SiteUsage {
     used_size: u64,
     queued_size: u64,
-    /// The last grant or return of a permit.
-    progress_time: Instant,
     waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
 }
 
@@ -43,7 +35,6 @@ impl SiteUsage {
 struct BudgetState {
     used_size: u64,
     waiter_count: usize,
-    allows_overdraft: bool,
     /// The sites with permits or waiters.
     sites: HashMap<Name, SiteUsage>,
 }
@@ -76,19 +67,6 @@ impl MemoryBudget {
         self.reserve_ranked_memory(site, user, 0, size)
     }
 
-    /// As [`Self::reserve_memory`], for a budget whose requests are so large that two hung sites can exhaust it.
-    ///
-    /// A site that holds nothing can exceed the capacity by what stalled sites hold.
-    pub async fn reserve_or_overdraw(self: &Arc<Self>, site: &Name, user: UserKey, size: u64) -> MemoryPermit {
-        let mut request = std::pin::pin!(self.reserve_memory(site, user, size));
-        loop {
-            match timeout(STALL_TIMEOUT / 2, &mut request).await {
-                Ok(permit) => return permit,
-                Err(_) => self.update_state(|state| state.allows_overdraft = true),
-            }
-        }
-    }
-
     /// As [`Self::reserve_memory`], for a request that the ranked turns serve after those of a lower `rank`.
     pub fn reserve_ranked_memory(
         self: &Arc<Self>,
@@ -97,18 +75,13 @@ impl MemoryBudget {
         rank: u128,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
-        let create_usage = || SiteUsage {
-            used_size: 0,
-            queued_size: 0,
-            progress_time: Instant::now(),
-            waiters: TurnQueue::new(self.ranked_turn_count),
-        };
+        let create_usage =
+            || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
         let size = size.clamp(1, self.capacity / 2);
         let (mut receiver, site) = (None, site.clone());
         self.update_state(|state| {
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
             if state.waiter_count == 0 && usage.used_size + size <= self.capacity.saturating_sub(state.used_size) {
-                usage.progress_time = Instant::now();
                 state.used_size += size;
                 usage.used_size += size;
                 return usage.waiters.end_turn();
@@ -135,14 +108,6 @@ impl MemoryBudget {
         self.state.lock().sites.iter().any(|(other, usage)| other != site && usage.queued_size > 0)
     }
 
-    fn compute_overdraft(&self, state: &BudgetState) -> u64 {
-        if !state.allows_overdraft {
-            return 0;
-        }
-        let stalled_sites = state.sites.values().filter(|usage| usage.progress_time.elapsed() >= STALL_TIMEOUT);
-        stalled_sites.map(|usage| usage.used_size).sum::<u64>().min(MAX_OVERDRAFT_FACTOR * self.capacity)
-    }
-
     /// Applies `update`, and then grants requests, first those of the sites that hold the least.
     fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut BudgetState)) {
         let mut abandoned_permits = Vec::new();
@@ -151,7 +116,6 @@ impl MemoryBudget {
         update(state);
         while state.waiter_count > 0 {
             let free_size = self.capacity.saturating_sub(state.used_size);
-            let max_first_size = (self.capacity + self.compute_overdraft(state)).saturating_sub(state.used_size);
             let is_blocked = |usage: &SiteUsage| usage.get_requested_size().is_some_and(|size| size > free_size);
             // Sites that hold more than a blocked one wait for it, so that its request is not starved. Hung sites can
             // block it for long, so each site can always have one request, or a small share.
@@ -159,7 +123,7 @@ impl MemoryBudget {
                 state.sites.values().filter(|usage| is_blocked(usage)).map(|usage| usage.used_size).min();
             let is_due = |usage: &SiteUsage| {
                 let max_size = match usage.used_size {
-                    0 => max_first_size,
+                    0 => free_size,
                     used_size if blocked_size.is_none_or(|size| used_size < size) => free_size,
                     _ => free_size.min(self.capacity / MIN_SHARE_DIVISOR),
                 };
@@ -171,7 +135,6 @@ impl MemoryBudget {
             state.waiter_count -= 1;
             usage.queued_size -= size;
             if !sender.is_closed() {
-                usage.progress_time = Instant::now();
                 usage.waiters.end_turn();
                 state.used_size += size;
                 usage.used_size += size;
@@ -190,7 +153,6 @@ impl Drop for MemoryPermit {
             state.used_size -= self.size;
             let usage = state.sites.get_mut(&self.site).expect("a site with a permit has an entry");
             usage.used_size -= self.size;
-            usage.progress_time = Instant::now();
             if usage.used_size == 0 && usage.waiters.is_empty() {
                 state.sites.remove(&self.site);
             }
@@ -230,22 +192,6 @@ mod tests {
         assert!(reserve("small", 1).now_or_never().is_none());
         hung_permits[0].take();
         assert!(large_request.now_or_never().is_some());
-    }
-
-    /// Returns whether a site gets half of the capacity after `hung_site_count` sites have requested as much.
-    async fn is_granted_beside_hung_sites(hung_site_count: usize) -> bool {
-        let (budget, mut permits) = (MemoryBudget::new(100, 1), Vec::new());
-        for index in 0..=hung_site_count {
-            let site = Name::new(index.to_string());
-            permits.push(timeout(2 * STALL_TIMEOUT, budget.reserve_or_overdraw(&site, UserKey(0), 50)).await);
-        }
-        permits[hung_site_count].is_ok()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn site_overdraws_the_memory_of_hung_sites() {
-        assert!(is_granted_beside_hung_sites(2).await);
-        assert!(is_granted_beside_hung_sites(5).await);
     }
 
     #[test]

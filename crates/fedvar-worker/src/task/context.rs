@@ -1,17 +1,17 @@
 //! What every source needs to answer the parts of one task.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, Group, TotalsKey, Unsupported};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Lookup, Operation, TaskAnswer, TaskError};
 use futures::future::try_join_all;
-use tokio::time::Instant;
 
 use crate::dataset::LoadedContig;
 use crate::dataset::people::ContigPeople;
 use crate::error::describe_panic;
+use crate::schedule::group_memory::GroupAttempt;
 use crate::schedule::memory_budget::MemoryPermit;
 use crate::source::versions::{DatasetAccess, ObjectId};
 use crate::worker::Worker;
@@ -49,8 +49,7 @@ pub(crate) struct SourceUsage {
     pub has_read_site: AtomicBool,
     /// See [`fedvar_protocol::task::TaskOutput::data_age_ms`].
     pub data_age_ms: AtomicU64,
-    /// When the task got a part of [`Worker::group_memory`].
-    pub group_memory_time: OnceLock<Instant>,
+    pub group_attempt: Arc<GroupAttempt>,
 }
 
 /// One task's access to one contig of one dataset.

@@ -20,7 +20,6 @@ use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::{answer_with_repeats, list_rows_by_position};
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::long_intervals::add_long_intervals;
-use crate::task::preemption::run_preemptible;
 use crate::task::pseudoautosomal::CrossingSearch;
 use crate::task::region_sums::keep_region_sums;
 use crate::task::split::answer_operation;
@@ -46,9 +45,12 @@ pub(crate) async fn execute_task(
     let outcome = if task.people.group_by.is_empty() {
         answer_task(&access, &task, query_id, Arc::default()).await
     } else {
-        let run_attempt = |usage| answer_task(&access, &task, query_id, usage);
+        let start_attempt = |group_attempt| {
+            let usage = Arc::new(SourceUsage { group_attempt, ..SourceUsage::default() });
+            (answer_task(&access, &task, query_id, usage.clone()), move || usage.has_read_site.load(Ordering::Relaxed))
+        };
         let is_site_silent = |duration| site.reader.is_silent_for(duration);
-        Box::pin(run_preemptible(&site.worker.group_memory, &site.site.id, is_site_silent, run_attempt)).await
+        Box::pin(site.worker.group_memory.run_task(&site.site.id, is_site_silent, start_attempt)).await
     };
     if let Ok(output) = &outcome {
         keep_region_sums(&access, &task, &output.answer);
@@ -69,10 +71,7 @@ async fn answer_task(
     query_id: u128,
     usage: Arc<SourceUsage>,
 ) -> Result<TaskOutput, TaskError> {
-    let mut groups = divide_people(access, task, &usage.data_age_ms).await?;
-    if groups.as_ref().is_some_and(|groups| groups.memory.is_some()) {
-        usage.group_memory_time.get_or_init(tokio::time::Instant::now);
-    }
+    let mut groups = divide_people(access, task, &usage).await?;
     let undecided_people = groups.as_mut().map(|groups| std::mem::take(&mut groups.undecided_people));
     let Some(people) = undecided_people.filter(|people| !people.is_empty()) else {
         return answer_groups(access, task, query_id, usage, groups).await;

@@ -1,7 +1,5 @@
 //! Divides a dataset's people into the groups of a task, within a memory budget.
 
-use std::sync::atomic::AtomicU64;
-
 use fedvar_evaluate::SampleSet;
 use fedvar_people::Truth;
 use fedvar_protocol::task::{
@@ -12,6 +10,7 @@ use itertools::Itertools;
 use crate::schedule::memory_budget::MemoryPermit;
 use crate::source::sheet::get_sheet;
 use crate::source::versions::DatasetAccess;
+use crate::task::context::SourceUsage;
 
 /// A group has this many bitmaps: its people twice, its carriers and its covered people.
 const SETS_PER_GROUP: u64 = 4;
@@ -39,13 +38,13 @@ pub(super) struct PeopleGroups {
 pub(super) async fn divide_people(
     access: &DatasetAccess,
     task: &Task,
-    data_age_ms: &AtomicU64,
+    usage: &SourceUsage,
 ) -> Result<Option<PeopleGroups>, TaskError> {
     let query = &task.people;
     if query.is_everybody() {
         return Ok(None);
     }
-    let sheet = Box::pin(get_sheet(access, query, data_age_ms)).await?;
+    let sheet = Box::pin(get_sheet(access, query, &usage.data_age_ms)).await?;
     let (mut groups, mut conditions, table) = (PeopleGroups::default(), Vec::new(), &sheet.table);
     for ((name, condition), values) in query.conditions.iter().zip(query.list_unchecked_values()) {
         let index = table.find_column(name).ok_or_else(|| DataFailure::UnknownColumn { name: name.clone() })?;
@@ -64,7 +63,8 @@ pub(super) async fn divide_people(
         if size > MAX_UNRESERVED_SIZE {
             // Thousands of tasks can wait, so none may hold its groups.
             drop(classes_by_values);
-            let reservation = site.worker.group_memory.reserve_or_overdraw(&site.site.id, site.context.user, size);
+            let reservation =
+                site.worker.group_memory.reserve_memory(&usage.group_attempt, &site.site.id, site.context.user, size);
             groups.memory = Some(Box::pin(reservation).await);
             classes_by_values = group_classes();
         }

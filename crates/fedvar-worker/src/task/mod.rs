@@ -9,7 +9,6 @@ pub(crate) mod grid;
 mod groups;
 mod list_sums;
 mod long_intervals;
-mod preemption;
 mod probe;
 mod pseudoautosomal;
 pub(crate) mod region_sums;
