@@ -101,3 +101,19 @@ were admitted. So the factors 3 and 10 were really about 4 and 14.
 The second run admitted about 4,300 queries in its first second, which is the 0.5 s before the rule applies. A guess at the latency of cached queries: each limit falls from what is running by 5% in 50 ms, so the
 first backlog stays for seconds, and cached queries share its queues. Not tried: to start from the recent completions at once while CPU is short, and to count cached queries too. The flood's run did not end within
 its 120 s, start included, so its target is unmeasured.
+
+## A window, since 0.5
+
+Every limit above begins high and falls when a delay appears, so it has admitted seconds of work before it acts.
+
+| Option | Outcome |
+| --- | --- |
+| A token bucket at the measured completion rate | Not built. After an idle time that rate is the offered one, not the capacity, and an error of 10% grows into a queue without bound. |
+| Limits that fall faster | Not built. The first backlog is admitted before any signal. |
+| **A window of running queries that begins small** | Built. A query starts when another ends, so the admitted rate is the completion rate, with no estimate. |
+
+A burst must still be served, so further queries wait. The latest starts first: in an overload the older ones are refused anyway, and the admitted ones have not waited.
+A query leaves the window after 0.5 s, or a hung site would fill it. The window replaced the limit on machines and the CPU's backlog.
+
+A window that doubled in 120 ms outran its signal, and gave a p99 of 287 ms in the engine's model of a surge; 300 ms gives under 200 ms.
+The limits on reads are now checked before a query's first task, so one that needs none is not refused, and the check takes no time for each dataset.

@@ -60,3 +60,11 @@ The two cases of outage-20 have no solution that keeps the cap: a reader with on
 Leaving one permit unused would cost a reader of two permits half of its throughput. `docs/cap.md` has the formula.
 
 A site's latency is the time to the response's head. On a first-in, first-out link, the readers' own demand can raise it, and the site then counts as slow instead of congested.
+
+## Second reading of the looser tests
+
+`e6195ef6` had loosened tests to fit the breakers, and `5250f6fd` had deleted the tests of three limits. The deletions were right: those limits no longer exist. The exact permit counts, all eight
+hung files and the 503 of a site's move are restored, and pass.
+
+Two restored tests of hung files failed, which was a regression: after two files had hung, three further ones took all of a reader's 12 permits. Two hung objects now count as many, and 10 are
+lost, where the former detectors lost 9. Forbidding the last hedge, or counting two objects with errors as many, each broke another test.

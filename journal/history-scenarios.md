@@ -49,3 +49,18 @@ cores at a load of 45 to 60, had no violation in 13,191 queries and 8,348 sites 
 ## Tests
 
 `promises_hold_with_removals_read_errors_and_overlapping_registrations` and `removals_and_read_errors_keep_other_results`.
+
+## Waiting queries, stale data and disks
+
+Seven scenarios came with 0.5. A preloaded library keeps an undo log of unsynced writes, which the check applies after a kill. It does not undo directory operations.
+One run each, on a busy machine:
+
+| Scenarios | Seed, duration | Queries | Violations |
+| --- | --- | --- | --- |
+| `stale-data`, `waiting-queries`, `mixed-site-faults` | 101, 150 s | 5,158; 869 of them while stale data was forbidden | 0 |
+| `power-losses`, `disk-losses`, `one-way-cuts`, `crash-loops`, `waiting-queries` | 102 | 5,766, with 64,506 lost writes | 2, and one of the check itself |
+| The same and `stale-data`, after the fix | 103, 240 s | 7,444, with 105,671 lost writes | 0 |
+
+The two violations were one bug. A registration discards a site's part, and a waiting query's last round asked no site, so its partial answer lacked healthy sites.
+
+The disk scan reported the stored parts of waiting queries as resident data, because both hold rows in one encoding. With `waiting-queries` it does not search for those fragments.

@@ -47,4 +47,4 @@ sync, which both walk all running queries. The other users' p99 was not measured
 ## Not done
 
 The design meant this to replace row leases and the fallback run, by spilling each site's rows. A part is built in memory, so a waiting `records` query is
-limited to the row buffer, and larger ordinary ones still stream and still need the fallback. outage-2 and outage-19 are therefore unchanged.
+limited to the row buffer, and larger ordinary ones still stream and still need the fallback. outage-2 and outage-19 were fixed later; see `spilled-rows.md`.
