@@ -66,5 +66,5 @@ A site's latency is the time to the response's head. On a first-in, first-out li
 `e6195ef6` had loosened tests to fit the breakers, and `5250f6fd` had deleted the tests of three limits. The deletions were right: those limits no longer exist. The exact permit counts, all eight
 hung files and the 503 of a site's move are restored, and pass.
 
-Two restored tests of hung files failed, which was a regression: after two files had hung, three further ones took all of a reader's 12 permits. Two hung objects now count as many, and 10 are
+Two restored tests of hung files failed, which was a regression: after two files had hung, three further ones took all of a reader's 12 permits. Two hung objects with three quarters of the permits now count as many, and 10 are
 lost, where the former detectors lost 9. Forbidding the last hedge, or counting two objects with errors as many, each broke another test.
