@@ -22,6 +22,8 @@ use crate::dispatch::mix_hash;
 use crate::request::{StoredRequest, decode_versioned};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// While no coordinator is lost, this keeps the scans of 100,000 waiting queries below 1% of a core.
+pub(super) const SCAN_INTERVAL_PER_QUERY: Duration = Duration::from_micros(30);
 /// After this time, any coordinator takes a lost query, because the assigned one may be unable to.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers but is not ready, as during an election, keeps its queries for this long.
@@ -63,6 +65,7 @@ impl QueryEngine {
     pub(super) async fn take_over_lost_queries(&self) {
         let ledger = &self.0.ledger;
         let mut lost_queries = BTreeMap::<QueryId, LostQuery>::new();
+        let (mut scanned_executors, mut next_scan_time) = (Vec::new(), Instant::now());
         loop {
             sleep(CHECK_INTERVAL).await;
             self.0.attempts.retain_histories(|id| self.0.results.find_running_query(id).is_some());
@@ -71,7 +74,13 @@ impl QueryEngine {
                 continue;
             }
             let (own_executor, live_executors) = (ledger.get_executor_id(), ledger.list_live_executors());
-            for query in self.0.results.list_running_queries() {
+            if previous_queries.is_empty() && live_executors == scanned_executors && Instant::now() < next_scan_time {
+                continue;
+            }
+            let queries = self.0.results.list_running_queries();
+            next_scan_time = Instant::now() + SCAN_INTERVAL_PER_QUERY * queries.len() as u32;
+            scanned_executors.clone_from(&live_executors);
+            for query in queries {
                 let is_own = query.executor == own_executor;
                 if !is_own && live_executors.contains(&query.executor) {
                     continue;

@@ -36,9 +36,8 @@ pub async fn connect_service(description: &ClusterDescription, scenario: &Scenar
         let request = TokenRequest { user: format!("bench-{user_index}"), groups, ..TokenRequest::default() };
         client.create_token(&request).await.map(|created| created.token)
     };
-    let user_tokens = stream::iter(0..USER_COUNT + MAX_FLOODING_USER_COUNT)
-        .map(create_token)
-        .buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
+    let user_count = scenario.streams.iter().map(|stream| stream.user_indexes.end).fold(USER_COUNT, usize::max);
+    let user_tokens = stream::iter(0..user_count).map(create_token).buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
     let user_tokens: Vec<_> = user_tokens.try_collect().await.context("cannot create the users' tokens")?;
     Service::new(&description.build_client_config().urls, description.ca_file.as_deref(), &user_tokens)
 }

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use fedvar_api::query::QueryRequest;
+use fedvar_api::query::{QueryDocument, QueryRequest};
 use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use http::{StatusCode, Uri};
 use indicatif::ProgressBar;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::connections::{ConnectionPool, DEFAULT_FAILOVER_TIMEOUT, Request, Service, WAIT};
 use super::outcome::{Answer, Outcome, OutcomeReader, OutcomeWriter, find_document_id};
 use super::scenario::Scenario;
-use super::traffic::{Arrival, Traffic};
+use super::traffic::{Arrival, Content, Traffic};
 use crate::model::Model;
 
 /// The failover timeout of interactive queries when a coordinator can be paused.
@@ -26,6 +27,8 @@ const SHORT_FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONNECTION_COUNT: usize = 4000;
 /// For each sender. Later queries are sent late, which is a part of their latency.
 const MAX_RUNNING_QUERY_COUNT: usize = 200_000;
+/// The waiting queries that one sender reads at one time.
+const MAX_WAITING_READ_COUNT: usize = 64;
 const PROGRESS_STEP: u64 = 64;
 
 pub struct Driver {
@@ -61,11 +64,14 @@ impl Driver {
 
     async fn run_sender(&self, stream_index: usize, sender_index: u64) -> Result<OutcomeReader> {
         let sender_count = self.scenario.streams[stream_index].count_senders() as usize;
+        let waits_for_sites = matches!(self.scenario.streams[stream_index].content, Content::WaitingCount);
         let sender = Sender {
+            waiting_reads: waits_for_sites.then(|| Semaphore::new(MAX_WAITING_READ_COUNT)),
             driver: self,
             traffic: Traffic::new(&self.model, &self.scenario.streams, self.seed),
             pool: ConnectionPool::new(self.service.clone(), MAX_CONNECTION_COUNT / sender_count),
-            submission_path: format!("/v1/queries?wait={}", WAIT.as_secs()).try_into()?,
+            submission_path: format!("/v1/queries?wait={}", if waits_for_sites { 0 } else { WAIT.as_secs() })
+                .try_into()?,
         };
         let wait_for_arrival = async |arrival: Arrival| {
             let send_time = self.start_time + arrival.send_time;
@@ -92,6 +98,8 @@ struct Sender<'a> {
     traffic: Traffic<'a>,
     pool: ConnectionPool,
     submission_path: Uri,
+    /// Present if the stream's queries wait for sites.
+    waiting_reads: Option<Semaphore>,
 }
 
 impl Sender<'_> {
@@ -99,7 +107,14 @@ impl Sender<'_> {
         let send_time = self.driver.start_time + arrival.send_time;
         let (send_delay, mut running_id) = (send_time.elapsed(), None);
         let result = timeout_at(self.driver.deadline, self.run_query(arrival, &mut running_id)).await;
-        let latency = send_time.elapsed();
+        let latency = match &result {
+            Ok(Ok(Answer::Terminal(body))) if self.waiting_reads.is_some() => {
+                let duration_ms =
+                    serde_json::from_slice(body).ok().and_then(|document: QueryDocument| document.duration_ms);
+                duration_ms.map_or(send_time.elapsed(), Duration::from_millis)
+            }
+            _ => send_time.elapsed(),
+        };
         let result = result.unwrap_or_else(|_| Err(anyhow!("still running at the end of the run")));
         let answer = result.unwrap_or_else(|error| Answer::Error(format!("{error:#}")));
         Outcome { arrival, answer, latency, send_delay, running_id }
@@ -110,7 +125,11 @@ impl Sender<'_> {
         let scheduled = self.traffic.build_query(arrival);
         let has_short_failover = scenario.affects_leader() && scheduled.query.is_interactive();
         let format_key = || format!("{run_id:x}-{}-{}", arrival.stream_index, arrival.query_index).try_into();
-        let body = QueryRequest { site_detail: scenario.site_detail, ..scheduled.query.build_request(model) };
+        let body = QueryRequest {
+            site_detail: scenario.site_detail,
+            wait_for_sites: self.waiting_reads.is_some(),
+            ..scheduled.query.build_request(model)
+        };
         let submission = Request {
             path: self.submission_path.clone(),
             user_index: scheduled.user_index,
@@ -128,6 +147,13 @@ impl Sender<'_> {
             }
             sleep_until(retry_time).await;
             response = self.pool.send_request(scheduled.coordinator_number + busy_count, &submission).await?;
+        }
+        let mut _read_permit = None;
+        if let Some(waiting_reads) = &self.waiting_reads {
+            // The document would keep the connection's buffer.
+            response.body = response.body.to_vec().into();
+            sleep_until(self.driver.start_time + Duration::from_secs(scenario.duration_s.into())).await;
+            _read_permit = Some(waiting_reads.acquire().await?);
         }
         while response.status == StatusCode::ACCEPTED {
             let id = running_id.insert(find_document_id(&response.body).context("invalid 202 response")?);

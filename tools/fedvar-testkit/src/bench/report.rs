@@ -62,6 +62,11 @@ impl Report {
         self.sum_sites(|counters| counters.over_cap_count)
     }
 
+    /// Returns the end of the first fault.
+    fn find_return_time_s(&self) -> Option<u32> {
+        self.scenario.faults.first().and_then(|fault| Some(fault.start_s + fault.duration_s?))
+    }
+
     fn count_wrong_events(&self) -> usize {
         self.watches.as_ref().map_or(0, |watches| watches.wrong_count)
     }
@@ -328,6 +333,15 @@ impl Display for Report {
             writeln!(
                 formatter,
                 "Resident: {size_gb:.2} GB, {percent:.0}% of the data, {time_s:.1} s after the last registration"
+            )?;
+        }
+        if let Some((end_s, return_s)) = self.statistics.waiting_end_s.zip(self.find_return_time_s()) {
+            let coordinators = &self.roles["coordinator"];
+            let memory_mib = coordinators.memory_timeline_mib.get(return_s.saturating_sub(2) as usize).unwrap_or(&0);
+            writeln!(
+                formatter,
+                "Waiting: the last query ended {:.0} s after the site's return; the coordinators had {memory_mib} MiB before it",
+                end_s - f64::from(return_s)
             )?;
         }
         if let Some(watches) = &self.watches {

@@ -13,11 +13,14 @@ pub struct RoleUsage {
     pub max_memory_mib: u64,
     /// The CPU time between consecutive samples.
     pub cpu_timeline_s: Vec<f32>,
+    /// The anonymous memory of all processes at each sample.
+    pub memory_timeline_mib: Vec<u64>,
 }
 
 struct Sample {
     cpu_time_s: f64,
     peak_memory_mib: u64,
+    anonymous_memory_mib: u64,
 }
 
 /// The role and the ID of each process.
@@ -32,10 +35,11 @@ pub struct ResourceMonitor {
 /// Returns `None` if the process has ended.
 fn read_sample(pid: u32) -> Option<Sample> {
     let process = Process::new(pid as i32).ok()?;
-    let statistics = process.stat().ok()?;
+    let (statistics, status) = (process.stat().ok()?, process.status().ok()?);
     Some(Sample {
         cpu_time_s: (statistics.utime + statistics.stime) as f64 / procfs::ticks_per_second() as f64,
-        peak_memory_mib: process.status().ok()?.vmhwm? / 1024,
+        peak_memory_mib: status.vmhwm? / 1024,
+        anonymous_memory_mib: status.rssanon? / 1024,
     })
 }
 
@@ -52,12 +56,14 @@ impl ResourceMonitor {
     /// A process that is new in `processes` counts from its start.
     pub fn update_samples(&mut self, processes: &ProcessList) {
         for (role, usage) in &mut self.roles {
-            let earlier_time_s = usage.cpu_time_s;
+            let (earlier_time_s, mut memory_mib) = (usage.cpu_time_s, 0);
             for (_, pid) in processes.iter().filter(|process| process.0 == *role) {
                 let Some(sample) = read_sample(*pid) else { continue };
                 usage.cpu_time_s += sample.cpu_time_s - self.cpu_times_s.insert(*pid, sample.cpu_time_s).unwrap_or(0.0);
                 usage.max_memory_mib = usage.max_memory_mib.max(sample.peak_memory_mib);
+                memory_mib += sample.anonymous_memory_mib;
             }
+            usage.memory_timeline_mib.push(memory_mib);
             usage.cpu_timeline_s.push((usage.cpu_time_s - earlier_time_s) as f32);
         }
     }

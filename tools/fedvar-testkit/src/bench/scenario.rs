@@ -34,6 +34,9 @@ const SURGE_DURATION_S: u32 = 10;
 /// The rate before and after a surge.
 const PEAK_RATE: u32 = 400;
 const FLOOD_SCANS: Timing = Timing::Waves { period_s: 15, query_count: 300 };
+const WAITING_COUNT: usize = 100_000;
+/// On average, so that no user reaches the limit of 1,000.
+const WAITING_COUNT_PER_USER: usize = 800;
 const OUTAGE_DURATION_S: u32 = 60;
 const RESIDENT_STALE_IF_ERROR_S: u32 = 86_400;
 /// Each of the small caps applies to one in this many sites.
@@ -96,6 +99,8 @@ pub enum ScenarioName {
     SiteHung,
     /// The same with a site that refuses connections
     SiteKilled,
+    /// `peak` for 150 s, with 100,000 counts that wait for a site without a cache, which answers 503 for the first minute
+    Waiting,
     /// `peak` with a site whose process is paused after 32 s
     SitePaused,
     /// `peak` with a site that takes 2 s for every read from its registration on
@@ -165,6 +170,9 @@ pub struct LoadOverrides {
     /// Genomes that each of those users annotates, one after another [default: 1]
     #[arg(long)]
     pub genome_count: Option<usize>,
+    /// The counts that wait in `waiting` [default: 100000]
+    #[arg(long)]
+    pub waiting_count: Option<usize>,
     /// The rate of a surge or a flood, as a multiple of --rate [default: 3 and 10]
     #[arg(long, value_name = "FACTOR", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub surge_factor: Option<u32>,
@@ -225,6 +233,7 @@ impl ScenarioName {
             | Flood | FloodOfFive | WeeklyUpdate => (PEAK_RATE, 45, 70, 200),
             Consortium | ConsortiumOutages => (1000, 120, 70, 200),
             ConsortiumAnnotate => (1000, 60, 70, 200),
+            Waiting => (PEAK_RATE, 150, 70, 200),
             CrashLoop => (20, 180, 70, 0),
             Surge | Overload => (2000, 35, 70, 0),
             Scans => (0, 1, 0, 200),
@@ -267,6 +276,7 @@ impl ScenarioName {
                 return vec![outages.with_duration(OUTAGE_DURATION_S).with_period(OUTAGE_DURATION_S), registrations];
             }
             SiteUnavailable => build_outage(Action::Unavailable),
+            Waiting => Fault::new(Action::Unavailable, Target::Site, 0).with_duration(scale_time(OUTAGE_DURATION_S)),
             SiteSlow => build_outage(Action::Slow),
             SiteHung => build_outage(Action::Hang),
             SiteKilled => build_outage(Action::Refuse),
@@ -336,6 +346,13 @@ impl Scenario {
             Classification => {
                 let timing = Timing::Random { rate: CLASSIFICATION_RATE };
                 streams.push(Stream::new(0..duration_s, timing, Content::Classification { hot_percent }));
+            }
+            Waiting => {
+                let (times_s, query_count) =
+                    (duration_s / 20..duration_s / 3, overrides.waiting_count.unwrap_or(WAITING_COUNT));
+                let timing = Timing::Random { rate: query_count as f64 / times_s.len() as f64 };
+                let user_indexes = USER_COUNT..USER_COUNT + query_count.div_ceil(WAITING_COUNT_PER_USER).max(1);
+                streams.push(Stream { user_indexes, ..Stream::new(times_s, timing, Content::WaitingCount) });
             }
             Flood | FloodOfFive => {
                 let times_s = surge_times_s.insert(surge_start_s..duration_s);
@@ -444,6 +461,9 @@ impl Scenario {
                 ScenarioName::ConsortiumOutages => site.cache_ttl_s = 20,
                 ScenarioName::NoCache => site.cache_ttl_s = 0,
                 ScenarioName::Contig | ScenarioName::Quiet => site.stall_probability = 0.0,
+                ScenarioName::Waiting if site_index == FAULTY_SITE_INDEX => {
+                    (site.stall_probability, site.cache_ttl_s) = (0.0, 0)
+                }
                 ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {
                     (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
                 }

@@ -12,7 +12,7 @@ use super::fault::{Phase, find_phase};
 use super::outcome::Outcome;
 use super::question::Question;
 use super::scenario::Scenario;
-use super::traffic::USER_COUNT;
+use super::traffic::{Content, USER_COUNT};
 use super::verify::{CheckedQuery, Status};
 use super::workload::Origin;
 
@@ -126,6 +126,8 @@ pub struct Statistics {
     pub timeline: Vec<SecondLatency>,
     /// The driver's largest lag behind the schedule. It is part of the latencies.
     pub max_send_delay_ms: f64,
+    /// The time in the run at which the last query with `wait_for_sites` ended.
+    pub waiting_end_s: Option<f64>,
 }
 
 #[derive(Clone)]
@@ -195,6 +197,7 @@ pub struct StatisticsBuilder<'a> {
     phases: BTreeMap<Phase, BTreeMap<Class, Distribution>>,
     seconds: Vec<Second>,
     max_send_delay: Duration,
+    waiting_end: Option<Duration>,
 }
 
 impl<'a> StatisticsBuilder<'a> {
@@ -214,6 +217,7 @@ impl<'a> StatisticsBuilder<'a> {
             phases: BTreeMap::new(),
             seconds: (0..scenario.duration_s).map(create_second).collect(),
             max_send_delay: Duration::ZERO,
+            waiting_end: None,
         }
     }
 
@@ -223,6 +227,9 @@ impl<'a> StatisticsBuilder<'a> {
         self.max_send_delay = self.max_send_delay.max(outcome.send_delay);
         if let Some(second) = self.seconds.get_mut((send_time + outcome.latency).as_secs() as usize) {
             second.completed_count += u64::from(*status == Status::Complete);
+        }
+        if let Content::WaitingCount = self.scenario.streams[outcome.arrival.stream_index].content {
+            self.waiting_end = self.waiting_end.max(Some(send_time + outcome.latency));
         }
         if checked.scheduled.user_index >= USER_COUNT {
             return;
@@ -333,6 +340,7 @@ impl<'a> StatisticsBuilder<'a> {
                 .collect(),
             timeline: self.seconds.iter().map(summarize_second).collect(),
             max_send_delay_ms: self.max_send_delay.as_secs_f64() * 1000.0,
+            waiting_end_s: self.waiting_end.map(|time| time.as_secs_f64()),
         }
     }
 }

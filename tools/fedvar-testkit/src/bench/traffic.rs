@@ -54,6 +54,8 @@ pub enum Content {
         variant_count: usize,
     },
     VariantCount,
+    /// A count of a variant with `wait_for_sites`. It is read after the schedule's end.
+    WaitingCount,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -158,7 +160,7 @@ impl<'a> Traffic<'a> {
                 }
             }
             Content::Panel { variant_count } => workload.draw_panel(variant_count),
-            Content::VariantCount => workload.draw_variant_count(),
+            Content::VariantCount | Content::WaitingCount => workload.draw_variant_count(),
         };
         ScheduledQuery {
             user_index: user_indexes.start + random.draw_below(user_indexes.len() as u64) as usize,

@@ -271,7 +271,9 @@ impl Manifest {
         context.transaction.put(Table::Metadata, HEADER_KEY, &self.header);
     }
 
-    fn insert_running_query(&mut self, query: RunningQuery) {
+    fn insert_running_query(&mut self, mut query: RunningQuery) {
+        // A query can wait for days, and must not keep the buffer that its request was decoded from.
+        query.request = Bytes::copy_from_slice(&query.request);
         self.running_keys.extend(query.key_hash.map(|key_hash| (key_hash, query.id)));
         self.running_queries.insert(query.id, Arc::new(query));
     }

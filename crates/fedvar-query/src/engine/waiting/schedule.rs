@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::{AwaitedSites, QueryEngine, RoundEnd, get_timeout};
-use crate::engine::takeover::compute_age;
+use crate::engine::takeover::{SCAN_INTERVAL_PER_QUERY, compute_age};
 use crate::{QueryError, SiteOutages, decode_request};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -208,7 +208,8 @@ impl QueryEngine {
                 self.schedule_query(&mut queues, &query);
             }
             if Instant::now() >= sync_time {
-                sync_time = Instant::now() + SYNC_INTERVAL;
+                let query_count = self.0.ledger.read_manifest().running_queries.len() as u32;
+                sync_time = Instant::now() + SYNC_INTERVAL.max(SCAN_INTERVAL_PER_QUERY * query_count);
                 let (engine, ended_queries) = (self.clone(), self.sync_queues(&mut queues));
                 if !ended_queries.is_empty() {
                     removals.spawn(async move { engine.remove_parts(ended_queries).await });
