@@ -90,6 +90,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [site-health](site-health.md): Cut links and hung sites
 - [site-scheduling](site-scheduling.md): Sharing a site between scans and interactive reads
 - [site-server](site-server.md): The site server
+- [spilled-rows](spilled-rows.md): Memory while a query waits for a site
 - [step-counting](step-counting.md): Tracks of a subset of people are counted by cohort
 - [summary-format](summary-format.md): The summary format
 - [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard

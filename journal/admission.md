@@ -117,3 +117,6 @@ A query leaves the window after 0.5 s, or a hung site would fill it. The window 
 
 A window that doubled in 120 ms outran its signal, and gave a p99 of 287 ms in the engine's model of a surge; 300 ms gives under 200 ms.
 The limits on reads are now checked before a query's first task, so one that needs none is not refused, and the check takes no time for each dataset.
+
+With a fixed 0.5 s, the window leaked. Once queues made every query slower than that, it admitted twice its size each second whatever was completed: `interactive` at 6,000/s held a queue of 2 to 8 s
+in two runs of three. The time now grows by eight queue delays, and falls slowly. After an overload, the window also no longer jumps back to its initial size.

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -22,8 +23,10 @@ use crate::QueryError;
 const INITIAL_SIZE_PER_CORE: usize = 16;
 const MIN_SIZE_PER_CORE: usize = 4;
 const MIN_SIZE: usize = 32;
-/// A query that runs for longer waits for a site or a disk, so it leaves the window.
-const MAX_SLOT_DURATION: Duration = Duration::from_millis(500);
+/// A query that runs for longer than queues explain waits for a site or a disk, so it leaves the window.
+const SLOT_DURATIONS: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
+/// A query with many tasks passes the queues this often.
+const QUEUE_PASS_COUNT: u32 = 8;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 /// The window shrinks while one wait for a thread takes longer.
@@ -33,6 +36,8 @@ const MAX_TOTAL_DELAY: (Duration, f64) = (Duration::from_millis(200), 256.0);
 const HALVING_TIME: Duration = Duration::from_millis(300);
 /// Without and with an overload, in which the window is near the right size.
 const DOUBLING_TIMES: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(600)];
+/// After an overload, the window doubles in this time up to its initial size, whatever the delay.
+const REGAINING_TIME: Duration = Duration::from_secs(1);
 
 /// One user gets half.
 const MAX_WAITER_COUNT: usize = 4096;
@@ -75,6 +80,7 @@ struct WindowState {
     size: f64,
     min_size: f64,
     initial_size: f64,
+    slot_duration: Duration,
     update_time: Instant,
     slot_count: u64,
     rounds: RoundCounts,
@@ -157,7 +163,10 @@ impl WindowState {
         self.update_time = now;
         self.update_size(delays, elapsed, now);
         self.size_gauge.set(self.size as i64);
-        let expired_slots = self.running.iter().filter(|(_, (_, start_time))| now - *start_time >= MAX_SLOT_DURATION);
+        // It falls gradually, or one low sample would free every slot of a standing queue.
+        let explained_duration = (*SLOT_DURATIONS.start() + QUEUE_PASS_COUNT * delays.total).min(*SLOT_DURATIONS.end());
+        self.slot_duration = self.slot_duration.saturating_sub(elapsed).max(explained_duration);
+        let expired_slots = self.running.iter().filter(|(_, (_, start_time))| now - *start_time >= self.slot_duration);
         for number in expired_slots.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.end_query(number);
         }
@@ -174,16 +183,17 @@ impl WindowState {
     fn update_size(&mut self, delays: Delays, elapsed: Duration, now: Instant) {
         let is_overloaded = self.is_overloaded(now);
         // Other processes can cause a delay too, so only an overload takes the window below its initial size.
-        let min_size = if is_overloaded { self.min_size } else { self.initial_size };
+        let growth_factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)]).exp2();
+        let regained_size = self.initial_size.min(self.size * elapsed.div_duration_f64(REGAINING_TIME).exp2());
+        let min_size = if is_overloaded { self.min_size } else { regained_size };
         let reduced_size = self.size.min(self.running.len() as f64) / elapsed.div_duration_f64(HALVING_TIME).exp2();
         let size = if delays.thread > MAX_THREAD_DELAY {
             reduced_size
         } else if delays.total > MAX_TOTAL_DELAY.0 && self.size >= MAX_TOTAL_DELAY.1 {
             reduced_size.max(MAX_TOTAL_DELAY.1)
         } else {
-            let factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)]).exp2();
             // A size that is not used is not known to be safe.
-            (self.size * factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
+            (self.size * growth_factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
         };
         self.size = size.max(min_size);
     }
@@ -237,6 +247,7 @@ impl Window {
             size: initial_size,
             min_size,
             initial_size,
+            slot_duration: *SLOT_DURATIONS.start(),
             update_time: Instant::now(),
             slot_count: 0,
             rounds: RoundCounts::default(),

@@ -91,38 +91,47 @@ async fn overload_by_one_user_gives_busy_responses_instead_of_timeouts() {
     check_overload(1).await;
 }
 
-/// The workers serve 1,000 queries a second in arrival order, and report their queue as a wait for a thread.
+/// The workers serve the queries in arrival order, and report their queue as a wait for a thread.
+async fn start_with_service_time(service_time: Duration) -> Arc<Cluster> {
+    let cluster = Arc::new(Cluster::start(create_datasets()).await);
+    cluster.run_query(build_variant_request()).await;
+    let idle_time = Arc::new(Mutex::new(Instant::now()));
+    let (task_idle_time, reporting_cluster) = (idle_time.clone(), cluster.clone());
+    cluster.set_reaction(move |_, _, _| {
+        let mut idle_time = task_idle_time.lock();
+        *idle_time = Instant::now().max(*idle_time) + service_time;
+        Reaction::AnswerAfter(*idle_time - Instant::now())
+    });
+    tokio::spawn(async move {
+        loop {
+            let queue_duration = idle_time.lock().saturating_duration_since(Instant::now());
+            reporting_cluster.workers.lock().queue_delay = queue_duration / 4;
+            sleep(Duration::from_millis(10)).await;
+        }
+    });
+    cluster
+}
+
 #[tokio::test(start_paused = true)]
 async fn surge_that_exhausts_the_cpu_does_not_delay_the_admitted_queries() {
     for load_factor in [3, 10] {
-        let cluster = Arc::new(Cluster::start(create_datasets()).await);
-        cluster.run_query(build_variant_request()).await;
-        let idle_time = Arc::new(Mutex::new(Instant::now()));
-        let task_idle_time = idle_time.clone();
-        cluster.set_reaction(move |_, _, _| {
-            let mut idle_time = task_idle_time.lock();
-            *idle_time = Instant::now().max(*idle_time) + Duration::from_millis(1);
-            Reaction::AnswerAfter(*idle_time - Instant::now())
-        });
-        let report_queue = async {
-            loop {
-                cluster.workers.lock().queue_delay = idle_time.lock().saturating_duration_since(Instant::now()) / 4;
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        let offer_surge = async {
-            assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
-            let results = offer_load(&cluster, "user", [2000, 1000 * load_factor, 3]).await;
-            let durations: Vec<_> = results.into_iter().flatten().sorted().collect();
-            let p99 = durations[durations.len() * 99 / 100];
-            assert!(durations.len() > 2700 && p99.as_millis() < 200, "{} admitted, p99 {p99:?}", durations.len());
-            assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
-        };
-        tokio::select! {
-            () = offer_surge => {}
-            () = report_queue => {}
-        }
+        let cluster = start_with_service_time(Duration::from_millis(1)).await;
+        assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
+        let results = offer_load(&cluster, "user", [2000, 1000 * load_factor, 3]).await;
+        let durations: Vec<_> = results.into_iter().flatten().sorted().collect();
+        let p99 = durations[durations.len() * 99 / 100];
+        assert!(durations.len() > 2700 && p99.as_millis() < 200, "{} admitted, p99 {p99:?}", durations.len());
+        assert_undelayed(&offer_load(&cluster, "user", [2000, 200, 1]).await);
     }
+}
+
+/// The smallest window, of 32 queries, takes 0.8 s here.
+#[tokio::test(start_paused = true)]
+async fn queries_that_a_queue_delays_stay_in_the_window() {
+    let cluster = start_with_service_time(Duration::from_millis(25)).await;
+    let results = offer_load(&cluster, "user", [2000, 400, 12]).await;
+    let durations: Vec<_> = results.into_iter().skip(400 * 9).flatten().collect();
+    assert!(durations.len() > 100 && durations.iter().all(|duration| duration.as_millis() < 1000), "{durations:?}");
 }
 
 #[tokio::test(start_paused = true)]
