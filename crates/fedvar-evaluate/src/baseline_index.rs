@@ -11,8 +11,8 @@ use crate::baseline::{Baseline, TracksCursor};
 
 const TILE_LENGTH: u64 = 16;
 const STATES_PER_WORD: usize = 32;
-/// Tracks have a cursor after about this many bytes.
-const CURSOR_SPACING: u64 = 256;
+/// Tracks have a cursor, of about half this size, after this many bytes.
+const CURSOR_SPACING: u64 = 640;
 /// Tracks with more than a byte for this many bases leave hardly any tile plain.
 const MAX_SPARSE_TRACK_DENSITY: u64 = 2;
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::answer::{LookupResult, RegionAnswer};
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
+use crate::merged::region::RegionCounts;
 
 impl LookupResult {
     /// Returns whether the result adds only denominators and witnesses to an answer.
@@ -56,9 +57,23 @@ impl DatasetSums {
         if !is_existence_test {
             (hits.carrier_count, hits.allele_count) = (totals.carrier_count, totals.allele_count);
         }
+        Self::from_hit_counts(hits, totals.sample_count, coverage)
+    }
+
+    /// Does [`Self::from_region_hit`] for the answer of a merged block.
+    pub fn from_region_counts(counts: &RegionCounts, is_existence_test: bool) -> Option<Self> {
+        let &RegionCounts { allele_count, has_uncounted_evidence, .. } = counts;
+        let mut hits = HitCounts { has_carrier: allele_count > 0, has_uncounted_evidence, ..HitCounts::default() };
+        if !is_existence_test {
+            (hits.carrier_count, hits.allele_count) = (counts.carrier_count?.into(), allele_count);
+        }
+        Self::from_hit_counts(hits, counts.sample_count.into(), counts.coverage)
+    }
+
+    fn from_hit_counts(hits: HitCounts, sample_count: u64, coverage: Coverage) -> Option<Self> {
         (hits.has_carrier && !hits.has_uncounted_evidence).then(|| Self {
             hits,
-            sample_count: totals.sample_count,
+            sample_count,
             covered_dataset_count: (coverage != Coverage::None).into(),
             partly_covered_dataset_count: (coverage == Coverage::Part).into(),
             ..Self::default()

@@ -36,6 +36,8 @@ pub struct ProbeTarget {
     /// Without this and `region`, every dataset that is not silent needs a task.
     pub variant: Option<VariantProbe>,
     pub region: Option<RegionProbe>,
+    /// Asks only for [`SiteProbe::data_age_ms`]. Every dataset that its site has recently confirmed counts as silent.
+    pub is_confirmation: bool,
 }
 
 /// The count or the existence test of one region without a filter, for an answer that names no dataset.

@@ -12,6 +12,7 @@ use std::ops::Range;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::varint::{read_varint_u32, write_varint};
 
 use self::region::{Checkpoint, PartSums};
 use crate::answer::RegionAnswer;
@@ -27,8 +28,8 @@ use crate::{EvaluateError, Selection};
 
 /// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
-/// A checkpoint follows this many entries for each part, and so adds 2 bytes to an entry.
-const CHECKPOINT_PERIOD: usize = 8;
+/// A checkpoint follows this many entries for each part, and so adds a byte to an entry.
+const CHECKPOINT_PERIOD: usize = 16;
 
 /// One dataset's answer to [`crate::Operation::Rows`] for all variants that overlap the block, without a filter.
 pub struct PartRows {
@@ -54,7 +55,7 @@ impl Part {
 }
 
 /// One part's counts of one row, minus its baseline.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C, packed(4))]
 struct Entry {
     part_index: u32,
@@ -70,14 +71,17 @@ pub struct MergedBlock {
     possible_part_indexes: Vec<u32>,
     /// By row, in ascending order.
     keys: RowKeys,
-    /// By row, over all parts.
-    totals: Vec<RowTotals>,
+    /// By row, the offset in `encoded_totals` of its totals over all parts.
+    totals_offsets: Vec<u32>,
+    encoded_totals: Vec<u8>,
     long_row_indexes: Vec<u32>,
     structural_row_indexes: Vec<u32>,
     /// By row, the index of its first entry. One more follows the last row.
     entry_starts: Vec<u32>,
-    /// Those of one row ascend by part.
-    entries: Vec<Entry>,
+    /// Indexes into `distinct_entries`. Those of one row ascend by part.
+    entries: Vec<u32>,
+    /// Most variants of a dataset are rare, and so have the counts of many others.
+    distinct_entries: Vec<Entry>,
     other_counts: Vec<u8>,
     /// The first is at row 0, and the last after all rows.
     checkpoints: Vec<Checkpoint>,
@@ -121,7 +125,9 @@ impl MergedBlock {
             possible_part_indexes: possible_parts.map(|(index, _)| index).collect(),
             parts,
             keys: RowKeys::default(),
-            totals: Vec::new(),
+            totals_offsets: Vec::new(),
+            encoded_totals: Vec::new(),
+            distinct_entries: Vec::new(),
             long_row_indexes: Vec::new(),
             structural_row_indexes: Vec::new(),
             entry_starts: vec![0],
@@ -129,13 +135,20 @@ impl MergedBlock {
             other_counts: Vec::new(),
             checkpoints: Vec::new(),
         };
-        block.merge_batches(batches);
-        block.place_checkpoints();
-        let mut totals = std::mem::take(&mut block.totals);
+        let mut totals = block.merge_batches(batches);
         block.add_baselines(0..totals.len(), |_| true, &mut totals)?;
-        block.totals = totals;
-        block.totals.shrink_to_fit();
+        block.totals_offsets.reserve_exact(totals.len());
+        for RowTotals { counts, site_count } in totals {
+            block.totals_offsets.push(block.encoded_totals.len() as u32);
+            write_varint(site_count.into(), &mut block.encoded_totals);
+            encode_counts(counts, &mut block.encoded_totals);
+        }
+        block.place_checkpoints();
         block.keys.shrink_to_fit();
+        block.encoded_totals.shrink_to_fit();
+        block.entry_starts.shrink_to_fit();
+        block.distinct_entries.shrink_to_fit();
+        block.other_counts.shrink_to_fit();
         Ok(block)
     }
 
@@ -160,49 +173,58 @@ impl MergedBlock {
         (0..self.keys.count_keys_before(self.interval.start)).map(|index| self.keys.get_key(index))
     }
 
-    fn merge_batches(&mut self, batches: Vec<RowBatch>) {
+    /// Returns the totals of each row, without the baselines.
+    fn merge_batches(&mut self, batches: Vec<RowBatch>) -> Vec<RowTotals> {
         // Each has the position of its next row, and its part.
         let mut cursors = Vec::from_iter((0..).zip(batches).map(|(index, batch)| (0, index, RowCursor::new(batch))));
-        let (mut table, mut window_entries) = (RowTable::default(), Vec::new());
+        let (mut table, mut window_entries, mut totals) = (RowTable::default(), Vec::new(), Vec::new());
+        // By part and word, an index into `distinct_entries`.
+        let mut distinct_indexes = vec![foldhash::HashMap::default(); cursors.len()];
         while let Some(start) = cursors.iter().map(|cursor| cursor.0).min() {
             table.reset(start);
             cursors.retain_mut(|(position, part_index, cursor)| {
                 let site_index = self.parts[*part_index as usize].site_index;
+                let distinct_indexes = &mut distinct_indexes[*part_index as usize];
                 let added = table.add_and_visit_rows(cursor, site_index, |table_index, counts| {
-                    let word = match counts {
-                        RowCounts::Packed(word) => word,
+                    let mut push_entry = |word| {
+                        self.distinct_entries.push(Entry { part_index: *part_index, word });
+                        self.distinct_entries.len() as u32 - 1
+                    };
+                    let distinct_index = match counts {
+                        RowCounts::Packed(word) => *distinct_indexes.entry(word.0).or_insert_with(|| push_entry(word)),
                         RowCounts::Other(counts) => {
                             let offset = self.other_counts.len() as u32;
                             encode_counts(*counts, &mut self.other_counts);
-                            CountsWord::from_index(offset)
+                            push_entry(CountsWord::from_index(offset))
                         }
                     };
-                    window_entries.push((table_index, Entry { part_index: *part_index, word }));
+                    window_entries.push((table_index, distinct_index));
                 });
                 added.next_position.map(|next_position| *position = next_position).is_some()
             });
-            self.push_rows(&table, &window_entries);
+            self.push_rows(&table, &window_entries, &mut totals);
             window_entries.clear();
         }
+        totals
     }
 
     /// Appends the rows of `table`, and sorts `window_entries`, which have their index in it, by row.
-    fn push_rows(&mut self, table: &RowTable, window_entries: &[(u32, Entry)]) {
+    fn push_rows(&mut self, table: &RowTable, window_entries: &[(u32, u32)], all_totals: &mut Vec<RowTotals>) {
         // By index in the table, first the number of entries, and then the index for the next one.
         let mut entry_indexes = vec![0; table.count_entries()];
         window_entries.iter().for_each(|&(table_index, _)| entry_indexes[table_index as usize] += 1);
         let mut entry_count = self.entries.len() as u32;
         table.visit_entries(|table_index, totals| {
-            let (key, row_index) = (table.get_key(table_index), self.totals.len() as u32);
+            let (key, row_index) = (table.get_key(table_index), all_totals.len() as u32);
             entry_count += std::mem::replace(&mut entry_indexes[table_index as usize], entry_count);
             self.long_row_indexes
                 .extend((key.get_certain_interval().base_count() > MAX_SHORT_LENGTH).then_some(row_index));
             self.structural_row_indexes.extend(TypeSet::STRUCTURAL.contains(key.classify()).then_some(row_index));
             self.keys.push_key(key.span.start, BatchKey::Other(&key));
             self.entry_starts.push(entry_count);
-            self.totals.push(totals);
+            all_totals.push(totals);
         });
-        self.entries.resize(entry_count as usize, Entry::default());
+        self.entries.resize(entry_count as usize, 0);
         for &(table_index, entry) in window_entries {
             let entry_index = &mut entry_indexes[table_index as usize];
             self.entries[*entry_index as usize] = entry;
@@ -211,7 +233,7 @@ impl MergedBlock {
     }
 
     fn place_checkpoints(&mut self) {
-        let (mut sums, row_count) = (vec![PartSums::default(); self.parts.len()], self.totals.len() as u32);
+        let (mut sums, row_count) = (vec![PartSums::default(); self.parts.len()], self.count_rows());
         let mut row_index = 0;
         loop {
             self.checkpoints.push(Checkpoint { row_index, sums: sums.clone() });
@@ -227,15 +249,20 @@ impl MergedBlock {
     }
 
     pub fn count_rows(&self) -> u32 {
-        self.totals.len() as u32
+        self.keys.count_keys() as u32
+    }
+
+    /// Returns the rows of all parts together.
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn memory_size(&self) -> usize {
         let measure_part = |part: &Part| {
             2 * size_of::<Part>() + size_of::<PartSums>() * self.checkpoints.len() + part.baseline.byte_count()
         };
-        let rows_size = self.keys.memory_size() + size_of_val(&*self.totals) + size_of_val(&*self.entry_starts);
-        let entries_size = size_of_val(&*self.entries) + self.other_counts.len();
+        let rows_size = self.keys.memory_size() + 2 * size_of_val(&*self.entry_starts) + self.encoded_totals.len();
+        let entries_size = size_of_val(&*self.entries) + size_of_val(&*self.distinct_entries) + self.other_counts.len();
         rows_size + entries_size + self.baselines.memory_size() + self.parts.iter().map(measure_part).sum::<usize>()
     }
 
@@ -248,7 +275,8 @@ impl MergedBlock {
     #[inline(always)]
     fn visit_entries_of_rows(&self, row_indexes: Range<usize>, mut visit: impl FnMut(usize, RowCounts<'_>)) {
         let indexes = self.entry_starts[row_indexes.start] as usize..self.entry_starts[row_indexes.end] as usize;
-        for &Entry { part_index, word } in &self.entries[indexes] {
+        for &distinct_index in &self.entries[indexes] {
+            let Entry { part_index, word } = self.distinct_entries[distinct_index as usize];
             if word.is_packed() {
                 visit(part_index as usize, RowCounts::Packed(word));
             } else {
@@ -271,6 +299,13 @@ impl MergedBlock {
         let keys = Vec::from_iter(row_indexes.map(|row_index| self.keys.get_key(row_index)));
         totals.iter_mut().zip(sum_baselines(&keys, &mut cursors)?).for_each(|(totals, counts)| totals.counts += counts);
         Ok(())
+    }
+
+    #[inline]
+    fn decode_totals(&self, row_index: usize) -> RowTotals {
+        let input = &mut &self.encoded_totals[self.totals_offsets[row_index] as usize..];
+        let (site_count, counts) = read_varint_u32(input).zip(decode_counts(input)).expect("they were encoded here");
+        RowTotals { counts, site_count }
     }
 
     /// Returns the totals of the selected rows over some parts. `is_counted` is by part.
@@ -325,9 +360,9 @@ impl MergedBlock {
         }
         let partial_totals = is_counted.contains(&false).then(|| self.sum_parts(selection, is_counted));
         for (offset, row_index) in selection.iter_indexes().enumerate() {
-            let totals = partial_totals.as_ref().map_or(&self.totals[row_index], |totals| &totals[offset]);
+            let totals = partial_totals.as_ref().map_or_else(|| self.decode_totals(row_index), |totals| totals[offset]);
             if totals.site_count > 0 {
-                visit(&self.keys.get_key(row_index), totals);
+                visit(&self.keys.get_key(row_index), &totals);
             }
         }
     }

@@ -61,6 +61,20 @@ pub struct RegionCounts {
     pub has_missing_base: bool,
 }
 
+impl RegionCounts {
+    /// Those of a dataset that adds nothing to an answer.
+    pub const SILENT: Self = Self {
+        coverage: Coverage::None,
+        sample_count: 0,
+        carrier_count: Some(0),
+        allele_count: 0,
+        variant_count: 0,
+        has_uncounted_evidence: false,
+        has_genotypes: false,
+        has_missing_base: false,
+    };
+}
+
 impl MergedBlock {
     pub(super) fn add_rows(&self, row_indexes: Range<u32>, sums: &mut [PartSums]) {
         let row_indexes = row_indexes.start as usize..row_indexes.end as usize;
@@ -152,7 +166,7 @@ impl<'a> MergedRegion<'a> {
         }
         let mut parts = self.list_parts(part_indexes);
         let Some(Part { baseline, .. }) = parts.next() else {
-            return Some(RegionCounts { carrier_count: Some(0), ..counts });
+            return Some(RegionCounts::SILENT);
         };
         let mut coverage = Cow::Borrowed(&baseline.coverage);
         for Part { baseline: next_baseline, .. } in parts {

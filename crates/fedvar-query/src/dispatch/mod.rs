@@ -34,7 +34,7 @@ use self::health::Worker;
 pub(crate) use self::list_sums::sum_resident_counts;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
-pub(crate) use self::probe::probe_sites;
+pub(crate) use self::probe::{probe_sites, send_probes};
 use self::readers::ReaderTable;
 pub(crate) use self::readers::{ReaderDirectory, UnreachableSites};
 use self::site_health::MIN_CONFIRMING_READER_COUNT;

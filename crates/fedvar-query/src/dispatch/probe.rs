@@ -57,10 +57,19 @@ pub(crate) async fn probe_sites(
     context: &CallContext,
     probes: &mut [Option<SiteProbe>],
 ) -> bool {
-    if probes.iter().all(Option::is_some) {
-        return false;
-    }
-    let (target, versions) = plan.list_probed_versions().expect("the plan is an outline");
+    let target = plan.get_probe_target().expect("the plan is an outline");
+    probes.iter().any(Option::is_none) && send_probes((plan, target), directory, context, probes).await
+}
+
+/// Does [`probe_sites`] for any `target` on the first contig of any `plan`.
+pub(crate) async fn send_probes(
+    (plan, target): (&Plan, &ProbeTarget),
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    probes: &mut [Option<SiteProbe>],
+) -> bool {
+    let contig = plan.scope.compile_contig(&target.contig);
+    let versions = contig.sites.iter().map(|site| &contig.versions[site.probed_range.clone()]);
     let (versions, start_time) = (Vec::from_iter(versions), Instant::now());
     let deadline = start_time + MAX_PROBE_DURATION.min(context.deadline.saturating_duration_since(start_time) / 4);
     let responses = FuturesUnordered::new();

@@ -20,8 +20,8 @@ use super::{BlockKey, HotBlock};
 
 /// A load costs about as much as five queries without the block, and lasts for 30 to 54 s.
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
-/// The score of a query that needs tasks. A variant that a probe answers costs much less, and has the score 1.
-pub(super) const TASK_QUERY_SCORE: u32 = 16;
+/// The score of a query of a region. A variant that a probe answers costs much less, and has the score 1.
+pub(super) const REGION_SCORE: u32 = 16;
 /// A block that could not be loaded or kept is tried again after this many load intervals.
 const REJECTION_INTERVAL_COUNT: u32 = 16;
 /// A block keeps the unused part of a replaced dataset for at most this long, while it waits for its next load.
@@ -69,8 +69,7 @@ pub(crate) struct HotBlocks {
 impl HotBlocks {
     /// `capacity` is in bytes.
     pub fn new(capacity: usize, tuning: &QueryTuning, registry: &mut Registry) -> Self {
-        let min_score =
-            tuning.hot_block_query_count.saturating_sub(1).saturating_mul(TASK_QUERY_SCORE).saturating_add(1);
+        let min_score = tuning.hot_block_query_count.saturating_sub(1).saturating_mul(REGION_SCORE).saturating_add(1);
         let load_interval = Duration::from_millis(tuning.hot_block_load_interval_ms);
         let ((load_sender, load_receiver), size, answer_count) =
             (mpsc::channel(MAX_QUEUED_LOAD_COUNT), Gauge::default(), Counter::default());
@@ -110,7 +109,8 @@ impl HotBlocks {
         }
         let slot = slots.entry(key).or_default();
         slot.score = slot.score.saturating_add(score);
-        let min_score = if slot.block.is_some() { self.min_score } else { *min_new_score };
+        // A block is cheaper to keep than to load.
+        let min_score = if slot.block.is_some() { self.min_score.div_ceil(REGION_SCORE) } else { *min_new_score };
         (slot.block.clone(), slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now))
     }
 

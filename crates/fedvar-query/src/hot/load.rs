@@ -8,7 +8,7 @@ use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer, TotalsKey
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::catalog::{Catalog, Principal, Role, Site};
 use fedvar_protocol::dataset::Dataset;
-use fedvar_protocol::probe::SiteProbe;
+use fedvar_protocol::probe::{ProbeTarget, SiteProbe};
 use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
 use fedvar_reference::Reference;
 use itertools::{Either, Itertools};
@@ -16,17 +16,23 @@ use tokio::time::Instant;
 
 use super::rows::RowSegments;
 use super::{BlockKey, HotBlock, LoadRequest, Source, SourcePart};
-use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash, probe_sites};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash, probe_sites, send_probes};
 use crate::plan::{Plan, PlannedDataset};
 use crate::request::StoredRequest;
 
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A part is used for at most this long after its load, so that a file change that a worker has found takes effect.
 const MAX_PART_AGE: Duration = Duration::from_secs(60);
+/// A site that is down passes its `cache_ttl_s` before its data is stale. If it allows stale data, a block keeps its
+/// expired part for this long, unused, so that a confirmation can revive it.
+const EXPIRY_GRACE_MS: u64 = 5_000;
 /// A block that lacks a dataset is loaded again after this time.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A merge of more rows, which takes some milliseconds, runs on its own thread.
+const MAX_INLINE_ROW_COUNT: usize = 20_000;
 
-/// One load of a block. It fetches only the datasets of which the previous block has no fresh part.
+/// One load of a block. It fetches only the datasets of which the previous block has no fresh part,
+/// and none that a worker can confirm.
 pub(crate) struct BlockLoad<'a> {
     key: &'a BlockKey,
     previous_block: Option<&'a HotBlock>,
@@ -108,29 +114,34 @@ impl<'a> BlockLoad<'a> {
         reference: Option<Arc<Reference>>,
     ) -> Option<HotBlock> {
         let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
-        let (interval, mut sources) = (locus.interval, Vec::new());
+        let (interval, context) = (locus.interval, create_context(query_id));
+        // By scope index, the sources that need no task.
+        let mut known_sources = self.confirm_sources(&plan, directory, &context).await;
         if plan.is_outline() {
             let mut probes = vec![None; plan.sites.len()];
-            probe_sites(&plan, directory, &create_context(query_id), &mut probes).await;
-            sources
-                .extend(self.list_silent_sources(&plan, &probes, directory).into_iter().map(|source| (source, None)));
+            probe_sites(&plan, directory, &context, &mut probes).await;
+            for (scope_index, source) in self.list_silent_sources(&plan, &probes, directory) {
+                known_sources[scope_index].get_or_insert(source);
+            }
             plan = plan.plan_datasets(probes, Duration::ZERO, &directory.tuning).ok()?;
         }
         plan.lists_possible_intervals = true;
-        for (planned, rows) in
-            plan.datasets.iter().zip(self.fetch_rows_with_baselines(&plan, directory, query_id).await)
-        {
+        let is_fetched = |planned: &PlannedDataset| known_sources[planned.dataset.get_scope_index()].is_none();
+        let all_rows = self.fetch_rows_with_baselines((&plan, &is_fetched), directory, query_id).await;
+        let mut sources = Vec::new();
+        for (planned, rows) in plan.datasets.iter().zip(all_rows).filter(|(planned, _)| is_fetched(planned)) {
             let (answer, data_age) = rows.answer.unzip();
             let source =
                 self.create_source(&planned.dataset, &plan.sites[planned.site_index].site, data_age, directory);
             let part = source.part.map(|part| SourcePart { index: Some(0), ..part });
             sources.push((Source { part, is_unavailable: rows.is_unavailable, ..source }, answer));
         }
+        sources.extend(known_sources.into_iter().flatten().map(|source| (source, None)));
         sources.extend(self.kept_sources.iter().map(|source| (source.clone(), None)));
         sources.sort_by(|(left, _), (right, _)| {
             (&left.site.id, &left.dataset.id).cmp(&(&right.site.id, &right.dataset.id))
         });
-        let (merged, row_segments) = self.merge_parts(interval, &mut sources)?;
+        let (merged, row_segments) = self.merge_parts(interval, &mut sources).await?;
         let mut sources = Vec::from_iter(sources.into_iter().map(|(source, _)| source));
         let mut part_count = 0;
         for index in sources.iter_mut().filter_map(|source| source.part.as_mut()?.index.as_mut()) {
@@ -145,8 +156,12 @@ impl<'a> BlockLoad<'a> {
             None if source.dataset.contigs.contains_key(&self.key.contig) => RETRY_DELAY,
             None => MAX_PART_AGE,
         };
-        let lifetimes =
-            sources.iter().filter_map(|source| Some(Duration::from_millis(source.part?.lifetime_ms.into())));
+        let lifetimes = sources.iter().filter_map(|source| {
+            let SourcePart { lifetime_ms, data_age_ms, .. } = source.part?;
+            let stale_lifetime_ms = source.site.stale_if_error_ms.saturating_sub(data_age_ms);
+            let lifetime_ms = u64::from(lifetime_ms);
+            Some(Duration::from_millis(stale_lifetime_ms.clamp(lifetime_ms, lifetime_ms + EXPIRY_GRACE_MS)))
+        });
         Some(HotBlock {
             interval,
             memory_size: merged.memory_size() + RowSegments::estimate_memory_size(&merged) + 3 * size_of_val(&*sources),
@@ -163,14 +178,43 @@ impl<'a> BlockLoad<'a> {
         })
     }
 
-    /// Fetches the rows a second time if a baseline lacks a row that starts before the block.
-    async fn fetch_rows_with_baselines(
+    /// Returns, by scope index, the sources of the previous block whose summaries a worker confirms. A version is
+    /// immutable, so they still have the same rows.
+    async fn confirm_sources(
         &self,
         plan: &Plan,
         directory: &ReaderDirectory,
+        context: &CallContext,
+    ) -> Vec<Option<Source>> {
+        let mut sources = vec![None; plan.scope.datasets.len()];
+        let Some(block) = self.previous_block else { return sources };
+        let (previous_sources, mut probes) = (block.match_scope(self.key, &plan.scope), vec![None; plan.sites.len()]);
+        let get_part = |scope_index: usize| block.sources[previous_sources.source_indexes[scope_index]? as usize].part;
+        let probed_indexes = &plan.scope.compile_contig(&self.key.contig).probed_indexes;
+        if directory.tuning.probes_datasets && probed_indexes.iter().any(|&index| get_part(index as usize).is_some()) {
+            let (contig, interval) = (self.key.contig.clone(), block.interval);
+            let target =
+                ProbeTarget { contig, interval, lists_rows: false, variant: None, region: None, is_confirmation: true };
+            send_probes((plan, &target), directory, context, &mut probes).await;
+        }
+        for (scope_index, source) in self.list_silent_sources(plan, &probes, directory) {
+            let part = source
+                .part
+                .zip(get_part(scope_index))
+                .map(|(part, previous)| SourcePart { index: previous.index, ..part });
+            sources[scope_index] = part.map(|part| Source { part: Some(part), ..source });
+        }
+        sources
+    }
+
+    /// Fetches the rows a second time if a baseline lacks a row that starts before the block.
+    async fn fetch_rows_with_baselines(
+        &self,
+        (plan, is_fetched): (&Plan, &(impl Fn(&PlannedDataset) -> bool + Sync)),
+        directory: &ReaderDirectory,
         query_id: u128,
     ) -> Vec<FetchedRows> {
-        let (locus, mut all_rows) = (&plan.target.loci[0], fetch_rows(plan, directory, query_id).await);
+        let (locus, mut all_rows) = (&plan.target.loci[0], fetch_rows((plan, is_fetched), directory, query_id).await);
         let answers = || all_rows.iter().filter_map(|rows| Some(&rows.answer.as_ref()?.0));
         let early_keys = answers()
             .flat_map(|answer| {
@@ -187,7 +231,9 @@ impl<'a> BlockLoad<'a> {
                 early_rows.iter().map(|&(start, _)| (locus.contig_index, start)).dedup().collect_vec();
             plan.add_early_positions(early_positions, all_rows.iter().positions(|rows| rows.answer.is_some()));
             // The positions lack those of a dataset without a first answer, so its second one cannot be used.
-            for (rows, second_rows) in all_rows.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {
+            for (rows, second_rows) in
+                all_rows.iter_mut().zip(fetch_rows((plan, is_fetched), directory, query_id).await)
+            {
                 if rows.answer.is_some() {
                     *rows = second_rows;
                 }
@@ -196,13 +242,13 @@ impl<'a> BlockLoad<'a> {
         all_rows
     }
 
-    /// Returns the datasets of `outline` that its `probes` omit.
+    /// Returns the scope index and the source of each dataset of `outline` that its `probes` omit.
     fn list_silent_sources(
         &self,
         outline: &Plan,
         probes: &[Option<SiteProbe>],
         directory: &ReaderDirectory,
-    ) -> Vec<Source> {
+    ) -> Vec<(usize, Source)> {
         let (contig, mut sources) = (outline.scope.compile_contig(&self.key.contig), Vec::new());
         for ((planned, compiled), probe) in outline.sites.iter().zip(&contig.sites).zip(probes) {
             let Some(probe) = probe else { continue };
@@ -210,7 +256,10 @@ impl<'a> BlockLoad<'a> {
                 if probe.datasets.binary_search_by_key(&index, |dataset| dataset.0).is_err() {
                     let (dataset, data_age) =
                         (&outline.scope.datasets[scope_index as usize], Duration::from_millis(probe.data_age_ms));
-                    sources.push(self.create_source(dataset, &planned.site, Some(data_age), directory));
+                    sources.push((
+                        scope_index as usize,
+                        self.create_source(dataset, &planned.site, Some(data_age), directory),
+                    ));
                 }
             }
         }
@@ -243,13 +292,12 @@ impl<'a> BlockLoad<'a> {
     }
 
     /// Takes the answers out of `sources`. A part without one is that of the previous block.
-    fn merge_parts(
+    async fn merge_parts(
         &self,
         interval: Interval,
         sources: &mut [(Source, Option<RegionAnswer>)],
     ) -> Option<(Arc<MergedBlock>, Arc<RowSegments>)> {
         let get_version = |source: &Source| source.part?.index.map(|_| source.dataset.version);
-        let mut previous_answers = Vec::new();
         if let Some(block) = self.previous_block {
             // A version is immutable, so it has given the same rows again.
             if block
@@ -260,19 +308,32 @@ impl<'a> BlockLoad<'a> {
             {
                 return Some((block.merged.clone(), block.row_segments.clone()));
             }
-            if !self.kept_sources.is_empty() {
-                previous_answers = block.merged.split_parts();
-            }
         }
+        // Each has its site, and its answer or its index in the previous block.
         let mut parts = Vec::new();
         for (site_index, sources) in (0..).zip(sources.chunk_by_mut(|left, right| left.0.site.id == right.0.site.id)) {
             for (source, answer) in sources {
                 let Some(index) = source.part.and_then(|part| part.index) else { continue };
-                let answer = answer.take().unwrap_or_else(|| std::mem::take(&mut previous_answers[index as usize]));
-                parts.push(PartRows { site_index, answer });
+                parts.push((site_index, answer.take().ok_or(index as usize)));
             }
         }
-        Some((Arc::new(MergedBlock::new(interval, parts).ok()?), Arc::default()))
+        let has_kept_part = parts.iter().any(|part| part.1.is_err());
+        let previous = self.previous_block.filter(|_| has_kept_part).map(|block| block.merged.clone());
+        let new_row_count: usize = parts.iter().flat_map(|part| &part.1).map(|answer| answer.rows.count_rows()).sum();
+        let row_count = new_row_count + previous.as_ref().map_or(0, |block| block.count_entries());
+        let merge_parts = move || {
+            let mut previous_answers = previous.map_or_else(Vec::new, |block| block.split_parts());
+            let create_part = |(site_index, answer): (u32, Result<RegionAnswer, usize>)| PartRows {
+                site_index,
+                answer: answer.unwrap_or_else(|index| std::mem::take(&mut previous_answers[index])),
+            };
+            MergedBlock::new(interval, parts.into_iter().map(create_part).collect()).ok()
+        };
+        let merged = match row_count <= MAX_INLINE_ROW_COUNT {
+            true => merge_parts(),
+            false => tokio::task::spawn_blocking(merge_parts).await.ok()?,
+        };
+        Some((Arc::new(merged?), Arc::default()))
     }
 }
 
@@ -287,15 +348,19 @@ fn create_context(query_id: u128) -> CallContext {
     }
 }
 
-/// Returns the rows of each dataset whose tasks all succeed.
-async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<FetchedRows> {
+/// Returns the rows of each dataset that `is_fetched` and whose tasks all succeed.
+async fn fetch_rows(
+    (plan, is_fetched): (&Plan, &(impl Fn(&PlannedDataset) -> bool + Sync)),
+    directory: &ReaderDirectory,
+    query_id: u128,
+) -> Vec<FetchedRows> {
     let context = create_context(query_id);
     let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
     let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);
     let mut has_site_failed = vec![false; plan.sites.len()];
     for planned in &plan.datasets {
         let site = &plan.sites[planned.site_index].site;
-        if planned.adds_counts && !site.paused && site.cache_ttl_ms > 0 {
+        if is_fetched(planned) && planned.adds_counts && !site.paused && site.cache_ttl_ms > 0 {
             planned.tasks.clone().for_each(|task_index| dispatcher.queue_task(task_index, 0));
             is_pending[planned.tasks.clone()].fill(true);
         }

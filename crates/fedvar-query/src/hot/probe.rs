@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use fedvar_protocol::probe::{SiteProbe, VariantProbe};
+use fedvar_evaluate::{DatasetSums, MergedRegion, RegionCounts};
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::probe::{ProbeTarget, SiteProbe, VariantProbe};
 use tokio::time::Instant;
 
 use super::scope::ScopeSources;
@@ -16,18 +18,17 @@ impl HotBlocks {
     }
 
     fn try_probe_sites(&self, outline: &Plan) -> Option<Vec<Option<SiteProbe>>> {
-        let ((interval, keys), (target, _)) = (self.locate_blocks(outline)?, outline.list_probed_versions()?);
+        let ((interval, keys), target) = (self.locate_blocks(outline)?, outline.get_probe_target()?);
         let (mut probes, now) = (vec![Some(SiteProbe::default()); outline.sites.len()], Instant::now());
+        let mut blocks = Vec::new();
         for key in keys {
             let needed_interval = key.get_interval().intersect(interval)?;
             let block = self.find_block(&key).filter(|block| block.interval.contains(needed_interval))?;
             let (sources, age_ms) = (block.match_scope(&key, &outline.scope), block.get_age_ms(now));
             for (probe, site) in probes.iter_mut().zip(&sources.sites) {
                 probe.take_if(|_| !site.is_usable(age_ms));
-                let Some(probe) = probe else { continue };
-                probe.data_age_ms = probe.data_age_ms.max(site.data_age_ms + age_ms);
-                if target.variant.is_none() {
-                    probe.datasets.extend(site.parts.iter().map(|&(index, _)| (index, None)));
+                if let Some(probe) = probe {
+                    probe.data_age_ms = probe.data_age_ms.max(site.data_age_ms + age_ms);
                 }
             }
             if let Some(variant) = &target.variant {
@@ -35,12 +36,56 @@ impl HotBlocks {
                 return (is_inside && look_up_variant(&block, &sources, outline, variant, &mut probes))
                     .then_some(probes);
             }
+            blocks.push((block, sources));
         }
-        for SiteProbe { datasets, .. } in probes.iter_mut().flatten() {
-            datasets.sort_by_key(|dataset| dataset.0);
-            datasets.dedup_by_key(|dataset| dataset.0);
-        }
+        probe_region(&blocks, outline, (target, interval), &mut probes);
         Some(probes)
+    }
+}
+
+/// Lists in `probes` the datasets that are not silent in `blocks`, or sums those that the blocks decide.
+fn probe_region(
+    blocks: &[(Arc<HotBlock>, Arc<ScopeSources>)],
+    outline: &Plan,
+    (target, interval): (&ProbeTarget, Interval),
+    probes: &mut [Option<SiteProbe>],
+) {
+    let merge_region = || {
+        MergedRegion::new(interval, blocks.iter().map(|(block, _)| &*block.merged), blocks[0].0.get_sequence(outline))
+    };
+    let region = target.region.map(|region| (merge_region(), region.is_existence_test));
+    // By index among a site's probed datasets, the part in each block.
+    let (contig, mut part_indexes) = (outline.scope.compile_contig(&target.contig), Vec::new());
+    for (site_index, (site_probe, site)) in probes.iter_mut().zip(&contig.sites).enumerate() {
+        let Some(probe) = site_probe else { continue };
+        part_indexes.clear();
+        part_indexes.resize(site.probed_range.len() * blocks.len(), None);
+        for (block_index, (_, sources)) in blocks.iter().enumerate() {
+            for &(index, part_index) in &sources.sites[site_index].parts {
+                part_indexes[index as usize * blocks.len() + block_index] = Some(part_index as usize);
+            }
+        }
+        let datasets = (0..).zip(part_indexes.chunks(blocks.len()));
+        for (index, part_indexes) in datasets.filter(|(_, indexes)| indexes.iter().any(Option::is_some)) {
+            let Some((region, is_existence_test)) = &region else {
+                probe.datasets.push((index, None));
+                continue;
+            };
+            let counts = region.count_dataset(part_indexes);
+            if let Some(sums) = counts.and_then(|counts| DatasetSums::from_region_counts(&counts, *is_existence_test)) {
+                **probe.sums.get_or_insert_default() += &sums;
+                continue;
+            }
+            let scope_index = contig.probed_indexes[site.probed_range.start + index as usize] as usize;
+            // A worker probably has the carriers of an earlier region with the same targets.
+            if counts.is_none_or(|counts| counts.carrier_count.is_none())
+                && outline.scope.datasets[scope_index].targets.is_some()
+            {
+                *site_probe = None;
+                break;
+            }
+            probe.datasets.extend((counts != Some(RegionCounts::SILENT)).then_some((index, None)));
+        }
     }
 }
 

@@ -12,9 +12,9 @@ use crate::plan::Plan;
 
 const SEGMENT_ROW_COUNT: u32 = 1024;
 /// Users of different groups, and queries during an outage, count different parts of a block.
-const MAX_PART_SET_COUNT: usize = 4;
-/// A generous estimate for one set of parts.
-const ENCODED_ROW_SIZE: usize = 6;
+const MAX_PART_SET_COUNT: usize = 3;
+/// An estimate for one set of parts.
+const ENCODED_ROW_SIZE: usize = 5;
 
 /// By segment, the rows that are totalled over one set of parts.
 type Segments = Arc<[OnceLock<EncodedRows>]>;

@@ -9,7 +9,7 @@ use fedvar_genome::interval::Interval;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::cache::TASK_QUERY_SCORE;
+use super::cache::REGION_SCORE;
 use super::scope::{ScopeSources, list_cacheable_datasets};
 use super::{BLOCK_SHIFT, BlockKey, HotBlock, HotBlocks, SourcePart};
 use crate::answer::RowEncoder;
@@ -75,6 +75,16 @@ fn find_interval(plan: &Plan) -> Result<Interval, Unsupported> {
     }
 }
 
+/// A variant has the score of a region if half of its datasets need a task.
+fn compute_score(plan: &Plan) -> u32 {
+    if plan.target.loci[0].variant.is_none() {
+        return REGION_SCORE;
+    }
+    let task_count = plan.tasks.len() - plan.probed_results.len();
+    let task_score = 2 * REGION_SCORE as usize * task_count / (task_count + plan.count_probed_datasets()).max(1);
+    (task_score as u32).clamp(1, REGION_SCORE)
+}
+
 impl HotBlocks {
     /// Returns the interval of `plan`, and the keys of the blocks that can answer it.
     pub(super) fn locate_blocks(&self, plan: &Plan) -> Option<(Interval, impl Iterator<Item = BlockKey>)> {
@@ -96,8 +106,7 @@ impl HotBlocks {
     /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
     pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
         let (interval, keys) = self.locate_blocks(plan)?;
-        let (keys, open_task_count) = (Vec::from_iter(keys), plan.tasks.len() - plan.probed_results.len());
-        let score = if open_task_count <= plan.count_probed_datasets() { 1 } else { TASK_QUERY_SCORE };
+        let (keys, score) = (Vec::from_iter(keys), compute_score(plan));
         let mut blocks = Vec::from_iter(keys.iter().map(|key| self.open_block(plan, key, interval, score)));
         if !plan.has_open_tasks() {
             self.answer_count.inc_by((plan.probe_duration.is_zero() && blocks[0].is_some()).into());

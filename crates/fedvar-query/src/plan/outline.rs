@@ -13,7 +13,6 @@ use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 use fedvar_ledger::Ledger;
 use fedvar_ledger::manifest::BitSet;
-use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::probe::{ProbeTarget, RegionProbe, SiteProbe, VariantProbe};
 use fedvar_protocol::task::MIN_RIGHT_MARGIN;
 use fedvar_protocol::tuning::QueryTuning;
@@ -125,7 +124,14 @@ impl Plan {
                     return None;
                 }
                 let interval = region.extend_left(REGION_MARGIN).extend_right(REGION_MARGIN);
-                Some(ProbeTarget { contig, interval, lists_rows, variant: None, region: self.build_region_probe() })
+                Some(ProbeTarget {
+                    contig,
+                    interval,
+                    lists_rows,
+                    is_confirmation: false,
+                    variant: None,
+                    region: self.build_region_probe(),
+                })
             }
             (TargetForm::Variant, [locus]) if self.matcher.is_none() && !locus.is_structural() => {
                 let lookup = locus.build_lookup(&contig)?;
@@ -141,7 +147,14 @@ impl Plan {
                     required_detail: self.get_required_detail(),
                     allows_sums: !self.names_all_datasets(),
                 };
-                Some(ProbeTarget { contig, interval, lists_rows: false, variant: Some(variant), region: None })
+                Some(ProbeTarget {
+                    contig,
+                    interval,
+                    lists_rows: false,
+                    is_confirmation: false,
+                    variant: Some(variant),
+                    region: None,
+                })
             }
             _ => None,
         }
@@ -184,11 +197,9 @@ impl Plan {
         sites.collect()
     }
 
-    /// Returns the target of an outline, and by site index the versions that a worker can probe.
-    pub fn list_probed_versions(&self) -> Option<(&ProbeTarget, impl Iterator<Item = &[DatasetVersion]>)> {
-        let target = self.probe_target.as_deref()?;
-        let contig = self.scope.compile_contig(&target.contig);
-        Some((target, contig.sites.iter().map(|site| &contig.versions[site.probed_range.clone()])))
+    /// Returns `None` unless the plan is an outline.
+    pub fn get_probe_target(&self) -> Option<&ProbeTarget> {
+        self.probe_target.as_deref()
     }
 
     /// Returns the final plan of this outline. `probes` are by site index, and took `probe_duration`.

@@ -84,6 +84,9 @@ impl Prober<'_> {
     #[inline]
     fn probe_dataset(&mut self, compiled: &CompiledDataset, index: u32, probe: &mut SiteProbe) -> Option<()> {
         let (target, dataset, contig_number) = (self.target, &*compiled.dataset, compiled.contig_number);
+        if target.is_confirmation {
+            return (!needs_reload(dataset)).then_some(());
+        }
         if compiled.footprint.is_silent(target, &self.target_bins)
             || dataset.contigs[contig_number as usize].footprint.get()?.is_silent(target)
         {

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use fedvar_annotate::fetch_batch;
 use fedvar_api::admin::{Resident, SiteUpdate};
@@ -199,6 +200,31 @@ async fn hot_blocks_answer_the_datasets_that_a_probe_leaves() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn hot_block_is_confirmed_without_tasks_until_its_summary_is_removed() {
+    let network = Network::start(&["query.hot_block_query_count=1", "query.hot_block_load_interval_ms=0"]).await;
+    let cluster = &network.cluster;
+    for site in ["a", "b"] {
+        let update = SiteUpdate { cache_ttl_s: Some(Some(4.0)), ..SiteUpdate::default() };
+        cluster.client.update_site(site, &update).await.unwrap();
+    }
+    let request =
+        json!({"kind": "records", "assembly": "test", "region": "chr1:10001-10500", "datasets": ["panel", "gvcf"]});
+    let expected = network.fetch_document(request.clone()).await;
+    let (mut task_count, mut last_task_time) = (0, Instant::now());
+    wait_until("the block has outlived the TTL without a task", async || {
+        assert_eq!(network.fetch_document(request.clone()).await, expected);
+        if std::mem::replace(&mut task_count, network.count_tasks().await) != task_count {
+            last_task_time = Instant::now();
+        }
+        last_task_time.elapsed() > Duration::from_secs(5)
+    })
+    .await;
+    fs::remove_dir_all(network.sites[1].directory.join("gvcf")).unwrap();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(cluster.run_query(request).await.unwrap().incomplete_sites, ["b"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn site_of_silent_datasets_is_incomplete_once_it_is_paused_or_unconfirmed() {
     let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
     let (cluster, request) =
@@ -210,7 +236,7 @@ async fn site_of_silent_datasets_is_incomplete_once_it_is_paused_or_unconfirmed(
     cluster.client.update_site("b", &update).await.unwrap();
     network.wait_for_probes().await;
     fs::remove_dir_all(network.sites[1].directory.join("repeat")).unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(cluster.run_query(request).await.unwrap().incomplete_sites, ["b"]);
 }
 
