@@ -114,6 +114,20 @@ impl HotBlocks {
         (slot.block.clone(), slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now))
     }
 
+    /// Returns those of a region's `keys` whose load may start because another of them is hot, while memory is free.
+    ///
+    /// Their loads cost about as much as the region's own tasks, and frequent regions overlap.
+    pub(super) fn list_cold_neighbors<'k>(&self, keys: &'k [BlockKey], now: Instant) -> Vec<&'k BlockKey> {
+        let state = self.state.lock();
+        let slots = keys.iter().filter_map(|key| Some((key, state.slots.get(key)?)));
+        let is_used = |slot: &Slot| slot.block.is_some() || slot.load.is_some();
+        let has_hot_block = slots.clone().any(|(_, slot)| is_used(slot) && slot.score > self.min_score / 2);
+        if !has_hot_block || state.min_new_score > self.min_score {
+            return Vec::new();
+        }
+        slots.filter(|(_, slot)| !is_used(slot) && slot.next_load_time <= Some(now)).map(|(key, _)| key).collect()
+    }
+
     pub(super) fn request_load(&self, key: BlockKey, list_dataset_ids: impl FnOnce() -> BTreeSet<Name>) {
         let Ok(permit) = self.load_sender.try_reserve() else { return };
         let start_load = |slot: &mut Slot| {

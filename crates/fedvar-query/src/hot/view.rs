@@ -7,7 +7,7 @@ use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{MergedRegion, Unsupported};
 use fedvar_genome::interval::Interval;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::cache::REGION_SCORE;
 use super::scope::{ScopeSources, list_cacheable_datasets};
@@ -122,6 +122,11 @@ impl HotBlocks {
                 || interval.base_count() >= MIN_WAITING_COUNT_LENGTH
                 || queue_delay >= MIN_BUSY_QUEUE_DELAY,
         );
+        if is_waiting && keys.len() > 1 && blocks.iter().any(Option::is_none) {
+            self.list_cold_neighbors(&keys, Instant::now())
+                .into_iter()
+                .for_each(|key| self.start_load(plan, key, None));
+        }
         for (_, key) in blocks.iter().zip(&keys).filter(|(block, _)| block.is_none()) {
             loads.push(self.find_load(key).filter(|_| is_waiting)?.cancelled_owned());
         }
@@ -139,7 +144,7 @@ impl HotBlocks {
 
     /// Adds `score` to that of the block, and starts its load if that is due. The result has no `parts` yet.
     fn open_block(&self, plan: &Plan, key: &BlockKey, interval: Interval, score: u32) -> Option<UsableBlock> {
-        let (now, needed_interval) = (tokio::time::Instant::now(), key.get_interval().intersect(interval)?);
+        let (now, needed_interval) = (Instant::now(), key.get_interval().intersect(interval)?);
         let (block, may_load) = self.record_query(key.clone(), score, now);
         let usable = block.map(|block| UsableBlock {
             sources: block.match_scope(key, &plan.scope),
@@ -150,15 +155,21 @@ impl HotBlocks {
         });
         let needs_load =
             |usable: &UsableBlock| now >= usable.block.refresh_time || usable.sources.lacks_dataset(usable.age_ms);
+        if may_load && usable.as_ref().is_none_or(needs_load) {
+            self.start_load(plan, key, usable.as_ref().map(|usable| &*usable.block));
+        }
+        usable.filter(|usable| usable.block.interval.contains(needed_interval))
+    }
+
+    fn start_load(&self, plan: &Plan, key: &BlockKey, previous_block: Option<&HotBlock>) {
         let list_datasets = || list_cacheable_datasets(&plan.scope, key).map(|index| &plan.scope.datasets[index]);
-        if may_load && usable.as_ref().is_none_or(needs_load) && list_datasets().next().is_some() {
+        if list_datasets().next().is_some() {
             // The block keeps the datasets that users of other groups have asked for.
-            let sources = usable.iter().flat_map(|usable| &usable.block.sources).map(|source| &source.dataset);
+            let sources = previous_block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
             self.request_load(key.clone(), || {
                 list_datasets().chain(sources).map(|dataset| dataset.id.clone()).collect()
             });
         }
-        usable.filter(|usable| usable.block.interval.contains(needed_interval))
     }
 }
 
