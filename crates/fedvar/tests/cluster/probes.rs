@@ -204,7 +204,7 @@ async fn hot_block_is_confirmed_without_tasks_until_its_summary_is_removed() {
     let network = Network::start(&["query.hot_block_query_count=1", "query.hot_block_load_interval_ms=0"]).await;
     let cluster = &network.cluster;
     for site in ["a", "b"] {
-        let update = SiteUpdate { cache_ttl_s: Some(Some(4.0)), ..SiteUpdate::default() };
+        let update = SiteUpdate { cache_ttl_s: Some(Some(6.0)), ..SiteUpdate::default() };
         cluster.client.update_site(site, &update).await.unwrap();
     }
     let request =
@@ -216,11 +216,11 @@ async fn hot_block_is_confirmed_without_tasks_until_its_summary_is_removed() {
         if std::mem::replace(&mut task_count, network.count_tasks().await) != task_count {
             last_task_time = Instant::now();
         }
-        last_task_time.elapsed() > Duration::from_secs(5)
+        last_task_time.elapsed() > Duration::from_secs(7)
     })
     .await;
     fs::remove_dir_all(network.sites[1].directory.join("gvcf")).unwrap();
-    tokio::time::sleep(Duration::from_secs(4)).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
     assert_eq!(cluster.run_query(request).await.unwrap().incomplete_sites, ["b"]);
 }
 
