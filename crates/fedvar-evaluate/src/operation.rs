@@ -61,6 +61,12 @@ pub struct Surroundings {
 }
 
 impl Surroundings {
+    /// Returns those that suffice with [`EvaluationOptions::is_count_only`].
+    pub fn for_counts(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Self {
+        let interval = variant.span().enclose(compute_affected_bases(variant, sequence));
+        Self { interval, neighborhood: interval }
+    }
+
     pub fn new(contig: &ContigKey, variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Self {
         let matcher = VariantMatcher::new(contig, variant, None, sequence);
         let interval = matcher.get_interval().enclose(compute_affected_bases(variant, sequence));

@@ -67,7 +67,7 @@ impl EvaluationOptions {
 
 impl Evaluator<'_> {
     /// Checks that the counts beside the keys, which are those of everybody in the stored strata, are the query's.
-    pub(crate) fn check_key_counts(&self) -> Result<(), Unsupported> {
+    pub fn check_key_counts(&self) -> Result<(), Unsupported> {
         let Self { contig: _, sequence: _, strata, coverage: _, groups, options } = self;
         if groups.is_some() || strata.is_refined || options.returns_carriers {
             Err(Unsupported)

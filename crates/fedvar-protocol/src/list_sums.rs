@@ -14,6 +14,7 @@ pub struct SumCounts {
     pub class: WorkClass,
     pub user: UserKey,
     pub contig: ContigKey,
+    /// Their positions have one [`crate::placement::find_range_index`].
     pub keys: KeyList,
     pub options: EvaluationOptions,
     /// They have one assembly, and are grouped by site.

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
@@ -85,6 +86,11 @@ impl RunLayout {
 /// Returns the index of the run at `position` in the summary of a dataset.
 pub fn find_range_index(position: u64) -> u64 {
     position.saturating_sub(1) >> RANGE_SHIFT
+}
+
+/// Returns the positions from 1 on that have `range_index`.
+pub fn get_range_interval(range_index: u64) -> Interval {
+    Interval::new((range_index << RANGE_SHIFT) + 1, (range_index + 1) << RANGE_SHIFT)
 }
 
 /// A run belongs to the reader with the highest rank.

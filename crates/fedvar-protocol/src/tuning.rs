@@ -100,6 +100,8 @@ pub struct WorkerTuning {
     /// Keeps a scan's rows in the unused part of the cache. Off leaves that memory free, but a second wave of scans
     /// then reads over 20% more bytes. Turn it off only to measure it (`journal/shared-scans.md`).
     pub caches_shard_rows: bool,
+    /// Keeps the sums of the common variants of annotations (journal/annotating-files.md).
+    pub caches_common_sums: bool,
     /// Off, a small region is read like a medium one. Tests turn it off, so that small files get cached shards.
     pub reads_small_regions_directly: bool,
     /// Concurrent scans read and decode a shard once. Off, at most 1 of 200 concurrent scans ends in time. Turn it off
@@ -134,6 +136,7 @@ impl Default for WorkerTuning {
             caches_windows: true,
             caches_shard_totals: true,
             caches_shard_rows: true,
+            caches_common_sums: true,
             reads_small_regions_directly: true,
             shares_scans: true,
             keeps_resident_keys: true,

@@ -25,6 +25,7 @@ pub(crate) struct WorkerMetrics {
     pub silent_datasets: Counter,
     pub answered_datasets: Counter,
     pub summed_lookups: Counter,
+    pub common_sum_hits: Counter,
     pub row_hits: Counter,
     pub short_reads: Counter,
     pub index_loads: Counter,
@@ -65,7 +66,8 @@ impl WorkerMetrics {
         let [silent_datasets, answered_datasets] =
             register_series(registry, description, "outcome", ["silent", "answered"]);
         let (row_hits, index_loads, cache_bytes) = (Counter::default(), Counter::default(), Gauge::default());
-        let summed_lookups = Counter::default();
+        let (summed_lookups, common_sum_hits) = (Counter::default(), Counter::default());
+        registry.register("common_sum_hits", "Variants of annotations whose sum was cached", common_sum_hits.clone());
         registry.register(
             "summed_lookups",
             "Variants of annotations times the datasets whose resident counts were summed",
@@ -117,6 +119,7 @@ impl WorkerMetrics {
             silent_datasets,
             answered_datasets,
             summed_lookups,
+            common_sum_hits,
             row_hits,
             short_reads,
             index_loads,

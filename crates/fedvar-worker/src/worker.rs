@@ -23,6 +23,7 @@ use crate::source::file::windows::WindowLoads;
 use crate::source::indexes::EntryLoads;
 use crate::source::versions::SharedRequests;
 use crate::task::calls::{CallMetrics, CallScheduler};
+use crate::task::list_sums::RangeLocks;
 
 /// The turns for memory that a site's oldest work gets after each turn of the users' rotation (journal/scan-order.md).
 const OLDEST_QUERY_TURN_COUNT: u32 = 1;
@@ -43,6 +44,7 @@ pub(crate) struct Worker {
     pub datasets: Arc<DatasetStore>,
     pub cache: Arc<Cache>,
     pub pool: DecodePool,
+    pub range_locks: RangeLocks,
     /// `None` if scans share the threads of interactive tasks.
     pub scan_runtime: Option<Handle>,
     pub read_memory: [Arc<MemoryBudget>; 3],
@@ -79,6 +81,7 @@ impl Worker {
             transport: transport.clone(),
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
+            range_locks: RangeLocks::default(),
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
             scan_runtime: tuning.reserves_network_threads.then(start_scan_runtime).transpose()?,
             read_memory: READ_MEMORY_SIZES.map(create_budget),

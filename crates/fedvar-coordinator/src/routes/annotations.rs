@@ -37,7 +37,7 @@ async fn annotate_variants(
     let _reservation = state.wait_budget.reserve(caller.principal.user.clone(), 1)?;
     let text =
         str::from_utf8(&content).map_err(|error| ApiError::malformed(format!("invalid request body: {error}")))?;
-    let batch = state.engine.annotate_variants(&options, text, caller.principal, &caller.catalog).await?;
+    let batch = state.engine.annotate_variants(&options, text, caller.principal).await?;
     Ok(([(CONTENT_TYPE, ARROW_MEDIA_TYPE)], encode_batch(&batch).map_err(ApiError::internal)?).into_response())
 }
 

@@ -20,6 +20,7 @@ use fedvar_genome::variant_type::TypeSet;
 
 pub(crate) use self::keys::{KeyBits, KeyWindow, ListedKey};
 pub use self::possible_intervals::OpenTarget;
+pub(crate) use self::table::CallTable;
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row, RowReader};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};

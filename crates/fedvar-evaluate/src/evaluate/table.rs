@@ -6,7 +6,8 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
 use crate::block::{Block, Detail, REMAINDER_MARKER, Row, RowReader};
-use crate::call::{CallClass, ClassCode};
+use crate::call::{Call, CallClass, ClassCode};
+use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
 use crate::row_batch::RowBatch;
@@ -27,7 +28,7 @@ struct Factors {
 }
 
 /// Remembers what [`RowCounter`] adds for one person of each class that it has met.
-pub(super) struct CallTable<'a> {
+pub(crate) struct CallTable<'a> {
     evaluator: &'a Evaluator<'a>,
     group: Option<&'a Group>,
     decoder: SetDecoder,
@@ -41,6 +42,8 @@ pub(super) struct CallTable<'a> {
     /// By a hash of the key, an index into `entries` plus 1. Equal hashes take the following slots.
     slots: [u8; 256],
     entries: Vec<Factors>,
+    /// By an index into `coverages` and a callability, the counts of one person who is on no line.
+    baseline_factors: Vec<((u8, Callability), VariantCounts)>,
 }
 
 impl<'a> CallTable<'a> {
@@ -57,6 +60,7 @@ impl<'a> CallTable<'a> {
             coverage_end: 0,
             slots: [0; _],
             entries: Vec::with_capacity(16),
+            baseline_factors: Vec::new(),
         })
     }
 
@@ -105,6 +109,7 @@ impl<'a> CallTable<'a> {
 
     /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if those depend on more than the
     /// numbers of people.
+    #[inline]
     pub fn count_row(&mut self, row: &Row<'_>) -> Option<(VariantCounts, bool)> {
         if row.sites_only_evidence != SitesOnlyEvidence::None {
             return None;
@@ -121,6 +126,46 @@ impl<'a> CallTable<'a> {
             },
         )?;
         Some((counts, is_listed))
+    }
+
+    /// Returns the baseline of a variant with the certain interval `span`. `people` has the stratum, the callability and
+    /// the number of people of each track. Variants and rows come in ascending order.
+    #[inline]
+    pub fn count_baseline(
+        &mut self,
+        people: &[(u32, Callability, i32)],
+        span: Interval,
+        types: TypeSet,
+    ) -> Option<VariantCounts> {
+        if span.start > self.coverage_end {
+            self.start_coverage_run(span.start);
+        }
+        let mut counts = VariantCounts::default();
+        for (stratum, &person_count) in (0..).zip(self.evaluator.strata.person_counts()) {
+            let (coverage_index, mut remaining_count) =
+                (self.find_coverage(stratum, span, types)?, person_count as i32);
+            for &(_, callability, person_count) in people.iter().filter(|entry| entry.0 == stratum && entry.2 != 0) {
+                counts.add_multiple(self.find_baseline_factors((coverage_index, callability)), person_count);
+                remaining_count = remaining_count.wrapping_sub(person_count);
+            }
+            counts.add_multiple(self.find_baseline_factors((coverage_index, Callability::NONE)), remaining_count);
+        }
+        Some(counts)
+    }
+
+    #[inline(always)]
+    fn find_baseline_factors(&mut self, key: (u8, Callability)) -> &VariantCounts {
+        let index = self.baseline_factors.iter().position(|entry| entry.0 == key);
+        let index = index.unwrap_or_else(|| self.insert_baseline_factors(key));
+        &self.baseline_factors[index].1
+    }
+
+    #[cold]
+    fn insert_baseline_factors(&mut self, key: (u8, Callability)) -> usize {
+        let mut counts = VariantCounts::default();
+        counts.add_people(1, (&Call::default(), key.1), self.coverages[usize::from(key.0)], false);
+        self.baseline_factors.push((key, counts));
+        self.baseline_factors.len() - 1
     }
 
     #[inline(always)]

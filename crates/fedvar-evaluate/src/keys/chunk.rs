@@ -134,6 +134,16 @@ pub(super) struct Chunk<'a> {
     bits: &'a [u8],
 }
 
+/// The keys of a chunk that are not yet decoded.
+#[derive(Clone, Copy)]
+pub(super) struct KeyCursor<'a> {
+    /// That of the previous key.
+    position: u64,
+    remaining_count: u32,
+    other_keys: &'a [u8],
+    reader: BitReader<'a>,
+}
+
 impl<'a> Chunk<'a> {
     #[inline]
     pub fn parse((interval, mut input): (Interval, &'a [u8])) -> Option<Self> {
@@ -159,9 +169,26 @@ impl<'a> Chunk<'a> {
     /// Visits each key of `selection` with its index in the page. Returns the position of the next key, or one past the
     /// chunk, or `None` if the chunk is malformed or `visit` fails.
     #[inline]
-    pub fn visit_keys(&self, selection: Selection, mut visit: impl FnMut(Key<'_>, usize) -> Option<()>) -> Option<u64> {
-        let (mut position, mut remaining_count) = (self.base_position, self.key_count);
-        let (mut other_keys, mut reader) = (self.other_keys, BitReader::new(self.bits));
+    pub fn visit_keys(&self, selection: Selection, visit: impl FnMut(Key<'_>, usize) -> Option<()>) -> Option<u64> {
+        self.visit_keys_from(&mut self.create_cursor(), selection, visit)
+    }
+
+    #[inline]
+    pub fn create_cursor(&self) -> KeyCursor<'a> {
+        let (position, remaining_count, other_keys) = (self.base_position, self.key_count, self.other_keys);
+        KeyCursor { position, remaining_count, other_keys, reader: BitReader::new(self.bits) }
+    }
+
+    /// As [`Self::visit_keys`]. It moves `cursor` only past keys that end before `selection`.
+    #[inline(always)]
+    pub fn visit_keys_from(
+        &self,
+        cursor: &mut KeyCursor<'a>,
+        selection: Selection,
+        mut visit: impl FnMut(Key<'_>, usize) -> Option<()>,
+    ) -> Option<u64> {
+        let (KeyCursor { mut position, mut remaining_count, mut other_keys, mut reader }, mut is_before) =
+            (*cursor, true);
         let (last_position, mut bases) = (selection.interval.end.min(self.interval.end), [0; MAX_INDEL_BASE_COUNT]);
         loop {
             if position < selection.interval.start {
@@ -172,6 +199,9 @@ impl<'a> Chunk<'a> {
                     &mut position,
                     &mut remaining_count,
                 )?;
+            }
+            if is_before {
+                *cursor = KeyCursor { position, remaining_count, other_keys, reader };
             }
             let Some(count) = remaining_count.checked_sub(1) else { return Some(self.interval.end + 1) };
             let key_index = (self.key_count - std::mem::replace(&mut remaining_count, count)) as usize;
@@ -191,7 +221,10 @@ impl<'a> Chunk<'a> {
                 DELETION | INSERTION => {
                     match read_indel(&mut reader, position, code == DELETION, selection, &mut bases)? {
                         Some(key) => key,
-                        None => continue,
+                        None => {
+                            is_before &= selection.min_position <= position;
+                            continue;
+                        }
                     }
                 }
                 OTHER_ALLELES => RowKey::decode(&mut other_keys, &mut { position })?.0,
@@ -201,6 +234,7 @@ impl<'a> Chunk<'a> {
                     RowKey { span, reference, alternate, attributes: VariantAttributes::default() }
                 }
             };
+            is_before &= key.get_certain_interval().end < selection.interval.start;
             if selection.selects(key.get_certain_interval()) && key.span.start == position {
                 let may_have_tracks =
                     self.track_marks.get(key_index / 8).is_some_and(|byte| byte >> (key_index % 8) & 1 == 1);

@@ -150,11 +150,55 @@ impl TrackSums {
         }
     }
 
+    /// As [`Self::list_people`], in any order.
+    #[inline]
+    pub fn get_unsorted_people(&self) -> &[(u32, Callability, i32)] {
+        &self.people
+    }
+
     /// Returns the stratum, the callability and the number of people of each track, in that order.
     #[inline]
     pub fn list_people(&mut self) -> &[(u32, Callability, i32)] {
         self.people.sort_unstable();
         &self.people
+    }
+}
+
+/// The sums of the residual steps of one [`CountsPage`] up to a position that moves forward.
+#[derive(Default)]
+pub(super) struct StepCursor<'a> {
+    /// One past the chunk of `input`.
+    next_start: u64,
+    /// That of the previous step.
+    position: u64,
+    input: &'a [u8],
+    /// By track index.
+    sums: Vec<i32>,
+}
+
+/// Reads a step after its offset: the index of its track, its distance, and its number of people.
+#[inline(always)]
+fn read_step(input: &mut &[u8]) -> Option<(usize, u8, i32)> {
+    let code = read_varint(input)?;
+    let distance = if code & 1 == 1 { *input.split_off_first()? } else { 0 };
+    Some(((code >> 1) as usize, distance, decode_zigzag(read_varint(input)?) as i32))
+}
+
+impl StepCursor<'_> {
+    #[inline(always)]
+    fn take_steps(&mut self, end: u64) -> Option<()> {
+        let (mut input, mut position) = (self.input, self.position);
+        while !input.is_empty() {
+            position = position.checked_add(read_varint(&mut input)?)?;
+            if position > end {
+                break;
+            }
+            let (track_index, distance, person_count) = read_step(&mut input)?;
+            let sum = self.sums.get_mut(track_index)?;
+            *sum = sum.wrapping_add(if distance == 0 { person_count } else { 0 });
+            (self.input, self.position) = (input, position);
+        }
+        Some(())
     }
 }
 
@@ -194,6 +238,36 @@ impl<'a> CountsPage<'a> {
         Some(row)
     }
 
+    #[inline(always)]
+    fn create_step(&self, position: u64, (track_index, distance, person_count): (usize, u8, i32)) -> Option<TrackStep> {
+        let &[stratum @ .., small, structural] = self.tracks.get(track_index)?;
+        let (stratum, callability) = (u32::from_le_bytes(stratum), Callability::from_levels([small, structural]));
+        Some(TrackStep { position, stratum, callability, distance, person_count: person_count.into() })
+    }
+
+    /// Visits steps that add up to the residual steps up to `position`, without corrections. `cursor` has not passed it.
+    #[inline]
+    pub fn visit_residual_sums(
+        &self,
+        cursor: &mut StepCursor<'a>,
+        position: u64,
+        mut visit: impl FnMut(TrackStep),
+    ) -> Option<()> {
+        if position >= cursor.next_start {
+            let (interval, mut input) = self.steps.get_chunk(self.steps.find_chunk(position))?;
+            cursor.sums.clear();
+            cursor.sums.resize(self.tracks.len(), 0);
+            (cursor.position, cursor.input) = (interval.start, read_byte_string(&mut input)?);
+            cursor.take_steps(position)?;
+            (cursor.next_start, cursor.position, cursor.input) = (interval.end + 1, interval.start, input);
+        }
+        cursor.take_steps(position)?;
+        for (track_index, &sum) in cursor.sums.iter().enumerate().filter(|(_, sum)| **sum != 0) {
+            visit(self.create_step(position, (track_index, 0, sum))?);
+        }
+        Some(())
+    }
+
     /// Visits residual steps in ascending order, up to the end of `interval`. They sum up to those before it.
     #[inline]
     pub fn visit_residual_steps(&self, interval: Interval, mut visit: impl FnMut(TrackStep)) -> Option<()> {
@@ -208,13 +282,7 @@ impl<'a> CountsPage<'a> {
                     if position > interval.end.min(chunk_interval.end) {
                         return (position > interval.end).then_some(());
                     }
-                    let code = read_varint(&mut input)?;
-                    let &[stratum @ .., small, structural] = self.tracks.get((code >> 1) as usize)?;
-                    let (stratum, callability) =
-                        (u32::from_le_bytes(stratum), Callability::from_levels([small, structural]));
-                    let distance = if code & 1 == 1 { *input.split_off_first()? } else { 0 };
-                    let person_count = (decode_zigzag(read_varint(&mut input)?) as i32).into();
-                    visit(TrackStep { position, stratum, callability, distance, person_count });
+                    visit(self.create_step(position, read_step(&mut input)?)?);
                 }
             }
             if chunk_interval.end >= interval.end {

@@ -5,13 +5,13 @@ use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele, is_b
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::KeyPage;
-use super::chunk::{Chunk, Key};
-use super::counts::{CountsPage, TrackSums};
+use super::chunk::{Chunk, Key, KeyCursor};
+use super::counts::{CountsPage, StepCursor, TrackSums};
 use super::table::ChunkTable;
 use crate::baseline::find_counted_bases;
+use crate::evaluate::CallTable;
 use crate::{Evaluator, RowKey, Selection, Unsupported, VariantCounts};
 
 /// Ascending small variants of one contig, each of which matches only a row with its own alleles.
@@ -32,6 +32,10 @@ impl KeyList {
     /// `key` is [`RowKey::from_query`] of a variant that [`Self::accepts_variant`], at or after the last one.
     pub fn push_key(&mut self, key: &RowKey<'_>) {
         key.encode(0, &mut self.last_position, &mut self.bytes);
+    }
+
+    pub fn get_first_position(&self) -> Option<u64> {
+        Some(RowKey::decode(&mut &*self.bytes, &mut 0)?.0.span.start)
     }
 }
 
@@ -73,6 +77,25 @@ impl<'a> KeyCounter<'a> {
         vec![Some(VariantCounts::default()); self.keys.len()]
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = &RowKey<'a>> {
+        self.keys.iter().map(|summed| &summed.key)
+    }
+
+    /// Returns whether [`Self::add_dataset`] has a key to search in a dataset with `footprint`.
+    pub fn overlaps_footprint(&self, footprint: &[Interval]) -> bool {
+        !self.select_keys(footprint).is_empty()
+    }
+
+    /// Returns whether [`Self::add_dataset`] succeeds for any keys from the first position to the last.
+    pub fn has_pages<'p>(&self, evaluator: &Evaluator<'_>, find_page: impl Fn(u64) -> Option<KeyPage<'p>>) -> bool {
+        let (Some(first), Some(last)) = (self.keys.first(), self.keys.last()) else { return true };
+        let find_end = |position| {
+            Some(find_page(position).filter(|page| page.counts.is_some())?.interval.end).filter(|&end| end >= position)
+        };
+        let mut ends = std::iter::successors(find_end(first.key.span.start), |&end| find_end(end + 1));
+        evaluator.check_key_counts().is_ok() && ends.any(|end| end >= last.key.span.start)
+    }
+
     /// Returns an interval that contains every base on which a count depends.
     pub fn get_interval(&self) -> Option<Interval> {
         Some(Interval::new(self.keys.first()?.key.span.start, self.keys.last()?.key.span.start + self.max_length))
@@ -101,7 +124,7 @@ impl<'a> KeyCounter<'a> {
         ranges
     }
 
-    /// Adds one dataset to `sums`, and returns the number of keys that it has searched. It changes nothing on an error.
+    /// Adds one dataset to `sums`, and returns the number of keys that it has searched. After an error, `sums` have a part of it.
     ///
     /// The sorted `footprint` contains every row and track of the dataset, and every base that somebody covers.
     /// `find_page` returns the page at a position of the evaluator's contig, if it is in memory.
@@ -112,69 +135,104 @@ impl<'a> KeyCounter<'a> {
         find_page: impl Fn(u64) -> Option<KeyPage<'p>>,
         sums: &mut KeySums,
     ) -> Result<usize, Unsupported> {
-        let mut parts = Vec::new();
-        for mut indexes in self.select_keys(footprint) {
-            evaluator.check_key_counts()?;
-            while !indexes.is_empty() {
-                let position = self.keys[indexes.start].key.span.start;
-                let page = find_page(position).filter(|page| page.counts.is_some() && position <= page.interval.end);
-                let page = page.ok_or(Unsupported)?;
-                let length = self.keys[indexes.clone()].partition_point(|own| own.key.span.start <= page.interval.end);
-                parts.push((page, indexes.start..indexes.start + length));
-                indexes.start += length;
+        let ranges = self.select_keys(footprint);
+        evaluator.check_key_counts()?;
+        let mut table = CallTable::new(evaluator, &[]).ok_or(Unsupported)?;
+        let (mut page_end, mut page) = (None, None);
+        for index in ranges.iter().cloned().flatten() {
+            let (summed, sum) = (&self.keys[index], &mut sums[index]);
+            if page_end < Some(summed.key.span.start) {
+                let found = find_page(summed.key.span.start).filter(|page| page.counts.is_some()).ok_or(Unsupported)?;
+                (page_end, page) = (Some(found.interval.end), PageCounter::parse(&found));
+            }
+            if let Some(counts) = sum
+                && page.as_mut().and_then(|page| page.add_key(evaluator, &mut table, summed, counts)).is_none()
+            {
+                *sum = None;
             }
         }
-        for (page, indexes) in &parts {
-            let page = PageCounter::parse(page);
-            for (key, sum) in self.keys[indexes.clone()].iter().zip(&mut sums[indexes.clone()]) {
-                if let Some(counts) = sum
-                    && page.as_ref().and_then(|page| page.add_key(evaluator, key, counts)).is_none()
-                {
-                    *sum = None;
-                }
-            }
-        }
-        Ok(parts.iter().map(|(_, indexes)| indexes.len()).sum())
+        Ok(ranges.iter().map(ExactSizeIterator::len).sum())
     }
 }
 
+/// Counts ascending keys in one page.
 struct PageCounter<'p> {
     interval: Interval,
     keys: ChunkTable<'p>,
     counts: CountsPage<'p>,
+    /// The chunk with the position of the last key, and its index.
+    chunk: Option<(Chunk<'p>, KeyCursor<'p>, usize)>,
+    steps: StepCursor<'p>,
 }
 
 /// The methods return `None` if the page is malformed, or cannot answer.
 impl<'p> PageCounter<'p> {
     fn parse(page: &KeyPage<'p>) -> Option<Self> {
         let (interval, keys) = (page.interval, ChunkTable::parse(page.interval, page.keys)?);
-        Some(Self { interval, keys, counts: CountsPage::parse(interval, page.counts?)? })
+        Some(Self {
+            interval,
+            keys,
+            counts: CountsPage::parse(interval, page.counts?)?,
+            chunk: None,
+            steps: StepCursor::default(),
+        })
     }
 
     #[inline]
-    fn add_key(&self, evaluator: &Evaluator<'_>, summed: &SummedKey<'_>, sum: &mut VariantCounts) -> Option<()> {
+    fn add_key(
+        &mut self,
+        evaluator: &Evaluator<'_>,
+        table: &mut CallTable<'_>,
+        summed: &SummedKey<'_>,
+        sum: &mut VariantCounts,
+    ) -> Option<()> {
         let SummedKey { key: query, types, counted_bases, row_bases } = summed;
         self.interval.contains(*row_bases).then_some(())?;
-        let (mut selection, mut tracks) = (Selection::overlapping(*row_bases), TrackSums::new(*counted_bases));
-        let mut own_rows = SmallVec::<[_; 1]>::new();
-        for chunk_index in self.keys.find_chunk(row_bases.start).. {
-            let chunk = Chunk::parse(self.keys.get_chunk(chunk_index)?)?;
-            chunk.visit_keys(selection, |Key { key, .. }, index| {
-                let add_step = |step| tracks.add_step(step);
-                if (key.span.start, key.reference, key.alternate)
-                    != (query.span.start, query.reference, query.alternate)
-                {
-                    return self.counts.read_row(key, index, add_step).map(drop);
-                }
-                own_rows.push(self.counts.read_row(*query, index, add_step)?);
-                (key == *query).then_some(())
-            })?;
-            if chunk.interval.end >= row_bases.end {
-                break;
-            }
-            selection.min_position = chunk.interval.end + 1;
+        if self.chunk.as_ref().is_none_or(|(chunk, ..)| chunk.interval.end < row_bases.start) {
+            let index = self.keys.find_chunk(row_bases.start);
+            let chunk = Chunk::parse(self.keys.get_chunk(index)?)?;
+            self.chunk = Some((chunk, chunk.create_cursor(), index));
         }
-        self.counts.visit_residual_steps(*counted_bases, |step| tracks.add_step(step))?;
-        evaluator.add_variant_counts((query, *types), &own_rows, tracks.list_people(), sum)
+        let (mut selection, mut tracks, mut own_row) =
+            (Selection::overlapping(*row_bases), TrackSums::new(*counted_bases), None);
+        let mut visit_key = |Key { key, .. }: Key<'_>, index| {
+            let is_own = key.span.start == query.span.start
+                && is_equal(key.alternate, query.alternate)
+                && is_equal(key.reference, query.reference);
+            let add_step = |step| tracks.add_step(step);
+            if !is_own {
+                return self.counts.read_row(key, index, add_step).map(drop);
+            }
+            let is_first = own_row.replace(self.counts.read_row(*query, index, add_step)?).is_none();
+            (is_first && (key.span, key.attributes) == (query.span, query.attributes)).then_some(())
+        };
+        let (chunk, cursor, index) = self.chunk.as_mut()?;
+        chunk.visit_keys_from(cursor, selection, &mut visit_key)?;
+        let (mut end, mut index) = (chunk.interval.end, *index);
+        while end < row_bases.end {
+            (selection.min_position, index) = (end + 1, index + 1);
+            let chunk = Chunk::parse(self.keys.get_chunk(index)?)?;
+            chunk.visit_keys(selection, &mut visit_key)?;
+            end = chunk.interval.end;
+        }
+        match row_bases.base_count() {
+            1 => self.counts.visit_residual_sums(&mut self.steps, row_bases.start, |step| tracks.add_step(step))?,
+            _ => self.counts.visit_residual_steps(*counted_bases, |step| tracks.add_step(step))?,
+        }
+        let row_counts = own_row.as_ref().map_or(Some(VariantCounts::default()), |row| Some(table.count_row(row)?.0));
+        match row_counts.zip(table.count_baseline(tracks.get_unsorted_people(), query.get_certain_interval(), *types)) {
+            Some((row_counts, baseline)) => {
+                *sum += row_counts;
+                *sum += baseline;
+                Some(())
+            }
+            None => evaluator.add_variant_counts((query, *types), own_row.as_slice(), tracks.list_people(), sum),
+        }
     }
+}
+
+/// Most alleles have one base, for which a call of `memcmp` is slow.
+#[inline(always)]
+fn is_equal(left: &str, right: &str) -> bool {
+    left.len() == right.len() && left.bytes().zip(right.bytes()).all(|(left, right)| left == right)
 }

@@ -288,10 +288,11 @@ fn sums_of_a_list_equal_the_counts_of_its_lookups() {
         lookups.iter().for_each(|lookup| list.push_key(&RowKey::from_query(&lookup.variant, evaluator.sequence)));
         let counter = KeyCounter::new(&list).unwrap();
         let (mut sums, footprint) = (counter.create_sums(), [Interval::new(0, 700), Interval::new(701, MAX_POSITION)]);
-        for has_counts in [true, false, true] {
-            let find_page = |position| Some(dataset.find_page(position, has_counts || position < 700));
-            let outcome = counter.add_dataset(&evaluator, &footprint, find_page, &mut sums);
-            assert_eq!(outcome.ok(), has_counts.then_some(lookups.len()));
+        let find_page = |position| Some(dataset.find_page(position, true));
+        assert!(counter.has_pages(&evaluator, find_page));
+        assert!(!counter.has_pages(&evaluator, |position| Some(dataset.find_page(position, false))));
+        for _ in 0..2 {
+            assert_eq!(counter.add_dataset(&evaluator, &footprint, find_page, &mut sums), Ok(lookups.len()));
         }
         for (lookup, sum) in lookups.iter().zip(sums) {
             let mut expected = evaluator.look_up_in_blocks(lookup, &dataset.calls).unwrap().counts;

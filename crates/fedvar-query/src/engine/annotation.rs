@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use super::QueryEngine;
 use super::redaction::redact_reason;
 use crate::budget::Budget;
+use crate::plan::Purpose;
 use crate::request::{AnnotationRecord, StoredRequest, encode_annotation};
 use crate::{ErrorKind, QueryError};
 
@@ -92,13 +93,12 @@ impl QueryEngine {
         options: &AnnotationOptions,
         text: &str,
         principal: Principal,
-        catalog: &Catalog,
     ) -> Result<AnnotationBatch, QueryError> {
         let refuse =
             |cause| QueryError::new(ErrorKind::Unavailable, "unavailable", format!("this coordinator {cause}"));
         let outcome = tokio::select! {
             biased;
-            outcome = self.run_annotation(options, text, principal, catalog) => outcome,
+            outcome = self.run_annotation(options, text, principal) => outcome,
             () = self.0.draining.cancelled() => Err(refuse("is shutting down")),
             () = self.wait_until_isolated() => Err(refuse("cannot reach the workers")),
         };
@@ -110,7 +110,6 @@ impl QueryEngine {
         options: &AnnotationOptions,
         text: &str,
         principal: Principal,
-        catalog: &Catalog,
     ) -> Result<AnnotationBatch, QueryError> {
         let (limits, user, variant_count) = (&self.0.annotation_limits, principal.user.clone(), text.lines().count());
         if variant_count > MAX_BATCH_LENGTH {
@@ -125,8 +124,9 @@ impl QueryEngine {
         let record = AnnotationRecord { variant_count, digest: blake3::hash(text.as_bytes()).into() };
         let request = encode_annotation(&stored_request, record);
         stored_request.request.variants = Some(text.lines().map(str::to_owned).collect());
-        let mut plan = self.plan_query(&stored_request, catalog).await?;
-        plan.prepare_annotation();
+        // The batch can have waited for minutes.
+        let plan =
+            self.plan_request(&stored_request, &*self.0.ledger.read_catalog().await?, Purpose::Annotation).await?;
 
         // Other batches can have used the budget while this one waited.
         limits.budget.check_amount(&user, variant_count as u64)?;

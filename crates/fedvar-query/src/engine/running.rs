@@ -23,7 +23,7 @@ use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, RunState, execute_plan, probe_outline};
 use crate::execute_annotation::execute_annotation;
-use crate::plan::{Plan, Planner, UncoveredContigs};
+use crate::plan::{Plan, Planner, Purpose};
 use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, encode_versioned, validate_request};
 use crate::round::{AWAITED_SITES_CODE, Round};
@@ -175,14 +175,14 @@ impl QueryEngine {
     }
 
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
-        self.plan_request(stored, catalog, UncoveredContigs::Refuse).await
+        self.plan_request(stored, catalog, Purpose::Query).await
     }
 
     pub(super) async fn plan_request(
         &self,
         stored: &StoredRequest,
         catalog: &Catalog,
-        uncovered: UncoveredContigs,
+        purpose: Purpose,
     ) -> Result<Plan, QueryError> {
         validate_request(&stored.request)?;
         let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog)?;
@@ -193,7 +193,7 @@ impl QueryEngine {
             tuning: &self.0.tuning,
             decode_thread_count,
             long_range_lock: &self.0.planning_queues.long_range_lock,
-            uncovered,
+            purpose,
         };
         planner.build_plan(&stored.request, &scope).await
     }
@@ -342,10 +342,8 @@ impl QueryEngine {
             if catalog.version == progress.plan.catalog_version {
                 sleep(RETRY_DELAY).await;
             }
-            let mut plan = self.plan_query(&query.stored_request, &catalog).await?;
-            if progress.plan.is_annotation {
-                plan.prepare_annotation();
-            }
+            let purpose = if progress.plan.is_annotation { Purpose::Annotation } else { Purpose::Query };
+            let plan = self.plan_request(&query.stored_request, &catalog, purpose).await?;
             Box::pin(self.record_sites(query, &plan)).await?;
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = Some(progress.clone());

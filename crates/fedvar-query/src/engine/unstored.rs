@@ -11,7 +11,7 @@ use super::QueryEngine;
 use super::running::RunningQuery;
 use crate::QueryError;
 use crate::answer::{StoredDocument, render_document};
-use crate::plan::{TargetForm, UncoveredContigs};
+use crate::plan::{Purpose, TargetForm};
 use crate::request::{StoredRequest, encode_redacted};
 
 pub struct ResolvedRequest {
@@ -48,7 +48,7 @@ impl QueryEngine {
     ) -> Result<QueryDocument, QueryError> {
         let (owner, stored_request) = (principal.user.clone(), StoredRequest { principal, request });
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
-        let mut plan = self.plan_request(&stored_request, catalog, UncoveredContigs::Accept).await?;
+        let mut plan = self.plan_request(&stored_request, catalog, Purpose::Subquery).await?;
         plan.checks_people_values = checks_people_values;
         // Nobody waits for it, and a registration starts one for each user who has watches.
         plan.class = plan.class.max(WorkClass::Batch);

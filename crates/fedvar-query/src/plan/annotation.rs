@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_evaluate::{KeyList, KeySums, RowKey};
+use fedvar_evaluate::{KeyList, KeySums, RowKey, Surroundings};
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::placement::find_range_index;
 use fedvar_protocol::task::WorkClass;
@@ -35,14 +35,6 @@ pub(crate) struct SummedLoci {
 }
 
 impl Plan {
-    /// Makes the plan that of an annotation. A large one reads as a scan does: after other queries, and past their caches.
-    pub fn prepare_annotation(&mut self) {
-        self.is_annotation = true;
-        if self.class != WorkClass::Interactive {
-            self.class = WorkClass::Scan;
-        }
-    }
-
     /// Returns the indexes of the loci that a [`KeyList`] can have, and their ranges in a target of only them.
     pub fn list_counted_loci(&self) -> (Vec<u32>, Vec<LocusRange>) {
         let (mut indexes, mut ranges, mut last_range) = (Vec::new(), Vec::<LocusRange>::new(), None);
@@ -86,10 +78,15 @@ impl Plan {
     /// With `summed`, it only counts, and has no task for what that has.
     pub fn plan_loci(
         &self,
-        target: Target,
+        mut target: Target,
         summed: Option<SummedLoci>,
         tuning: &QueryTuning,
     ) -> Result<Self, QueryError> {
+        for locus in target.loci.iter_mut().filter(|_| summed.is_none()) {
+            let key = &target.contigs[locus.contig_index as usize].key;
+            let sequence = self.reference.as_ref().and_then(|reference| reference.get_contig(key));
+            locus.surroundings = locus.variant.as_ref().map(|variant| Surroundings::new(key, variant, sequence));
+        }
         let (target, scope) = (Arc::new(target), &self.scope);
         let mut plan = Self { target: target.clone(), ..self.copy_without_datasets() };
         let (planner, mut open_ranges) = (DatasetPlanner::new(scope, &target, None, tuning), Vec::new());

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_api::query::{Combine, QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{Combine, QueryKind, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
@@ -22,6 +22,8 @@ const MIN_LOOKUPS_PER_TASK: usize = 256;
 const MAX_LOOKUPS_PER_TASK: usize = 1024;
 /// With `combine` and `group_by`, each lookup returns a bitmap for each group.
 const GROUPED_SET_LOOKUPS_PER_TASK: usize = 32;
+/// Two tasks both read the KeyCounts page between them, which spans about 250 variants of a genome.
+const ANNOTATED_LOOKUPS_PER_TASK: usize = 2048;
 /// The tasks of a list grow so that it has about this many, beyond one for each run of each dataset.
 const LOOKUP_TASK_COUNT: usize = 50_000;
 
@@ -147,16 +149,13 @@ impl<'a> DatasetPlanner<'a> {
         layout: &DatasetContig,
     ) -> Result<(), QueryError> {
         let kind = if planned.adds_counts { plan.echo.kind } else { QueryKind::Exists };
+        let lookups_per_task = plan.compute_lookups_per_task(self.scope.datasets.len());
         let dataset = (plan.datasets.len() as u32, &**planned.dataset);
         let mut splitter =
             TaskSplitter::new(&mut plan.tasks, dataset, (loci[0].contig_index, layout), kind, self.tuning);
         if loci[0].variant.is_some() {
             planned.cost.add_lookups(layout, loci);
-            splitter.push_lookups(
-                first_index,
-                loci,
-                compute_lookups_per_task(&plan.echo, self.target, self.scope.datasets.len()),
-            );
+            splitter.push_lookups(first_index, loci, lookups_per_task);
         } else {
             planned.cost.add_regions(dataset.1, layout, loci, kind);
             loci.iter().for_each(|locus| splitter.push_region(locus.interval, locus.repeat_margin));
@@ -171,14 +170,17 @@ impl<'a> DatasetPlanner<'a> {
     }
 }
 
-fn compute_lookups_per_task(request: &QueryRequest, target: &Target, dataset_count: usize) -> usize {
-    if request.combine.is_some() && request.group_by.is_some() {
-        return GROUPED_SET_LOOKUPS_PER_TASK;
-    }
-    (target.loci.len() * dataset_count / LOOKUP_TASK_COUNT).clamp(MIN_LOOKUPS_PER_TASK, MAX_LOOKUPS_PER_TASK)
-}
-
 impl Plan {
+    fn compute_lookups_per_task(&self, dataset_count: usize) -> usize {
+        if self.echo.combine.is_some() && self.echo.group_by.is_some() {
+            return GROUPED_SET_LOOKUPS_PER_TASK;
+        }
+        if self.is_annotation {
+            return ANNOTATED_LOOKUPS_PER_TASK;
+        }
+        (self.target.loci.len() * dataset_count / LOOKUP_TASK_COUNT).clamp(MIN_LOOKUPS_PER_TASK, MAX_LOOKUPS_PER_TASK)
+    }
+
     /// Returns the most tasks of lookups that one dataset may have without a result.
     pub fn compute_lookup_window(&self) -> usize {
         let dataset_share = MAX_PENDING_LOOKUP_COUNT.div_ceil(self.datasets.len());
@@ -186,9 +188,7 @@ impl Plan {
         if self.target.loci.len() <= dataset_share {
             return max_task_count;
         }
-        dataset_share
-            .div_ceil(compute_lookups_per_task(&self.echo, &self.target, self.datasets.len()))
-            .min(max_task_count)
+        dataset_share.div_ceil(self.compute_lookups_per_task(self.datasets.len())).min(max_task_count)
     }
 
     /// See [`PlannedDataset::adds_counts`].

@@ -113,7 +113,7 @@ pub(crate) struct Plan {
     pub value_plan: Option<Arc<Plan>>,
     /// A value of `people` that no consulted dataset has fails the query.
     pub checks_people_values: bool,
-    /// See [`Self::prepare_annotation`].
+    /// Such a plan only states the cost and the sites. [`Self::plan_loci`] gives those that run.
     pub is_annotation: bool,
     /// Set in the plan of an annotation that only counts.
     pub summed_loci: Option<Arc<SummedLoci>>,
@@ -134,15 +134,15 @@ pub(crate) struct Planner<'a> {
     pub tuning: &'a QueryTuning,
     pub decode_thread_count: Option<u32>,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
-    pub uncovered: UncoveredContigs,
+    pub purpose: Purpose,
 }
 
-/// What happens to a target on a contig on which no consulted dataset has a record.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum UncoveredContigs {
-    Refuse,
-    /// For a query that counts only a part of its user's datasets.
-    Accept,
+pub(crate) enum Purpose {
+    Query,
+    /// It counts only a part of its user's datasets, so it accepts a contig on which none of those has a record.
+    Subquery,
+    Annotation,
 }
 
 impl Planner<'_> {
@@ -159,7 +159,7 @@ impl Planner<'_> {
             reference: reference.as_ref(),
             references: self.references,
             long_range_lock: self.long_range_lock,
-            uncovered: self.uncovered,
+            purpose: self.purpose,
             read_base_count: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
@@ -225,7 +225,7 @@ impl Planner<'_> {
             frequency_plan: None,
             value_plan: None,
             checks_people_values: true,
-            is_annotation: false,
+            is_annotation: self.purpose == Purpose::Annotation,
             summed_loci: None,
             reference: None,
             max_rare_frequency: None,
@@ -266,6 +266,10 @@ impl Planner<'_> {
         let default_timeout =
             if is_small { SMALL_PLAN_TIMEOUT + LIST_ENTRY_TIMEOUT * entry_count as u32 } else { LARGE_PLAN_TIMEOUT };
         plan.timeout = plan.echo.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
+        // A large annotation reads as a scan does: after other queries, and past their caches.
+        if plan.is_annotation && plan.class != WorkClass::Interactive {
+            plan.class = WorkClass::Scan;
+        }
         if let Some(frequency_plan) = &plan.frequency_plan {
             (plan.class, plan.timeout) =
                 (plan.class.max(frequency_plan.class), plan.timeout.max(frequency_plan.timeout));

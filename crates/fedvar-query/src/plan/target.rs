@@ -38,9 +38,9 @@ use self::consequences::ConsequenceQuery;
 use self::lift::LiftedLoci;
 pub(crate) use self::unknown_genes::matches_stored_entry;
 use self::variant::ResolvedVariant;
-use super::Annotator;
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
+use super::{Annotator, Purpose};
 use crate::QueryError;
 
 /// The entries of a list that are resolved before other tasks get the thread.
@@ -159,7 +159,7 @@ pub(crate) struct TargetResolver<'a> {
     pub reference: Option<&'a Arc<Reference>>,
     pub references: &'a ReferenceStore,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
-    pub uncovered: super::UncoveredContigs,
+    pub purpose: Purpose,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
 }
@@ -355,7 +355,7 @@ impl TargetResolver<'_> {
 
     fn check_coverage(&self, contig: &TargetContig) -> Result<(), QueryError> {
         let has_records = self.scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records);
-        if has_records || self.uncovered == super::UncoveredContigs::Accept {
+        if has_records || self.purpose == Purpose::Subquery {
             return Ok(());
         }
         let message = format!(

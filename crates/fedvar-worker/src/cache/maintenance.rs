@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::CacheKey;
+use crate::cache::common_sums::CommonSums;
 use crate::cache::loading::{LoadCause, LoadGuard};
 use crate::dataset::LoadedDataset;
 use crate::resident::inherit_head;
@@ -218,6 +219,9 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
             .cache
             .get_value::<SheetColumns>(dataset, key)
             .is_some_and(|sheet| is_too_old(sheet.read_time.elapsed())),
+        CacheKey::CommonSums { .. } => {
+            worker.cache.get_value::<CommonSums>(dataset, key).is_some_and(|sums| Instant::now() >= sums.expiry_time)
+        }
         CacheKey::SliceTotals { .. } | CacheKey::RegionSums(_) => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {

@@ -3,6 +3,7 @@
 //! Scans write to a small partition of their own, so they cannot evict what interactive queries use.
 //! The rows that scans decode fill whatever memory is left, and give it up to any other entry.
 
+pub(crate) mod common_sums;
 pub(crate) mod loading;
 pub(crate) mod maintenance;
 pub(crate) mod single_flight;
@@ -15,6 +16,7 @@ use fedvar_protocol::task::WorkClass;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
+use self::common_sums::CommonSums;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::resident::ResidentStore;
 use crate::task::region_sums::RegionKey;
@@ -72,6 +74,13 @@ pub(crate) enum CacheKey {
         pass_only: bool,
     },
     ShardRows(CellKey),
+    /// Belongs to the first of several datasets, and is purged with any of them.
+    CommonSums {
+        contig_number: u32,
+        range_index: u64,
+        totals: TotalsKey,
+        datasets_hash: u64,
+    },
 }
 
 #[derive(Clone)]
@@ -230,7 +239,11 @@ impl Cache {
         datasets.iter().for_each(|dataset| self.resident.remove_dataset(dataset));
         let load_ids: foldhash::HashSet<_> = datasets.iter().map(|dataset| dataset.load_id).collect();
         for partition in self.list_partitions() {
-            partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
+            partition.retain(|(load_id, key), entry| {
+                let sums = matches!(key, CacheKey::CommonSums { .. }).then(|| entry.value.downcast_ref::<CommonSums>());
+                let other_ids = sums.flatten().map_or(&[][..], |sums| &sums.load_ids);
+                !other_ids.iter().chain([load_id]).any(|load_id| load_ids.contains(load_id))
+            });
         }
         self.divide_capacity();
     }

@@ -7,7 +7,7 @@ mod early_rows;
 pub(crate) mod execute;
 pub(crate) mod grid;
 mod groups;
-mod list_sums;
+pub(crate) mod list_sums;
 mod long_intervals;
 mod probe;
 mod pseudoautosomal;

@@ -278,6 +278,7 @@ async fn annotation_sums_resident_counts_and_has_no_part_of_an_incomplete_site()
     })
     .await;
     assert_eq!(annotate(&options, &positions).await, expected);
+    assert_eq!(sum_worker_metric(cluster, "common_sum_hits_total").await, 0);
 
     // Site a keeps two summed datasets, and gets one that fails.
     let expected = annotate(&AnnotationOptions { sites: Some("b".into()), ..options.clone() }, &[66_100]).await;

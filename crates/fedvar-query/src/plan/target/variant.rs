@@ -21,6 +21,7 @@ use super::{
     yield_periodically,
 };
 use crate::QueryError;
+use crate::plan::Purpose;
 
 /// Bounds the memory of a `variants` query, whose alleles are copied for each task.
 const MAX_TOTAL_ALLELE_LENGTH: usize = 16 << 20;
@@ -115,7 +116,12 @@ impl TargetResolver<'_> {
         self.check_position(&contig.key, variant.position)?;
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
-        let surroundings = Some(Surroundings::new(&contig.key, &variant, self.get_sequence(&contig.key)));
+        let surroundings = Some(match self.purpose {
+            Purpose::Annotation => Surroundings::for_counts(&variant, self.get_sequence(&contig.key)),
+            Purpose::Query | Purpose::Subquery => {
+                Surroundings::new(&contig.key, &variant, self.get_sequence(&contig.key))
+            }
+        });
         let locus =
             Locus { contig_index: 0, interval, variant: Some(variant), other_reading, surroundings, repeat_margin: 0 };
         Ok(ResolvedVariant {

@@ -1,5 +1,6 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
+mod key_counts;
 mod keys;
 pub(crate) mod pages;
 
@@ -13,6 +14,7 @@ use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, Ta
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
+use self::key_counts::count_in_key_pages;
 use self::keys::look_up_in_keys;
 pub(crate) use self::keys::probe_resident_pages;
 use self::pages::{PageReader, find_slice_totals, load_pages};
@@ -48,15 +50,21 @@ async fn answer_from_dataset_summary(context: &TaskContext, operation: &Operatio
     let Operation::Lookup(lookups) = operation else {
         return answer_from_pages(context, &create_set(summary), operation).await;
     };
-    let (runs, mut open_lookups, mut start) = (look_up_in_keys(context, lookups), Vec::new(), 0);
+    let mut counted_runs = None;
+    if context.options.is_count_only && !context.options.is_existence_test {
+        counted_runs = Box::pin(count_in_key_pages(context, &summary, lookups)).await?;
+    }
+    let (is_counted, runs) =
+        (counted_runs.is_some(), counted_runs.unwrap_or_else(|| look_up_in_keys(context, lookups)));
+    let (mut open_lookups, mut start) = (Vec::new(), 0);
     for (length, probe) in &runs {
         if let Probe::Open(narrowing) = probe {
             open_lookups.extend(lookups[start..start + length].iter().map(|lookup| narrowing.narrow_lookup(lookup)));
         }
         start += length;
     }
-    context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_lookups.len()) as u64);
-    if open_lookups.len() < lookups.len() {
+    if open_lookups.len() < lookups.len() && !is_counted {
+        context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_lookups.len()) as u64);
         context.confirm_versions([ObjectKind::Summary.identify(0)]).await?;
     }
     let read_results = if open_lookups.is_empty() {
