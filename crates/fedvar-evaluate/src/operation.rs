@@ -226,8 +226,10 @@ pub struct EvaluationOptions {
     pub returns_carriers: bool,
     /// Only the verdict of a lookup is used, and the people who are covered.
     pub is_existence_test: bool,
-    /// Only the counts of a lookup are used, so it searches for no related variant and no witness.
+    /// Only counts and rows are used, so a miss searches for no related variant and no witness.
     pub is_count_only: bool,
+    /// The people of a region cannot make it absent, so a miss searches only for the reasons against that.
+    pub skips_witnesses: bool,
 }
 
 impl EvaluationOptions {
@@ -246,6 +248,7 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
             is_count_only: _,
+            skips_witnesses: _,
         } = self;
         filter.is_none() && consequences.is_none() && excluded_variants.is_empty() && *min_end == 0
     }

@@ -34,6 +34,7 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
             is_count_only: _,
+            skips_witnesses: _,
         } = self;
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
@@ -60,6 +61,7 @@ impl EvaluationOptions {
             returns_carriers: _,
             is_existence_test: _,
             is_count_only: _,
+            skips_witnesses: _,
         } = self;
         if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }

@@ -123,7 +123,10 @@ impl Evaluator<'_> {
     /// Returns the lookups that search for the composites of a `region` without a hit, given its
     /// [`crate::RegionAnswer::cluster_tile_indexes`]. Each has the reason `RelatedVariants` if it finds one.
     pub fn list_composite_searches(&self, region: Interval, tile_indexes: &[u64]) -> Vec<Lookup> {
-        if !self.options.get_types().overlaps(TypeSet::SMALL) || region.end < self.options.min_end {
+        if self.options.is_count_only
+            || !self.options.get_types().overlaps(TypeSet::SMALL)
+            || region.end < self.options.min_end
+        {
             return Vec::new();
         }
         let tiles = tile_indexes.iter().map(|index| Interval::new(index * TILE_LENGTH, (index + 1) * TILE_LENGTH - 1));

@@ -41,8 +41,9 @@ impl Evaluator<'_> {
             Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
             _ => self.find_carrier(selection, selected_blocks, answer)?,
         }
-        if !answer.has_hit() {
+        if !answer.has_hit() && !self.options.is_count_only {
             match &self.options.consequences {
+                _ if self.options.skips_witnesses => {}
                 Some(filter) => intersect_intervals(&[selection.interval], filter.get_required_intervals())
                     .into_iter()
                     .try_for_each(|interval| self.find_region_witnesses(interval, selected_blocks, answer))?,

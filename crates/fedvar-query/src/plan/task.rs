@@ -199,7 +199,8 @@ impl Plan {
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test,
-            is_count_only: self.summed_loci.is_some(),
+            is_count_only: self.summed_loci.is_some() || self.max_rare_frequency.is_some() && self.has_row_tasks(),
+            skips_witnesses: false,
             min_end: 0,
         }
     }

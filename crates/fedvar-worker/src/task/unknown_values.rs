@@ -1,12 +1,13 @@
 //! The carriers whom only unknown values keep out of a task's people. A second evaluation of the task finds them.
 
 use fedvar_evaluate::{LookupResult, Reason, RegionAnswer};
-use fedvar_protocol::task::{Operation, PeopleQuery, Task, TaskAnswer, TaskSpec};
+use fedvar_protocol::task::{EvaluationOptions, Operation, PeopleQuery, Task, TaskAnswer, TaskSpec};
 
 /// Returns a task that finds all carriers of the target of `task`.
 pub(super) fn create_carrier_task(task: &Task) -> Task {
     let spec = TaskSpec {
         operation: task.operation.get_selection().map_or_else(|| task.operation.clone(), Operation::Count),
+        options: EvaluationOptions { skips_witnesses: true, ..EvaluationOptions::clone(&task.options) }.into(),
         people: PeopleQuery::default(),
         coverage_intervals: Vec::new(),
         early_positions: Vec::new(),
