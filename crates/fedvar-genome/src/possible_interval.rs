@@ -70,6 +70,15 @@ impl PossibleInterval {
         PossibleKey { possible: self, is_passing: true, origin: None }.to_variant()
     }
 
+    /// For a flank in a repeat, returns the position of the variant that it is beside.
+    pub(crate) fn find_written_position(self) -> Option<u64> {
+        match self.placement {
+            Placement::Start(_) => Some(self.interval.end + 1),
+            Placement::End(length) => Some(self.interval.start.saturating_sub(length + 1)),
+            _ => None,
+        }
+    }
+
     /// Returns the symbolic allele that it stands for, if its length is known. Of several placements, it is the one whose
     /// position is nearest to the result of `choose_position`, which gets that length.
     pub(crate) fn to_symbolic_variant(self, choose_position: impl FnOnce(u64) -> u64) -> Option<Variant> {

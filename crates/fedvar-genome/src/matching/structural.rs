@@ -33,7 +33,9 @@ impl VariantMatcher<'_> {
             return possible.types.overlaps(types) && possible.interval.overlaps(bases);
         }
         let Some(StructuralEvent { span, max_shift, .. }) = self.event else { return false };
-        if possible.placement == Placement::OpenEnd {
+        // Near the position at which a shifted variant is written, its own row decides.
+        let is_decided_by_row = possible.find_written_position().is_some_and(|position| is_near(position, span.start));
+        if possible.placement == Placement::OpenEnd || is_decided_by_row {
             return false;
         }
         if let Some(mut variant) = possible.to_symbolic_variant(|_| span.start) {
