@@ -203,9 +203,10 @@ impl Cache {
         [&self.main, &self.recent, &self.region_sums, &self.scan, &self.rows]
     }
 
-    /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
+    /// Once three quarters of the rows' capacity are used, the rest goes to the rows that save the most bytes.
     pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
-        self.rows.weight() + size as u64 <= self.rows.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
+        self.rows.weight() + size as u64 <= self.rows.capacity() / 4 * 3
+            || source_size >= MIN_SAVING_FACTOR * size as u64
     }
 
     pub fn update_resident(&self, update: impl FnOnce(&ResidentStore)) {

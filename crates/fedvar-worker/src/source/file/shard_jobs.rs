@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock, Weak};
 
-use fedvar_evaluate::{Block, BlockOptions, Detail, Unsupported};
+use fedvar_evaluate::{BlockOptions, Detail, Unsupported};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, Selection, TaskError, WorkClass};
 use foldhash::HashMap;
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cells::{CellBlocks, confirm_sources, create_cell_key, holds_lookups};
 use super::records::{DatasetLines, read_records};
+use super::shard_rows::ShardRows;
 use super::shard_totals::{ShardTotals, create_slice_grid};
 use crate::cache::{CacheKey, CellKey};
 use crate::dataset::LoadId;
@@ -133,10 +134,10 @@ fn build_slices(context: &TaskContext, cell: CellKey, interval: Interval, lines:
         max_left_shift = slice.max_left_shift;
         blocks.extend(slice.blocks);
     }
+    let slices = CellBlocks { blocks, max_left_shift };
     let is_cacheable = interval == contig.shards.get_interval(cell.cell) && context.may_cache();
     if is_cacheable && worker.tuning.caches_shard_rows {
-        let blocks = blocks.iter().map(|block| Block::new(block.interval, block.detail, block.content.clone()));
-        let rows = Arc::new(CellBlocks { blocks: blocks.collect(), max_left_shift });
+        let rows = Arc::new(ShardRows::compress(&slices));
         let size = rows.memory_size();
         if worker.cache.admits_rows(size, contig.estimate_size(interval)) {
             worker.cache.insert_value(dataset, CacheKey::ShardRows(cell), WorkClass::Scan, rows, size);
@@ -144,11 +145,11 @@ fn build_slices(context: &TaskContext, cell: CellKey, interval: Interval, lines:
     }
     if is_cacheable && worker.tuning.caches_shard_totals {
         let pass_only = context.options.pass_only;
-        let totals = Arc::new(ShardTotals::new(&blocks, pass_only, max_left_shift));
+        let totals = Arc::new(ShardTotals::new(&slices.blocks, pass_only, max_left_shift));
         let size = totals.memory_size();
         worker.cache.insert_value(dataset, CacheKey::ShardTotals { cell, pass_only }, WorkClass::Scan, totals, size);
     }
-    CellBlocks { blocks, max_left_shift }
+    slices
 }
 
 fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellBlocks) {
@@ -191,9 +192,15 @@ pub(crate) async fn answer_from_cached_shard(
     operation: &Operation,
 ) -> Result<Option<PartAnswer>, TaskError> {
     let (key, interval) = (create_cell_key(context, shard), context.get_contig().shards.get_interval(shard));
-    let rows = context.get_worker().cache.get_value::<CellBlocks>(&context.access.dataset, CacheKey::ShardRows(key));
-    let rows = rows.filter(|_| holds_lookups(interval, key, operation));
-    let Some(Ok(answer)) = rows.map(|rows| rows.answer_operation(context, operation)) else { return Ok(None) };
+    let rows = context.get_worker().cache.get_value::<ShardRows>(&context.access.dataset, CacheKey::ShardRows(key));
+    let Some(rows) = rows.filter(|_| holds_lookups(interval, key, operation)) else { return Ok(None) };
+    let evaluator = context.create_evaluator();
+    if evaluator.predict_detail(operation) == Detail::Calls {
+        return Ok(None);
+    }
+    let slices =
+        rows.decompress(evaluator.list_intervals(operation).into_iter().reduce(Interval::enclose).unwrap_or(interval));
+    let Ok(answer) = slices.answer_operation(context, operation) else { return Ok(None) };
     confirm_sources(context, interval, key).await?;
     context.get_worker().metrics.row_hits.inc();
     Ok(Some(answer))
