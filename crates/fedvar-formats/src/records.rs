@@ -102,6 +102,8 @@ pub(crate) fn require_memory_limit(memory_size: usize) -> Result<()> {
     Err(FormatError::LimitExceeded { subject: "the decoded size of one range in bytes", limit: MAX_MEMORY_SIZE as u64 })
 }
 
+const RECENT_CALL_COUNT: usize = 23;
+
 /// Where in a [`RecordBatch`] the columns of a class are.
 #[derive(Clone, Copy)]
 enum StoredColumns {
@@ -159,6 +161,9 @@ pub(crate) struct RecordBatch {
     classes: Vec<StoredClass>,
     columns: Vec<u32>,
     words: Vec<u64>,
+    /// The lines of one sample have few distinct calls, and share them. Each follows the result of
+    /// [`Genotypes::encode_only_call`] and whether its line passes FILTER, and is at the hash of both.
+    recent_calls: [Option<((u16, bool), StoredCalls)>; RECENT_CALL_COUNT],
     /// The bytes of alleles that are too long to be stored inline.
     text_size: usize,
 }
@@ -211,11 +216,12 @@ impl RecordBatch {
             let allele =
                 LineAllele { index, is_annotated: TypeSet::SMALL.contains(key.classify()) || key.has_no_variant() };
             let mut store_classes = |genotypes: &mut Genotypes| self.store_classes(allele, is_passing, genotypes);
-            let calls = match genotypes.lacks_allele(index) {
-                true => shared_calls[usize::from(allele.is_annotated)]
+            let calls = match genotypes.encode_only_call(allele) {
+                Some(code) => self.share_classes(code, allele, is_passing, genotypes),
+                None if genotypes.lacks_allele(index) => shared_calls[usize::from(allele.is_annotated)]
                     .get_or_insert_with(|| store_classes(genotypes))
                     .clone(),
-                false => store_classes(genotypes),
+                None => store_classes(genotypes),
             };
             self.alleles[line_index].calls = calls;
             require_memory_limit(self.memory_size())?;
@@ -223,6 +229,26 @@ impl RecordBatch {
         Ok(())
     }
 
+    /// Does [`Self::store_classes`], unless a recent line had the same `code` and `is_passing`.
+    #[inline(always)]
+    fn share_classes(
+        &mut self,
+        code: u16,
+        allele: LineAllele,
+        is_passing: bool,
+        genotypes: &mut Genotypes,
+    ) -> StoredCalls {
+        let (key, index) = ((code, is_passing), usize::from(2 * code + u16::from(is_passing)) % RECENT_CALL_COUNT);
+        match &self.recent_calls[index] {
+            Some((recent_key, calls)) if *recent_key == key => calls.clone(),
+            _ => {
+                let calls = self.store_classes(allele, is_passing, genotypes);
+                self.recent_calls[index].insert((key, calls)).1.clone()
+            }
+        }
+    }
+
+    #[inline(never)]
     fn store_classes(&mut self, allele: LineAllele, is_passing: bool, genotypes: &mut Genotypes) -> StoredCalls {
         let (start, mut column_count, mut has_uncertain_call) = (self.classes.len() as u32, self.sample_count, false);
         genotypes.visit_calls(allele, |genotype, fact, columns| {

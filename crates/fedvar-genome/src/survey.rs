@@ -182,7 +182,10 @@ impl ContigSurvey {
     /// Adds the next records of one file.
     pub fn add_records(&mut self, records: &[RecordOutline]) {
         let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
-        for region in regions.as_flattened() {
+        let extent = records.iter().map(|record| record.span).reduce(Interval::enclose);
+        for region in
+            regions.as_flattened().iter().filter(|region| extent.is_some_and(|extent| extent.overlaps(region.on_y)))
+        {
             let is_inside = |record: &RecordOutline| {
                 region.on_y.overlaps(record.span) && record.kinds.contains(RecordKinds::VARIANT)
             };

@@ -61,6 +61,8 @@ struct PersonSpans {
     head: Link,
     /// After the changes so far.
     callability: Callability,
+    /// The index of the person's entry in [`ChangeSweep::next_changes`], if they have one.
+    change_index: u32,
 }
 
 /// A linked list for each person with overlapping spans.
@@ -149,7 +151,6 @@ pub(super) struct ChangeSweep<'a> {
     decoder: SetDecoder,
     /// The position of `next_changes`, or `u64::MAX` after the last.
     pub next_position: u64,
-    /// In ascending order of person.
     pub next_changes: Vec<Change>,
 }
 
@@ -193,25 +194,28 @@ impl<'a> ChangeSweep<'a> {
         sweep
     }
 
-    /// Appends the changes at `next_position` to `output`, sorted by [`Change::get_set_key`] and then by person.
+    /// Appends the changes at `next_position` to `output`. They are all lasting, and in any order.
     #[inline]
     pub fn take_changes(&mut self, output: &mut Vec<Change>) {
-        let (position, start) = (self.next_position, output.len());
         output.extend(self.next_changes.iter().copied());
         self.find_next_changes();
-        let changes = &mut output[start..];
-        if self.next_position == position + 1 {
-            let mut next_changes = self.next_changes.iter_mut().peekable();
+    }
+
+    /// Prepares the `changes` that were just taken for [`crate::Detail::Calls`]: sets their kinds, and sorts them by
+    /// [`Change::get_set_key`] and then by person.
+    #[inline]
+    pub fn group_changes(&mut self, changes: &mut [Change]) {
+        if self.next_position == changes[0].position + 1 {
             for change in changes.iter_mut().filter(|change| change.kind == ChangeKind::Lasting) {
-                while next_changes.next_if(|next| next.person < change.person).is_some() {}
-                if let Some(next) = next_changes.next_if(|next| (next.person, next.new) == (change.person, change.old))
-                {
+                let next = self.next_changes.get_mut(self.people[change.person as usize].change_index as usize);
+                if let Some(next) = next.filter(|next| (next.person, next.new) == (change.person, change.old)) {
                     (change.kind, next.kind) = (ChangeKind::Transient, ChangeKind::Reversion);
                 }
             }
         }
-        if !changes.is_sorted_by_key(Change::get_set_key) {
-            changes.sort_by_key(Change::get_set_key);
+        let get_key = |change: &Change| (change.get_set_key(), change.person);
+        if !changes.is_sorted_by_key(get_key) {
+            changes.sort_by_key(get_key);
         }
     }
 
@@ -223,27 +227,22 @@ impl<'a> ChangeSweep<'a> {
                 return;
             }
             self.apply_events();
-            if !self.next_changes.is_sorted_by(|left, right| left.person < right.person) {
-                self.next_changes.sort_by_key(|change| change.person);
-                self.next_changes.dedup_by(|next, kept| {
-                    let is_repeated = next.person == kept.person;
-                    *kept = if is_repeated { *next } else { *kept };
-                    is_repeated
-                });
-            }
+            let mut change_count = 0;
             self.next_changes.retain_mut(|change| {
                 let person = &mut self.people[change.person as usize];
                 if person.head.is_some() {
                     change.new = self.lists.resolve_list(person.head);
                 }
                 change.old = std::mem::replace(&mut person.callability, change.new);
+                person.change_index = change_count;
+                change_count += u32::from(change.old != change.new);
                 change.old != change.new
             });
         }
     }
 
-    /// Opens and closes the spans at `next_position`, and appends a change for each of their people. The last one of a
-    /// person has the new callability, unless that person has a list of spans.
+    /// Opens and closes the spans at `next_position`, and lists a change for each of their people. It has the new
+    /// callability, unless that person has a list of spans.
     #[inline(always)]
     fn apply_events(&mut self) {
         let get_span = |link: NonZeroU32| &self.spans.spans[link.get() as usize - 1];
@@ -254,7 +253,7 @@ impl<'a> ChangeSweep<'a> {
                 if self.strata_by_person.get(person as usize).is_none_or(|&stratum| stratum == NO_STRATUM) {
                     return;
                 }
-                let PersonSpans { only_span, head, .. } = &mut self.people[person as usize];
+                let PersonSpans { only_span, head, change_index, .. } = &mut self.people[person as usize];
                 if head.is_none() && only_span.is_some() != callability.is_some() {
                     *only_span = callability.map(|_| span_link);
                 } else {
@@ -262,8 +261,14 @@ impl<'a> ChangeSweep<'a> {
                     self.lists.update_span(head, get_span(span_link), callability.is_some());
                 }
                 let (kind, old, new) = (ChangeKind::Lasting, Callability::NONE, callability.unwrap_or_default());
-                self.next_changes.pop_if(|last| last.person == person);
-                self.next_changes.push(Change { position, kind, old, new, set_number, person });
+                let change = Change { position, kind, old, new, set_number, person };
+                match self.next_changes.get_mut(*change_index as usize).filter(|earlier| earlier.person == person) {
+                    Some(earlier) => *earlier = change,
+                    None => {
+                        *change_index = self.next_changes.len() as u32;
+                        self.next_changes.push(change);
+                    }
+                }
             };
             match only_person {
                 Some(person) => apply_event(person, 0),

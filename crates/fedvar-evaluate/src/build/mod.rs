@@ -65,8 +65,7 @@ impl<'a> BlockBuilder<'a> {
     /// If `options` has both [`Detail::Carriers`] and [`Detail::Calls`].
     pub fn new(strata: &'a Strata, interval: Interval, spans: &'a CallSpans, options: &[BlockOptions]) -> Self {
         let strata_by_person = strata.get_strata_by_person();
-        let needs_steps = options.iter().any(|options| options.detail < Detail::Calls);
-        let queue = ChangeQueue::new(spans, interval, strata, needs_steps);
+        let queue = ChangeQueue::new(spans, interval, strata, options);
         let person_count = if queue.find_next_position().is_none() { 0 } else { strata_by_person.len() };
         let encoded_detail = options.iter().map(|options| options.detail).max().unwrap_or(Detail::Counts);
         assert!(options.iter().all(|options| [Detail::Counts, encoded_detail].contains(&options.detail)));

@@ -3,7 +3,9 @@
 use fedvar_genome::interval::Interval;
 
 use super::changes::{Change, ChangeSweep};
+use super::encoder::BlockOptions;
 use super::spans::CallSpans;
+use crate::block::Detail;
 use crate::sample_set::Members;
 use crate::step_counter::StepCounter;
 use crate::strata::Strata;
@@ -32,6 +34,8 @@ pub(super) struct ChangeQueue<'a> {
     sweep: ChangeSweep<'a>,
     /// `None` if no block needs steps.
     step_counter: Option<StepCounter>,
+    /// Whether a block stores the people of changes.
+    groups_changes: bool,
     /// Those of some changes at one position.
     people: Vec<u32>,
     changes: Vec<Change>,
@@ -42,13 +46,15 @@ pub(super) struct ChangeQueue<'a> {
 
 impl<'a> ChangeQueue<'a> {
     /// Yields the changes in `interval` and in the bases after it whose callability a block holds.
-    pub fn new(spans: &'a CallSpans, interval: Interval, strata: &'a Strata, needs_steps: bool) -> Self {
+    pub fn new(spans: &'a CallSpans, interval: Interval, strata: &'a Strata, options: &[BlockOptions]) -> Self {
+        let needs_steps = options.iter().any(|options| options.detail < Detail::Calls);
+        let groups_changes = options.iter().any(|options| options.detail == Detail::Calls);
         let (strata_by_person, stratum_count) = (strata.get_strata_by_person(), strata.person_counts().len() as u32);
         let sweep = ChangeSweep::new(spans, interval.extend_right(MAX_COUNTED_BASE_COUNT), strata_by_person);
         let step_counter = (needs_steps && !sweep.next_changes.is_empty())
             .then(|| StepCounter::new(strata_by_person, stratum_count, None));
         let (people, changes, steps, removed_counts) = Default::default();
-        Self { sweep, step_counter, people, changes, steps, removed_counts }
+        Self { sweep, step_counter, groups_changes, people, changes, steps, removed_counts }
     }
 
     #[inline]
@@ -63,6 +69,9 @@ impl<'a> ChangeQueue<'a> {
         while !self.sweep.next_changes.is_empty() && self.sweep.next_position <= position + MAX_COUNTED_BASE_COUNT {
             let start = self.changes.len();
             self.sweep.take_changes(&mut self.changes);
+            if self.groups_changes {
+                self.sweep.group_changes(&mut self.changes[start..]);
+            }
             let Some(counter) = &mut self.step_counter else { continue };
             for changes in self.changes[start..].chunk_by(|left, right| left.new == right.new) {
                 self.people.clear();

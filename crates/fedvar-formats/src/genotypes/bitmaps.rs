@@ -50,6 +50,12 @@ impl IndexMut<CallClass> for SampleGroup {
 }
 
 impl SampleGroup {
+    /// Returns one bit for each class, which is set if the first sample is in it.
+    #[inline(always)]
+    pub fn encode_first_sample(&self) -> u8 {
+        self.0.iter().rev().fold(0, |code, &word| code << 1 | word as u8 & 1)
+    }
+
     /// Returns the samples that carry the first ALT.
     #[inline(always)]
     pub fn get_carriers(&self) -> u64 {

@@ -135,6 +135,14 @@ impl Genotypes {
             && select_allele(&self.evidence, allele_index, |entry| entry.0).is_empty()
     }
 
+    /// For a record with one sample and a regular call, returns a code that determines [`Self::visit_calls`].
+    #[inline]
+    pub fn encode_only_call(&self, allele: LineAllele) -> Option<u16> {
+        let flags = u8::from(allele.index == 1) << 1 | u8::from(allele.is_annotated);
+        (self.sample_count == 1 && !self.has_irregular_calls())
+            .then(|| u16::from_le_bytes([self.bitmaps.get_group(0).encode_first_sample(), flags]))
+    }
+
     /// Visits disjoint, ascending sets of all columns but the diploid reference calls, each after its call.
     #[inline]
     pub fn visit_calls(

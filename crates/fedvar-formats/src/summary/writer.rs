@@ -70,7 +70,6 @@ impl ContigWriter {
         self.next_position = part.interval.end + 1;
         self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
         self.add_saturated_intervals(&mut part);
-        self.occupied_intervals.extend(part.list_occupied_intervals());
         for page in part.keys {
             self.keys.push_page(&[Section::Keys], page.start, page.keys);
             self.key_counts.push_page(&[Section::KeyCounts], page.start, page.counts);
@@ -186,8 +185,10 @@ impl<W: Write> SummaryWriter<W> {
         Ok(())
     }
 
-    pub fn write_part(&mut self, part: EncodedPart) -> io::Result<()> {
+    /// `occupied_intervals` are [`EncodedPart::list_occupied_intervals`], which another thread can compute.
+    pub fn write_part(&mut self, part: EncodedPart, occupied_intervals: &[Interval]) -> io::Result<()> {
         let contig = self.contig.as_mut().expect("a contig was started");
+        contig.occupied_intervals.extend(occupied_intervals);
         contig.add_part(part);
         contig.write_runs(&mut self.output, RUN_SIZE)
     }

@@ -150,7 +150,9 @@ pub fn write_summary(
             lines.push_rows(interval, builder);
             Ok::<_, ()>(())
         });
-        writer.write_part(part.unwrap()).unwrap();
+        let part = part.unwrap();
+        let occupied_intervals = part.list_occupied_intervals();
+        writer.write_part(part, &occupied_intervals).unwrap();
     }
     writer.finish(SummaryMetadata { number_count: strata.number_count(), ..Default::default() }).unwrap().into()
 }

@@ -368,7 +368,12 @@ fn build_metadata(
     long_intervals: LongIntervals,
 ) -> Result<SummaryMetadata> {
     description.call_sets = merge.get_call_sets().into();
-    description.survey = merge.build_survey(row_clusters)?;
+    description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
+    let collect_faults = || merge.collect_faults(&description, &sources.targets);
+    let encode_state = || encode_files(&merge.iter_files().collect_vec());
+    let (survey, (faulty_files, update_state)) =
+        merge.pool.join(|| merge.build_survey(row_clusters), || rayon::join(collect_faults, encode_state));
+    description.survey = survey?;
     description.long_interval_contigs = long_intervals.keys().cloned().collect();
     for contig in merge.iter_files().flat_map(|file| &file.contigs) {
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
@@ -380,8 +385,6 @@ fn build_metadata(
     });
     description.file_identities = Some(identities.collect());
     description.survey.ignored_contigs = list_ignored_contigs(merge).collect();
-    description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
-    let faulty_files = merge.collect_faults(&description, &sources.targets);
     description.coverage_findings = Some(faulty_files.iter().map(|file| (file.manifest_index, file.faults)).collect());
     description.faulty_files = Some(faulty_files);
     let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);
@@ -399,6 +402,6 @@ fn build_metadata(
         targets: sources.targets.clone(),
         long_intervals,
         description: SummaryDescription::Dataset(description).encode(),
-        update_state: merge.pool.install(|| encode_files(&merge.iter_files().collect_vec()))?,
+        update_state: update_state?,
     })
 }

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use bytes::Bytes;
 use fedvar_coverage::file_gaps::{CoverageResolver, ResolvedCoverage};
 use fedvar_coverage::{CallSet, CallSetAssignment};
 use fedvar_evaluate::{FileColumns, FileProfile, Group, LongInterval, SampleSet, Strata, StrataBuilder};
@@ -79,6 +80,7 @@ struct ContigMerge<'a> {
     /// By run and file number, each after its index into [`Merge::iter_files`]. `None` for a file whose entries on the
     /// contig do not count.
     files: Vec<Vec<Option<(u32, FileColumns)>>>,
+    files_page: Option<Bytes>,
     previous: Option<(&'a KeptData<'a>, &'a PagedContig)>,
     /// The kept people whom the new version leaves out, in the strata of `previous`.
     newly_excluded: Option<Group>,
@@ -198,12 +200,12 @@ impl<'a> Merge<'a> {
             parts,
             build_part,
             |(outcome, contig)| {
-                let (part, part_clusters, part_intervals) = outcome?;
-                for (key, entry) in part_intervals {
+                let output = outcome?;
+                for (key, entry) in output.long_intervals {
                     let key = key.resolve_plink_alias().filter(|_| keys.binary_search(&&key).is_err()).unwrap_or(key);
                     long_intervals.entry(key).or_default().push(entry);
                 }
-                if part.interval.start == 0 {
+                if output.pages.interval.start == 0 {
                     report_progress(Progress {
                         stage: Stage::Merging,
                         completed: contig_count,
@@ -211,14 +213,10 @@ impl<'a> Merge<'a> {
                     });
                     contig_count += 1;
                     writer.start_contig(contig.key.clone(), contig.strata.clone())?;
-                    if let Some(page) =
-                        encode_files_page(contig.key, &self.coverage, self.iter_contig_files(contig.key))
-                    {
-                        writer.write_files_page(&page)?;
-                    }
+                    contig.files_page.iter().try_for_each(|page| writer.write_files_page(page))?;
                 }
-                clusters.entry(contig.key).or_default().extend(part_clusters);
-                Ok(writer.write_part(part)?)
+                clusters.entry(contig.key).or_default().extend(output.clusters);
+                Ok(writer.write_part(output.pages, &output.occupied_intervals)?)
             },
         )?;
         Ok((clusters, long_intervals))
@@ -254,7 +252,8 @@ impl<'a> Merge<'a> {
             let people = kept.people.intersect(self.excluded_people);
             (!people.is_empty()).then(|| Group::new(people, &old.strata))
         });
-        let contig = Arc::new(ContigMerge { key, strata, files, previous, newly_excluded, stale_data });
+        let files_page = encode_files_page(key, &self.coverage, self.iter_contig_files(key));
+        let contig = Arc::new(ContigMerge { key, strata, files, files_page, previous, newly_excluded, stale_data });
         let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {

@@ -44,8 +44,14 @@ enum RowSource<'a> {
     Previous(&'a Row<'a>),
 }
 
-/// The pages, the clusters of their variants, and their long intervals.
-type PartOutput = (EncodedPart, Vec<Interval>, Vec<(ContigKey, LongInterval)>);
+pub struct PartOutput {
+    pub pages: EncodedPart,
+    pub occupied_intervals: Vec<Interval>,
+    /// Those of the variants.
+    pub clusters: Vec<Interval>,
+    pub long_intervals: Vec<(ContigKey, LongInterval)>,
+}
+
 type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
 
 /// A span, after the result of [`Part::find_file`].
@@ -91,7 +97,7 @@ impl Part<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok((part, clusters, long_intervals))
+        Ok(PartOutput { occupied_intervals: part.list_occupied_intervals(), pages: part, clusters, long_intervals })
     }
 
     /// `contents` are those of the part's chunks.

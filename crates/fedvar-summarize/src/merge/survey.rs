@@ -7,6 +7,7 @@ use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
+use rayon::prelude::*;
 
 use super::Merge;
 
@@ -15,7 +16,7 @@ pub type RowClusters<'a> = BTreeMap<&'a ContigKey, Vec<Interval>>;
 
 impl Merge<'_> {
     /// The distributions are those of the files that still have people, whether they were read or kept.
-    pub fn build_survey(&self, mut row_clusters: RowClusters<'_>) -> Result<DatasetSurvey> {
+    pub fn build_survey(&self, row_clusters: RowClusters<'_>) -> Result<DatasetSurvey> {
         let mut total = self.kept.map(|kept| kept.version.description.survey.clone()).unwrap_or_default();
         for run in self.runs {
             let survey = run.read_survey()?;
@@ -26,14 +27,14 @@ impl Merge<'_> {
         }
         let (excluded_files, files): (Vec<_>, Vec<_>) =
             self.iter_files().partition(|file| file.is_excluded(self.excluded_people));
-        for (key, contig) in &mut total.contigs {
+        total.contigs.par_iter_mut().for_each(|(key, contig)| {
             let records = files.iter().flat_map(|file| file.get_records(key));
             contig.survey.sample = Default::default();
             let untargeted_files = files.iter().filter(|file| file.profile.targets.is_none());
             untargeted_files
                 .flat_map(|file| file.get_records(key))
                 .for_each(|records| contig.survey.sample.merge(&records.sample));
-            let mut spans = row_clusters.remove(key).unwrap_or_default();
+            let mut spans = row_clusters.get(key).cloned().unwrap_or_default();
             spans.extend(records.clone().flat_map(|records| &records.clusters));
             let record_count = records.clone().map(|records| records.record_count).sum();
             // A contig on which only withdrawn people have records stays in the dataset, and covers nobody.
@@ -46,7 +47,7 @@ impl Merge<'_> {
                 positions,
                 clusters: join_clusters(spans),
             });
-        }
+        });
         total.contigs.retain(|_, contig| contig.survey.get_extent().is_some());
         Ok(total)
     }

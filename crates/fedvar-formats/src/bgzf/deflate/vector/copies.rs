@@ -100,7 +100,18 @@ impl Copies {
 #[target_feature(enable = "avx512bw,avx512vbmi")]
 fn write_long_match(output: &mut Output, source: usize, mut target: usize, end: usize) {
     let distance = target - source;
-    if let Some(indexes) = PATTERN_INDEXES.get(distance) {
+    if matches!(distance, 1 | 2 | 4) {
+        // Runs of equal calls are most of a file with only GT. A store that crosses a cache line takes twice as long.
+        let word = u32::from_le_bytes(std::array::from_fn(|index| output[source + (index & (distance - 1))]));
+        let repeat_from = |offset: usize| _mm512_set1_epi32(word.rotate_right(8 * offset as u32) as i32);
+        store_vector(&mut output[target..], repeat_from(0));
+        let offset = VECTOR_SIZE - output[target..].as_ptr().addr() % VECTOR_SIZE;
+        let (pattern, size) =
+            (repeat_from(offset), (end - target).saturating_sub(offset).next_multiple_of(VECTOR_SIZE));
+        for vector in output[target + offset..][..size].as_chunks_mut::<VECTOR_SIZE>().0 {
+            store_vector(vector, pattern);
+        }
+    } else if let Some(indexes) = PATTERN_INDEXES.get(distance) {
         let pattern = _mm512_permutexvar_epi8(load_vector(indexes), load_vector(&output[source..]));
         // The largest multiple of `distance` below the vector size.
         let step = VECTOR_SIZE - 1 - usize::from(indexes[VECTOR_SIZE - 1]);
