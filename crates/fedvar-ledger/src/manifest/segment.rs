@@ -1,7 +1,9 @@
 //! What the ledger knows about one append-only file.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{BitSet, Clock, KeyHash, OwnerHash};
@@ -139,14 +141,16 @@ impl Segment {
         self.writer.is_none() && self.last_time_ms < clock.query_horizon_ms && !(self.has_audit_records() && is_audited)
     }
 
-    pub(super) fn add_owner_bytes(&mut self, owner: OwnerHash, byte_count: u64) {
-        let counts = &mut self.byte_counts_by_owner;
-        *counts.entry(owner).or_default() += byte_count;
+    pub(super) fn add_owner_bytes(&mut self, added_counts: impl IntoIterator<Item = (OwnerHash, u64)>) {
+        let mut counts = HashMap::from_iter(std::mem::take(&mut self.byte_counts_by_owner));
+        added_counts.into_iter().for_each(|(owner, byte_count)| *counts.entry(owner).or_default() += byte_count);
         if counts.len() > MAX_OWNER_COUNT {
-            let min_count = counts.values().copied().min().unwrap_or(0);
-            counts.values_mut().for_each(|count| *count -= min_count);
+            let mut values = Vec::from_iter(counts.values().copied().map(Reverse));
+            let Reverse(excess_count) = *values.select_nth_unstable(MAX_OWNER_COUNT).1;
+            counts.values_mut().for_each(|count| *count = count.saturating_sub(excess_count));
             counts.retain(|_, count| *count > 0);
         }
+        self.byte_counts_by_owner = counts.into_iter().collect();
     }
 
     /// Applies the size of a rewritten copy. Released chunks that it kept count against their releasers again.
@@ -156,7 +160,7 @@ impl Segment {
         let kept_size = byte_count.saturating_sub(self.count_referenced_bytes()).min(released_size);
         for (owner, size) in std::mem::take(&mut self.released_chunk_sizes) {
             let charged_size = kept_size * size / released_size.max(1);
-            self.add_owner_bytes(owner, charged_size);
+            self.add_owner_bytes([(owner, charged_size)]);
             // The rewrite does not include the releases since its request.
             if self.released_byte_count > 0 {
                 self.released_chunk_sizes.insert(owner, (size - charged_size).min(self.released_byte_count));

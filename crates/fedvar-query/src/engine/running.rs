@@ -257,14 +257,14 @@ impl QueryEngine {
     pub(super) async fn compute_outcome(self, query: Arc<RunningQuery>) -> Result<Outcome, QueryError> {
         let mut sink = ResultSink { engine: &self, query: &query, writer: None };
         let mut chunks = ChunkSet::default();
-        let answer = async {
-            let answer = self.compute_answer(&query, &mut sink).await?;
-            if let Some(writer) = sink.writer.take() {
-                chunks = Box::pin(writer.finish()).await?;
+        let mut answer = self.compute_answer(&query, &mut sink).await;
+        if let Some(writer) = sink.writer.take_if(|_| answer.is_ok()) {
+            match Box::pin(writer.finish()).await {
+                Ok(stored_chunks) => chunks = stored_chunks,
+                Err(error) => answer = Err(error.into()),
             }
-            Ok::<_, QueryError>(answer)
-        };
-        let answer = match answer.await {
+        }
+        let answer = match answer {
             Err(error) if matches!(error.code, "no_quorum" | "busy" | AWAITED_SITES_CODE) => return Err(error),
             Err(error) if error.kind == ErrorKind::TooLarge => {
                 Err(query.size_error.get_or_init(|| error).clone().into())
@@ -343,7 +343,7 @@ impl QueryEngine {
                 sleep(RETRY_DELAY).await;
             }
             let purpose = if progress.plan.is_annotation { Purpose::Annotation } else { Purpose::Query };
-            let plan = self.plan_request(&query.stored_request, &catalog, purpose).await?;
+            let plan = Box::pin(self.plan_request(&query.stored_request, &catalog, purpose)).await?;
             Box::pin(self.record_sites(query, &plan)).await?;
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = Some(progress.clone());

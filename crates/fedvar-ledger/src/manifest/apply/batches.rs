@@ -116,8 +116,9 @@ impl Manifest {
         segment.summary.add_summary(&batch.summary);
         let entry_byte_counts = batch.entries.iter().map(|entry| (entry.entry.owner, entry.byte_count));
         let mut owned_byte_count = 0;
-        for (owner, byte_count) in entry_byte_counts.chain(batch.row_byte_counts.iter().copied()) {
-            segment.add_owner_bytes(owner, byte_count.into());
+        let byte_counts = entry_byte_counts.chain(batch.row_byte_counts.iter().copied());
+        segment.add_owner_bytes(byte_counts.clone().map(|(owner, byte_count)| (owner, byte_count.into())));
+        for (owner, byte_count) in byte_counts {
             owned_byte_count += u64::from(byte_count);
             if segment.kind != SegmentKind::Audit {
                 *self.byte_counts_by_owner.entry(owner).or_default() += u64::from(byte_count);
