@@ -1,15 +1,18 @@
 //! The people with a composite that is related to a target. The model has no MNV or complex allele.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, OnceLock};
 
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::variant::Variant;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::Oracle;
 use super::alignment::{Edit, Reference, is_related, list_candidate_edits};
 use super::coverage::is_structural;
 use crate::model::cohort::Dataset;
+use crate::model::loci::Locus;
 
 const MAX_CLUSTER_GAP: u64 = 10;
 const MAX_COMPOSITE_SIZE: usize = 6;
@@ -47,6 +50,9 @@ impl NearbyVariant {
 /// An index into the nearby variants, and the index of its haplotype if that is known.
 type CarriedVariant = (usize, Option<usize>);
 
+/// By the position in the period and the ALT index of each nearby variant, the combinations that people carry.
+pub(super) type CombinationCache = Mutex<HashMap<Vec<(u64, usize)>, Arc<OnceLock<Arc<[Vec<CarriedVariant>]>>>>>;
+
 impl Oracle<'_> {
     pub fn find_related_composites(&self, contig_index: usize, query: &Variant) -> RelatedComposites {
         let (contig, mut related) = (&self.model.contigs[contig_index], RelatedComposites::default());
@@ -55,15 +61,22 @@ impl Oracle<'_> {
         }
         let edit = Edit::from_variant(query);
         let (start, end) = (edit.position, edit.shift_fully(contig, true).get_end());
-        let (variants, people) = self.list_nearby_variants(contig_index, start, end, |_| true);
-        for (carried, people) in
-            people.iter().filter(|(carried, _)| carried.iter().all(|&(index, _)| variants[index].variant != *query))
-        {
-            for subset in list_subsets(&variants, carried, start, end) {
-                if has_placement(&variants, &subset, |edits| is_related(contig, &edit, edits)) {
-                    related.people.extend(people);
-                    related.variants.extend(subset.iter().map(|&index| variants[index].variant.clone()));
-                }
+        let (variants, alleles) = self.list_nearby_variants(contig_index, start, end);
+        let lacks_query =
+            |carried: &[CarriedVariant]| carried.iter().all(|&(index, _)| variants[index].variant != *query);
+        let combinations = self.list_carried_combinations(&alleles);
+        let subsets = combinations.iter().filter(|carried| lacks_query(carried));
+        let related_subsets = (subsets.flat_map(|carried| list_subsets(&variants, carried, start, end)).unique())
+            .filter(|subset| has_placement(&variants, subset, |edits| is_related(contig, &edit, edits)))
+            .collect_vec();
+        if related_subsets.is_empty() {
+            return related;
+        }
+        related.variants.extend(related_subsets.iter().flatten().map(|&index| variants[index].variant.clone()));
+        for (carried, people) in self.group_carriers(&alleles, |_| true) {
+            let mut subsets = list_subsets(&variants, &carried, start, end).into_iter();
+            if lacks_query(&carried) && subsets.any(|subset| related_subsets.contains(&subset)) {
+                related.people.extend(people);
             }
         }
         related
@@ -84,8 +97,8 @@ impl Oracle<'_> {
             overlaps_any(intervals, Interval::new(edit.to_variant(contig).position, end))
         };
         intervals.iter().flat_map(|interval| [interval.start, interval.end]).any(|edge| {
-            let (variants, people) =
-                self.list_nearby_variants(contig_index, edge, edge + 1, |dataset| dataset.site_index == site_index);
+            let (variants, alleles) = self.list_nearby_variants(contig_index, edge, edge + 1);
+            let people = self.group_carriers(&alleles, |dataset| dataset.site_index == site_index);
             let has_related_variant = |edits: &[&Edit]| {
                 let positions = edits[0].position.saturating_sub(MAX_CLUSTER_GAP).max(2)
                     ..edits[edits.len() - 1].get_end() + MAX_CLUSTER_GAP;
@@ -101,40 +114,53 @@ impl Oracle<'_> {
         })
     }
 
-    /// Returns the small variants near the bases from `start` to before `end`, and the people who carry several.
+    /// Returns the small variants near the bases from `start` to before `end`, and the locus and ALT index of each.
     fn list_nearby_variants(
         &self,
         contig_index: usize,
         start: u64,
         end: u64,
-        is_selected: impl Fn(&Dataset) -> bool,
-    ) -> (Vec<NearbyVariant>, HashMap<Vec<CarriedVariant>, Vec<u32>>) {
-        let (contig, mut variants, mut calls) = (&self.model.contigs[contig_index], Vec::new(), Vec::new());
+    ) -> (Vec<NearbyVariant>, Vec<(Locus<'_>, usize)>) {
+        let contig = &self.model.contigs[contig_index];
         let interval = Interval::new(start.saturating_sub(MAX_DISTANCE + MAX_VARIANT_LENGTH), end + MAX_DISTANCE);
-        for locus in self.model.get_loci(contig_index).iter_within(interval) {
-            for (alternate_index, variant) in
-                locus.build_variants().into_iter().enumerate().filter(|(_, variant)| !is_structural(variant))
-            {
-                let nearby = NearbyVariant::new(variant, contig);
-                if nearby.measure_gap(start, end) > MAX_DISTANCE {
-                    continue;
-                }
-                self.visit_listings(&locus, alternate_index, |dataset, record| {
-                    for call in self.iter_included_calls(dataset, record).take_while(|_| is_selected(dataset)) {
-                        if call.genotype.count_copies(alternate_index as u8 + 1) > 0 {
-                            calls.push((dataset.people.start + call.sample_index, (variants.len(), None)));
-                        }
+        let variants = self.model.get_loci(contig_index).iter_within(interval).flat_map(|locus| {
+            let variants = locus.build_variants().into_iter().enumerate();
+            let small_variants = variants.filter(|(_, variant)| !is_structural(variant));
+            small_variants.map(move |(index, variant)| (NearbyVariant::new(variant, contig), (locus, index)))
+        });
+        variants.filter(|(nearby, _)| nearby.measure_gap(start, end) <= MAX_DISTANCE).unzip()
+    }
+
+    /// Returns each combination of several of `alleles` that some person carries.
+    fn list_carried_combinations(&self, alleles: &[(Locus, usize)]) -> Arc<[Vec<CarriedVariant>]> {
+        let compute_combinations = || Arc::from_iter(self.group_carriers(alleles, |_| true).into_keys());
+        if self.model.pool.is_none() {
+            return compute_combinations();
+        }
+        let key = alleles.iter().map(|(locus, index)| (locus.contig.reduce_coordinate(locus.position), *index));
+        let entry = self.periodic_combinations.lock().entry(key.collect()).or_default().clone();
+        entry.get_or_init(compute_combinations).clone()
+    }
+
+    /// Returns the people who carry several of `alleles`, by the alleles that they carry.
+    fn group_carriers(
+        &self,
+        alleles: &[(Locus, usize)],
+        is_selected: impl Fn(&Dataset) -> bool,
+    ) -> HashMap<Vec<CarriedVariant>, Vec<u32>> {
+        let mut calls = Vec::new();
+        for (variant_index, &(locus, alternate_index)) in alleles.iter().enumerate() {
+            self.visit_listings(&locus, alternate_index, |dataset, record| {
+                for call in self.iter_included_calls(dataset, record).take_while(|_| is_selected(dataset)) {
+                    if call.genotype.count_copies(alternate_index as u8 + 1) > 0 {
+                        calls.push((dataset.people.start + call.sample_index, (variant_index, None)));
                     }
-                });
-                variants.push(nearby);
-            }
+                }
+            });
         }
         calls.sort();
         let calls_by_person = calls.chunk_by(|left, right| left.0 == right.0).filter(|calls| calls.len() > 1);
-        (
-            variants,
-            calls_by_person.map(|calls| (calls.iter().map(|call| call.1).collect_vec(), calls[0].0)).into_group_map(),
-        )
+        calls_by_person.map(|calls| (calls.iter().map(|call| call.1).collect_vec(), calls[0].0)).into_group_map()
     }
 }
 

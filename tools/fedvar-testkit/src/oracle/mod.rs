@@ -21,6 +21,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use self::composites::CombinationCache;
 pub use self::composites::RelatedComposites;
 pub use self::counts::Counts;
 pub(crate) use self::coverage::CoverageCache;
@@ -96,6 +97,7 @@ pub struct Oracle<'a> {
     window_length: u64,
     /// By position in the period and ALT. Empty unless the model is periodic and every site is included.
     periodic_variants: Vec<OnceLock<Box<PeriodicVariant>>>,
+    periodic_combinations: CombinationCache,
     groups: OnceLock<GroupOracles<'a>>,
 }
 
@@ -120,6 +122,7 @@ impl<'a> Oracle<'a> {
                 .map(|contig| create_windows(contig.length.min(contig.period)))
                 .collect(),
             window_length,
+            periodic_combinations: CombinationCache::default(),
             groups: OnceLock::new(),
         }
     }
