@@ -120,6 +120,9 @@ pub struct PeerStatus {
     pub loss: Option<Loss>,
     /// After the loss of a log, the last entry that this node can have acknowledged, if that is known.
     pub lost_log_id: Option<LogId>,
+    /// After the loss of a state, the last entry that the log has purged. Only committed entries are purged.
+    #[serde(default)]
+    pub lost_state_log_id: Option<LogId>,
     pub has_restored_copies: bool,
     pub holder_status: HolderStatus,
     pub cluster_id: Option<u64>,
@@ -219,6 +222,7 @@ impl Node {
             unreachable_addresses,
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
+            lost_state_log_id: stores.log.get_purged_log_id().filter(|_| is_state_missing && !has_diverged),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
             holder_status,
             cluster_id: stores.get_cluster_id(),

@@ -150,6 +150,17 @@ impl Survey {
         Ok(())
     }
 
+    /// Fails if a lost state had entries after `log_id`. Another voter then runs on an older disk, which it cannot detect.
+    fn check_lost_states(&self, log_id: Option<LogId>) -> LedgerResult<()> {
+        let cluster_id = self.find_cluster_id();
+        let was_ahead = |status: &&PeerStatus| status.cluster_id == cluster_id && status.lost_state_log_id > log_id;
+        let Some(PeerStatus { address, .. }) = self.statuses.values().find(was_ahead) else { return Ok(()) };
+        Err(LedgerError::NoQuorum(format!(
+            "the damaged state of {address} had acknowledged writes that no other member has; restore its directory \
+             or the newest one of another voter, or run `fedvar coordinator --force-new-cluster` on the best survivor"
+        )))
+    }
+
     fn find_commit_bound(&self) -> Option<LogId> {
         self.statuses.values().filter_map(PeerStatus::get_commit_bound).max()
     }
@@ -198,6 +209,7 @@ impl Survey {
         }
         let log_id = self.find_commit_bound();
         self.check_losses(membership, log_id)?;
+        self.check_lost_states(log_id)?;
         let votes = self.statuses.values().filter_map(|status| status.vote);
         Ok(RestartPoint {
             cluster_id: self

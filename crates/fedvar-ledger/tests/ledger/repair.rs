@@ -18,7 +18,10 @@ const SITE_COUNT: usize = 40;
 
 /// Returns a stopped cluster in which node 2 lacks every write.
 async fn write_without_third_node(retained_log_kib: u64) -> (Cluster, QueryRecord) {
-    let mut cluster = Cluster::start(3, LedgerConfig { retained_log_kib, ..Default::default() }).await;
+    write_at_two_nodes(Cluster::start(3, LedgerConfig { retained_log_kib, ..Default::default() }).await).await
+}
+
+async fn write_at_two_nodes(mut cluster: Cluster) -> (Cluster, QueryRecord) {
     cluster.stop_node(2).await;
     for site_index in 0..SITE_COUNT {
         cluster[0].change_catalog(None, vec![create_site_change(&format!("s{site_index}"))]).await.unwrap();
@@ -144,6 +147,19 @@ async fn majority_beyond_repair_refuses_and_keeps_its_damaged_copies() {
     }
     assert_cluster_refuses(&mut cluster).await;
     assert!(cluster.disks[&0].list_stores().unwrap().iter().any(|name| name.starts_with("damaged-state")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_disk_beside_a_lost_state_refuses_until_the_disk_returns() {
+    let cluster = Cluster::start(3, LedgerConfig { retained_log_kib: 1, ..Default::default() }).await;
+    let older_disk = cluster.copy_disk(1);
+    let (mut cluster, record) = write_at_two_nodes(cluster).await;
+    cluster.disks[&0].damage_value("", Table::Catalog, |_| 0);
+    let newest_disk = cluster.disks.insert(1, older_disk).unwrap();
+    assert_cluster_refuses(&mut cluster).await;
+    cluster.stop_all().await;
+    cluster.disks.insert(1, newest_disk);
+    assert_nothing_is_lost(cluster, record).await;
 }
 
 #[tokio::test(start_paused = true)]
