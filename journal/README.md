@@ -75,6 +75,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [region-cost](region-cost.md): The cost of regions and of hot data
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
+- [request-cost](request-cost.md): The cost of a hot variant's request
 - [resident-counts](resident-counts.md): Resident counts
 - [resident-keys](resident-keys.md): Resident keys
 - [restart-rule](restart-rule.md): The restart rule
