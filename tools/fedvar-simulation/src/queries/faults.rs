@@ -1,5 +1,6 @@
 //! The random schedule of faults.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -20,7 +21,7 @@ enum Repair {
     Release(String, String),
     ResetDisk(Arc<HostDisk>),
     StopReadErrors(Arc<HostDisk>),
-    /// Makes the coordinator with this index read its damaged log.
+    /// Makes the coordinator with this index read its damaged log or state.
     CyclePower(usize),
 }
 
@@ -35,6 +36,7 @@ pub struct Faults {
     disk_copies: Vec<Vec<Arc<HostDisk>>>,
     /// The coordinators that have lost their disks and are not ready yet. The promises allow a minority.
     recovering_indexes: Vec<usize>,
+    damaged_state_indexes: BTreeSet<usize>,
     /// A coordinator, and the name and content of its file that is not repaired yet. It counts as a lost disk.
     damaged_file: Option<(usize, String, Vec<u8>)>,
 }
@@ -57,6 +59,7 @@ impl Faults {
             repairs: Vec::new(),
             disk_copies,
             recovering_indexes: Vec::new(),
+            damaged_state_indexes: BTreeSet::new(),
             damaged_file: None,
         }
     }
@@ -94,8 +97,8 @@ impl Faults {
             let file = self.coordinators[*index].get_disk().segments.open_file(name);
             !file.and_then(|file| file.read_range(0, content.len())).is_ok_and(|current| current == *content)
         });
-        let has_damaged_log = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
-        self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_log
+        let has_damaged_store = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
+        self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_store
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -198,10 +201,12 @@ impl Faults {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
-            25..27 => {
-                // Any number of states can be damaged at once.
+            25..27 if are_disks_intact || !self.damaged_state_indexes.contains(&index) => {
                 disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
-                ("damaged states", Vec::new())
+                // Any number of states can be damaged at once. A node's second damage can hit the checkpoint that has
+                // replaced its state, so it counts as a lost disk.
+                let is_first_damage = self.damaged_state_indexes.insert(index);
+                ("damaged states", Vec::from_iter((!is_first_damage).then_some(Repair::CyclePower(index))))
             }
             27 | 29 | 30 if are_disks_intact => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
