@@ -12,6 +12,7 @@ use fedvar_ledger::LeaderTerm;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerId};
 use fedvar_protocol::tuning::StorageTuning;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +27,8 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Changes that arrive within this time share one commit.
 const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(2);
+/// With hundreds of sites a table takes milliseconds to plan and to store, so the next one waits this many times as long.
+const PLANNING_PAUSE_FACTOR: u32 = 8;
 
 /// A report is kept this long, so that a delayed earlier one is recognized.
 const REPORT_RETENTION: Duration = Duration::from_secs(60);
@@ -73,17 +76,20 @@ impl<L: GrantLedger> Controller<L> {
             previous_time = Instant::now();
             let table = grants.borrow_and_update().clone();
             let current_catalog = catalog.borrow_and_update().clone();
-            if let Some(next_table) = self.plan_next_table(&table, &current_catalog, listening_since) {
+            let next_table = self.plan_next_table(&table, &current_catalog, listening_since);
+            let planning_duration = previous_time.elapsed();
+            if let Some(next_table) = next_table {
                 match self.commit_table(next_table).await {
                     Ok(committed_table) => log_suspensions(&table, &committed_table),
                     Err(error) => tracing::debug!(%error, "cannot commit the grant table"),
                 }
             }
-            sleep(MIN_PLANNING_INTERVAL).await;
+            sleep((PLANNING_PAUSE_FACTOR * planning_duration).clamp(MIN_PLANNING_INTERVAL, PLANNING_INTERVAL)).await;
+            let has_other_sites = |catalog: &Arc<Catalog>| !have_equal_sites(catalog, &current_catalog);
             tokio::select! {
                 biased;
                 () = self.planning_trigger.notified() => {}
-                Ok(()) = catalog.changed() => {}
+                Ok(()) = catalog.wait_for(has_other_sites).map_ok(drop) => {}
                 Ok(()) = grants.changed() => {}
                 () = sleep(PLANNING_INTERVAL) => {}
             }
@@ -278,6 +284,12 @@ impl<L: GrantLedger> Controller<L> {
             }
         }
     }
+}
+
+/// Returns whether the grants of both are planned alike.
+fn have_equal_sites(left: &Catalog, right: &Catalog) -> bool {
+    (&left.sites, &left.url_reservations, left.is_recovery_pending, left.site_or_recovery_version)
+        == (&right.sites, &right.url_reservations, right.is_recovery_pending, right.site_or_recovery_version)
 }
 
 fn log_suspensions(previous: &GrantTable, table: &GrantTable) {

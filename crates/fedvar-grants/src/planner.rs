@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fedvar_protocol::catalog::{Catalog, Site};
-use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
+use fedvar_protocol::grants::{GrantTable, Pool, PoolKey, WorkerEntry, WorkerId};
 use fedvar_protocol::network::are_urls_overlapping;
 use fedvar_protocol::tuning::StorageTuning;
 
@@ -189,11 +189,11 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
 }
 
 /// Returns the part of the cap that neither the pool of an earlier URL nor a worker outside `workers` holds.
-fn compute_available_count(table: &GrantTable, key: &PoolKey, workers: &Domains) -> u32 {
+fn compute_available_count(table: &GrantTable, key: &PoolKey, retired_keys: &[PoolKey], workers: &Domains) -> u32 {
     let pool = &table.pools[key];
     let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
     let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
-    pool.cap.saturating_sub(table.count_held_permits(key) - movable_count)
+    pool.cap.saturating_sub(table.count_held_permits_with(key, retired_keys) - movable_count)
 }
 
 fn assign_permits(table: &mut GrantTable, observations: &Observations) {
@@ -205,8 +205,9 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
     let total_cap = table.pools.values().map(|pool| pool.cap as usize).sum();
 
+    let retired_keys = table.list_retired_keys();
     let available_counts: Vec<_> =
-        table.pools.keys().map(|key| compute_available_count(table, key, &workers)).collect();
+        table.pools.keys().map(|key| compute_available_count(table, key, &retired_keys, &workers)).collect();
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());
     for ((key, pool), available_count) in table.pools.iter_mut().zip(available_counts) {
         let has_slack = available_count >= MIN_COUNT_WITH_SLACK;
@@ -227,7 +228,7 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     balance_groups(&mut groups, &workers);
 
     for (Group { members, .. }, (key, budget, restarted_workers)) in groups.into_iter().zip(budgets) {
-        let held_count = table.count_held_permits(&key);
+        let held_count = table.count_held_permits_with(&key, &retired_keys);
         let Some(pool) = table.pools.get_mut(&key) else { continue };
         let mut free_count = pool.cap.saturating_sub(held_count);
         let candidate = Contacts { key: &key, observations, workers: &workers }.select_candidate(pool, table.revision);
@@ -292,17 +293,22 @@ fn remove_unused_entries(table: &mut GrantTable, observations: &Observations) {
 }
 
 fn mark_changed_workers(table: &mut GrantTable, previous: &GrantTable) {
-    let list_allowances = |table: &GrantTable| {
-        let mut allowances = BTreeSet::new();
-        for (key, pool) in &table.pools {
-            let grants = pool.grants.iter().filter(|(_, grant)| grant.permit_count > 0);
-            allowances.extend(grants.map(|(&worker, _)| (worker, key.clone(), build_allowance(pool, worker))));
-        }
-        allowances
+    let list_allowances = |pool: Option<&Pool>| {
+        let grants =
+            pool.into_iter().flat_map(|pool| pool.grants.iter().map(move |(&worker, grant)| (pool, worker, grant)));
+        let grants = grants.filter(|(.., grant)| grant.permit_count > 0);
+        BTreeSet::from_iter(grants.map(|(pool, worker, _)| (worker, build_allowance(pool, worker))))
     };
-    let (allowances, previous_allowances) = (list_allowances(table), list_allowances(previous));
-    let changed_workers: BTreeSet<_> =
-        allowances.symmetric_difference(&previous_allowances).map(|entry| entry.0).collect();
+    let mut changed_workers = BTreeSet::new();
+    if table.pools != previous.pools {
+        for key in table.pools.keys().chain(previous.pools.keys().filter(|key| !table.pools.contains_key(key))) {
+            let pools @ [pool, previous_pool] = [table.pools.get(key), previous.pools.get(key)];
+            if pool != previous_pool {
+                let [allowances, previous_allowances] = pools.map(list_allowances);
+                changed_workers.extend(allowances.symmetric_difference(&previous_allowances).map(|entry| entry.0));
+            }
+        }
+    }
     for (worker, entry) in &mut table.workers {
         if changed_workers.contains(worker) || previous.workers.get(worker) != Some(entry) {
             entry.revision = previous.revision + 1;

@@ -262,10 +262,9 @@ impl Session {
     }
 
     fn has_unreported_demand(&self) -> bool {
-        self.keeper.storage.get_usage().iter().any(|(key, usage)| {
-            let reported_demand = self.report.usage.get(key).map_or(0, |usage| usage.demand);
-            2 * usage.demand > 3 * reported_demand
-                && self.allowances.get(key).is_some_and(|allowance| 3 * usage.demand > 2 * allowance.permit_count)
+        self.keeper.storage.has_demand(|key, demand| {
+            self.allowances.get(key).is_some_and(|allowance| 3 * demand > 2 * allowance.permit_count)
+                && 2 * demand > 3 * self.report.usage.get(key).map_or(0, |usage| usage.demand)
         })
     }
 

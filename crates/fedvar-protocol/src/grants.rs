@@ -152,12 +152,28 @@ impl GrantTable {
             .collect()
     }
 
+    /// Returns the keys of the pools that no registered site has.
+    pub fn list_retired_keys(&self) -> Vec<PoolKey> {
+        self.pools.iter().filter(|(_, pool)| pool.cap == 0).map(|(key, _)| key.clone()).collect()
+    }
+
     /// Returns an upper bound on the concurrent requests at the site of `key`.
     pub fn count_held_permits(&self, key: &PoolKey) -> u32 {
-        // No two registered sites overlap, which spares most comparisons of URLs.
-        let registered_pool = self.pools.get(key).filter(|pool| pool.cap > 0);
-        let candidates = self.pools.iter().filter(|(_, pool)| registered_pool.is_none() || pool.cap == 0);
-        let other_pools = candidates.filter(|&(other, _)| other == key || other.overlaps(key)).map(|(_, pool)| pool);
-        other_pools.chain(registered_pool).flat_map(|pool| pool.grants.values()).map(|grant| grant.held_count).sum()
+        self.count_held_permits_with(key, &self.list_retired_keys())
+    }
+
+    /// As [`Self::count_held_permits`], with the result of [`Self::list_retired_keys`].
+    pub fn count_held_permits_with(&self, key: &PoolKey, retired_keys: &[PoolKey]) -> u32 {
+        let count_permits = |pool: &Pool| pool.grants.values().map(|grant| grant.held_count).sum::<u32>();
+        match self.pools.get(key).filter(|pool| pool.cap > 0) {
+            // No two registered sites overlap.
+            Some(pool) => {
+                let other_keys = retired_keys.iter().filter(|other| other.overlaps(key));
+                count_permits(pool) + other_keys.map(|other| count_permits(&self.pools[other])).sum::<u32>()
+            }
+            None => {
+                self.pools.iter().filter(|(other, _)| other.overlaps(key)).map(|(_, pool)| count_permits(pool)).sum()
+            }
+        }
     }
 }

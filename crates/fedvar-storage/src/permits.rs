@@ -1,12 +1,14 @@
 //! The permits that one worker holds for one site. Dropping a guard serves the next waiting reads.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::WorkClass;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{Connection, Response};
 use crate::endpoint::{Endpoint, has_equal_access};
@@ -16,6 +18,8 @@ use crate::schedule::{ObjectRequest, Observation, Outcome, RequestStart, Schedul
 use crate::{ReadContext, ReadError};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// That of a pool in which nothing waits for a timer. A worker can have hundreds.
+const DORMANT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Closed connections and cancelled reads are looked for in one of this many maintenance passes.
 const SWEEP_PERIOD: u64 = 4;
@@ -30,6 +34,10 @@ const MAX_SCAN_SILENCE: Duration = Duration::from_secs(30);
 pub(crate) struct PermitPool {
     lease: Arc<Lease>,
     schedule: Mutex<Schedule>,
+    /// It changes under the lock of `schedule`.
+    is_dormant: AtomicBool,
+    /// Ends the dormancy of the maintenance.
+    activity: Arc<Notify>,
 }
 
 /// What a read gets at the end of its wait.
@@ -40,9 +48,19 @@ pub(crate) struct Admission {
 
 impl PermitPool {
     pub fn start(schedule: Schedule, lease: Arc<Lease>, metrics: SiteMetrics) -> Arc<Self> {
-        let pool = Arc::new(Self { lease, schedule: Mutex::new(schedule) });
+        let pool = Arc::new(Self {
+            lease,
+            schedule: Mutex::new(schedule),
+            is_dormant: false.into(),
+            activity: Arc::default(),
+        });
         tokio::spawn(run_maintenance(Arc::downgrade(&pool), metrics));
         pool
+    }
+
+    /// Returns true only if the pool has no request and no waiting read.
+    pub fn is_dormant(&self) -> bool {
+        self.is_dormant.load(Relaxed)
     }
 
     /// A change that can let a read start must go through [`Self::update_schedule`].
@@ -133,6 +151,10 @@ impl PermitPool {
             admissions.push((sender, Admission { permit, window_charge }));
         }
         schedule.update_demand(now);
+        if self.is_dormant() && schedule.needs_timer() {
+            self.is_dormant.store(false, Relaxed);
+            self.activity.notify_one();
+        }
         // An admission that nobody receives locks the schedule when it is dropped.
         drop(schedule);
         admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(Some(admission)))));
@@ -184,7 +206,9 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
         let Some(pool) = pool.upgrade() else { return };
         pool.update_schedule(|schedule, now| {
             schedule.expire_entries(now);
-            if pass % SWEEP_PERIOD == 0 {
+            let is_dormant = !schedule.needs_timer() && schedule.get_condition(now) == SiteCondition::default();
+            pool.is_dormant.store(is_dormant, Relaxed);
+            if is_dormant || pass % SWEEP_PERIOD == 0 {
                 schedule.remove_closed_entries(now);
                 metrics.granted_permits.set(schedule.permit_count as i64);
                 metrics.active_permits.set(schedule.active_count as i64);
@@ -196,7 +220,11 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
                 metrics.queued_reads.set(schedule.count_queued_reads() as i64);
             }
         });
+        let activity = pool.is_dormant().then(|| pool.activity.clone());
         drop(pool);
+        if let Some(activity) = activity {
+            let _ = timeout(DORMANT_INTERVAL, activity.notified()).await;
+        }
         sleep(MAINTENANCE_INTERVAL).await;
     }
 }

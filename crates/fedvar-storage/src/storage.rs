@@ -132,16 +132,26 @@ impl Storage {
             .collect()
     }
 
+    /// Returns whether `is_selected` holds for the key and the [`PermitUsage::demand`] of some pool that is in use.
+    pub fn has_demand(&self, mut is_selected: impl FnMut(&PoolKey, u32) -> bool) -> bool {
+        let readers = self.readers.read();
+        let mut active_readers = readers.all.iter().filter(|(_, reader)| !reader.0.permits.is_dormant());
+        active_readers.any(|(key, reader)| is_selected(key, reader.0.permits.lock_schedule().get_peak_demand()))
+    }
+
     /// Describes the sites for which this worker holds or uses permits.
     pub async fn list_site_reports(&self) -> Vec<SiteReport> {
         let readers: Vec<_> = self.readers.read().current.values().cloned().collect();
         join_all(readers.iter().map(SiteReader::build_report)).await.into_iter().flatten().collect()
     }
 
+    /// Omits the sites whose condition is the default.
     pub fn list_site_conditions(&self) -> BTreeMap<Name, SiteCondition> {
         let (readers, now) = (self.readers.read(), Instant::now());
         let get_condition = |reader: &SiteReader| reader.0.permits.lock_schedule().get_condition(now);
-        readers.current.iter().map(|(site, reader)| (site.clone(), get_condition(reader))).collect()
+        let conditions = readers.current.iter().map(|(site, reader)| (site, get_condition(reader)));
+        let conditions = conditions.filter(|(_, condition)| *condition != SiteCondition::default());
+        conditions.map(|(site, condition)| (site.clone(), condition)).collect()
     }
 
     /// Call it when a dataset of `site` is replaced or deleted, so that its changed files are no longer reported.

@@ -80,6 +80,7 @@ pub(crate) struct Worker {
     is_avoided: [AtomicBool; 2],
     is_overloaded: AtomicBool,
     has_warming_sites: AtomicBool,
+    has_site_conditions: AtomicBool,
     distance_rank: AtomicU32,
 }
 
@@ -94,6 +95,7 @@ impl Worker {
             is_avoided: Default::default(),
             is_overloaded: AtomicBool::new(false),
             has_warming_sites: AtomicBool::new(false),
+            has_site_conditions: AtomicBool::new(false),
             distance_rank: AtomicU32::new(0),
         })
     }
@@ -119,6 +121,11 @@ impl Worker {
 
     pub(super) fn mark_removed(&self) {
         self.is_avoided.iter().for_each(|is_avoided| is_avoided.store(true, Relaxed));
+    }
+
+    /// Returns false if the condition of every site is the default.
+    pub fn has_site_conditions(&self) -> bool {
+        self.has_site_conditions.load(Relaxed)
     }
 
     pub fn get_site_condition(&self, site: &str) -> SiteCondition {
@@ -198,6 +205,7 @@ impl Worker {
                     self.distance_rank.store(base_latency.div_duration_f64(DISTANCE_UNIT) as u32, Relaxed);
                     pings.recent_latencies = [latency + capacity.queue_delay, pings.recent_latencies[0]];
                     (pings.unanswered_since, pings.answered_time) = (None, Some(start_time));
+                    self.has_site_conditions.store(!capacity.sites.is_empty(), Relaxed);
                     (pings.queue_delay, pings.sites) = (capacity.queue_delay, capacity.sites);
                     self.has_warming_sites.store(!capacity.warming_sites.is_empty(), Relaxed);
                     pings.warming_sites = capacity.warming_sites;

@@ -247,6 +247,7 @@ impl ReaderDirectory {
 
     pub fn find_unreachable_sites(&self) -> Option<UnreachableSites> {
         let table = self.get_table();
+        table.workers.values().find_map(|worker| worker.get_unreachable_duration())?;
         // `None` is the minimum, so one reachable reader excludes its site.
         let get_duration =
             |group: &ReaderGroup| group.workers.iter().map(|worker| worker.get_unreachable_duration()).min()?;
@@ -269,7 +270,7 @@ impl ReaderDirectory {
     /// Pings each reader, and ages the statistics of runs and sites. Never returns.
     pub async fn monitor_workers(&self) {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
-        let mut last_decay_time = Instant::now();
+        let (mut last_decay_time, mut had_conditions) = (Instant::now(), false);
         loop {
             self.pauses.record_tick();
             let table = self.get_table();
@@ -286,7 +287,10 @@ impl ReaderDirectory {
                 monitors.entry(worker.id).or_insert_with(start_monitor);
                 worker.update_health(silence_timeout);
             }
-            for (site, group) in &table.groups {
+            // The pass after the last condition resets the sites.
+            let has_conditions = table.workers.values().any(|worker| worker.has_site_conditions());
+            let updates_sites = std::mem::replace(&mut had_conditions, has_conditions) || has_conditions;
+            for (site, group) in table.groups.iter().filter(|_| updates_sites) {
                 group.health.update_from_readers(site, &group.workers);
                 if group.health.is_degraded() {
                     group.load.clear_congestion();

@@ -224,6 +224,17 @@ impl Schedule {
         self.demand.record_need(needed_count.max(self.breakers.count_probe_permits(self.get_state(now))), now);
     }
 
+    pub fn get_peak_demand(&self) -> u32 {
+        self.demand.get_peak()
+    }
+
+    /// Returns false while no request, read or surplus connection waits for a timer.
+    pub fn needs_timer(&self) -> bool {
+        self.count_busy_permits() > 0
+            || self.idle_connections.len() > self.permit_count
+            || self.queues.iter().any(|queue| !queue.waiters.is_empty())
+    }
+
     pub fn get_usage(&self) -> PermitUsage {
         let next_sizes = self.queues.iter().filter_map(|queue| Some(queue.waiters.peek()?.size));
         let active_durations = self.active_counts_by_duration.iter().filter(|(_, count)| **count > 0);

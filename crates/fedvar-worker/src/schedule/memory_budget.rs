@@ -22,12 +22,38 @@ struct SiteUsage {
     used_size: u64,
     queued_size: u64,
     waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
+    /// What the site would hold with its next waiter, or 0 if that one was cancelled. Each grant reads that of every site.
+    requested_size: Option<u64>,
 }
 
 impl SiteUsage {
-    /// Returns what the site would hold with its next waiter, or 0 if that one was cancelled.
-    fn get_requested_size(&self) -> Option<u64> {
-        self.waiters.peek().map(|(size, sender)| if sender.is_closed() { 0 } else { self.used_size + size })
+    /// Follows each change of the site's usage or waiters.
+    fn update_requested_size(&mut self) {
+        let next_waiter = self.waiters.peek();
+        self.requested_size =
+            next_waiter.map(|(size, sender)| if sender.is_closed() { 0 } else { self.used_size + size });
+    }
+}
+
+/// A queued request. If it is dropped before its grant, it blocks no other.
+struct Request {
+    budget: Arc<MemoryBudget>,
+    site: Name,
+    receiver: oneshot::Receiver<MemoryPermit>,
+}
+
+impl Request {
+    async fn wait_for_permit(mut self) -> MemoryPermit {
+        (&mut self.receiver).await.expect("a waiter is kept until it is granted")
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        if !self.receiver.is_terminated() {
+            self.receiver.close();
+            self.budget.update_state(|state| _ = state.sites.get_mut(&self.site).map(SiteUsage::update_requested_size));
+        }
     }
 }
 
@@ -75,8 +101,12 @@ impl MemoryBudget {
         rank: u128,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
-        let create_usage =
-            || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
+        let create_usage = || SiteUsage {
+            used_size: 0,
+            queued_size: 0,
+            waiters: TurnQueue::new(self.ranked_turn_count),
+            requested_size: None,
+        };
         let size = size.clamp(1, self.capacity / 2);
         let (mut receiver, site) = (None, site.clone());
         self.update_state(|state| {
@@ -90,11 +120,12 @@ impl MemoryBudget {
             state.waiter_count += 1;
             usage.queued_size += size;
             usage.waiters.push(user, Some(rank), (size, channel.0));
+            usage.update_requested_size();
             receiver = Some(channel.1);
         });
         match receiver {
             None => Either::Left(ready(MemoryPermit { budget: self.clone(), site, size })),
-            Some(receiver) => Either::Right(async { receiver.await.expect("a waiter is kept until it is granted") }),
+            Some(receiver) => Either::Right(Request { budget: self.clone(), site, receiver }.wait_for_permit()),
         }
     }
 
@@ -116,7 +147,7 @@ impl MemoryBudget {
         update(state);
         while state.waiter_count > 0 {
             let free_size = self.capacity.saturating_sub(state.used_size);
-            let is_blocked = |usage: &SiteUsage| usage.get_requested_size().is_some_and(|size| size > free_size);
+            let is_blocked = |usage: &SiteUsage| usage.requested_size.is_some_and(|size| size > free_size);
             // Sites that hold more than a blocked one wait for it, so that its request is not starved. Hung sites can
             // block it for long, so each site can always have one request, or a small share.
             let blocked_size =
@@ -127,7 +158,7 @@ impl MemoryBudget {
                     used_size if blocked_size.is_none_or(|size| used_size < size) => free_size,
                     _ => free_size.min(self.capacity / MIN_SHARE_DIVISOR),
                 };
-                usage.get_requested_size().is_some_and(|size| size <= max_size)
+                usage.requested_size.is_some_and(|size| size <= max_size)
             };
             let due_sites = state.sites.iter_mut().filter(|(_, usage)| is_due(usage));
             let Some((site, usage)) = due_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
@@ -141,6 +172,7 @@ impl MemoryBudget {
                 abandoned_permits
                     .extend(sender.send(MemoryPermit { budget: self.clone(), site: site.clone(), size }).err());
             }
+            usage.update_requested_size();
         }
         // Dropping a permit takes the lock.
         drop(guard);
@@ -153,6 +185,7 @@ impl Drop for MemoryPermit {
             state.used_size -= self.size;
             let usage = state.sites.get_mut(&self.site).expect("a site with a permit has an entry");
             usage.used_size -= self.size;
+            usage.update_requested_size();
             if usage.used_size == 0 && usage.waiters.is_empty() {
                 state.sites.remove(&self.site);
             }
@@ -192,6 +225,18 @@ mod tests {
         assert!(reserve("small", 1).now_or_never().is_none());
         hung_permits[0].take();
         assert!(large_request.now_or_never().is_some());
+    }
+
+    #[test]
+    fn cancelled_request_blocks_no_later_one() {
+        let (budget, site) = (MemoryBudget::new(100, 1), Name::new("site"));
+        let _permit = budget.reserve_memory(&site, UserKey(0), 10).now_or_never().unwrap();
+        let _other_permit = budget.reserve_memory(&Name::new("other"), UserKey(0), 50).now_or_never().unwrap();
+        let [large_request, mut small_request] =
+            [50, 10].map(|size| budget.reserve_memory(&site, UserKey(0), size).boxed());
+        assert!((&mut small_request).now_or_never().is_none());
+        drop(large_request);
+        assert!(small_request.now_or_never().is_some());
     }
 
     #[test]
