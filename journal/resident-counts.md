@@ -38,7 +38,7 @@ An idle dataset used to poll. It now wakes twice in its site's TTL to confirm, a
 - Three workers were full while the fourth had 13% free, because the largest site had three readers like every other
   ([memory by range](memory-by-range.md)).
 
-## Open
+## Replaced
 
-A lookup in Counts pages does not use the Keys' marks for clusters, so it may read carriers more often than it must. That is not measured by itself, but at
-[full size](consortium.md#full-size) half of the answered queries needed a read.
+Lookups in Counts pages read carriers far more often than they had to: at [full size](consortium.md#full-size) half of the answered queries needed a read.
+[KeyCounts pages](key-pages.md) replaced the zstd frames and the segments.

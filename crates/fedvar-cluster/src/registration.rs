@@ -14,7 +14,7 @@ use url::Url;
 use crate::federation::{Federation, FederationDataset, FederationSite};
 use crate::{ClusterDescription, Role};
 
-const MAX_CONCURRENT_REGISTRATIONS: usize = 40;
+const MAX_CONCURRENT_REGISTRATIONS: usize = 128;
 
 fn build_file_url(directory: &Path, path: &Path) -> Result<String> {
     let url = Url::from_file_path(directory.join(path));

@@ -114,7 +114,7 @@ impl DatasetDraft {
             return Some(CoverageFault { new_files_message: Some(message.clone()), message });
         };
         let identities: HashSet<_> = record.file_identities.iter().flatten().collect();
-        let is_known = |identity: NameHash| identities.contains(&record.create_pseudonym(&identity));
+        let is_known = |identity: NameHash| identities.contains(&record.encode_identity(&identity));
         let is_new = |file: &&FaultyFile| {
             let had_targets = is_known(mark_targeted_identity(file.identity));
             !is_known(file.identity) || had_targets != file.faults.is_mistargeted

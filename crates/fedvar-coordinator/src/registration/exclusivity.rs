@@ -13,7 +13,7 @@ use foldhash::HashSet;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use super::record::RegistrationRecord;
+use super::record::{RegistrationRecord, shorten_identity};
 use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
 use crate::error::ApiResult;
 
@@ -22,7 +22,7 @@ const MAX_CACHED_PSEUDONYM_COUNT: u64 = 16 << 20;
 /// With few items the cache has one shard, so that an entry can take any part of its capacity.
 const TYPICAL_DATASET_COUNT: usize = 32;
 
-/// Identifies the files and the people of a dataset. The catalog holds these hashes only under each dataset's key.
+/// Identifies the files and the people of a dataset. The catalog holds paths and people only under each dataset's key.
 #[derive(Default)]
 pub struct SourceHashes {
     /// The [`hash_path`] of each file.
@@ -60,12 +60,12 @@ impl SourceHashes {
     /// Returns false if an identity is not among those of the dataset with `record` and `files`, where both are known.
     pub fn has_only_identities_of(&self, record: &RegistrationRecord, files: &DatasetFiles) -> bool {
         let previous: HashSet<_> = match (&files.summary, &record.file_identities) {
-            (None, _) => hash_files(files, true).map(|hash| record.create_pseudonym(&hash)).collect(),
+            (None, _) => hash_files(files, true).map(|hash| record.encode_identity(&hash)).collect(),
             (Some(_), Some(identities)) => identities.iter().copied().collect(),
             (Some(_), None) => return true,
         };
         let mut identities = self.identities.iter().flatten().filter(|hash| !is_targeted_identity(hash));
-        identities.all(|hash| previous.contains(&record.create_pseudonym(hash)))
+        identities.all(|hash| previous.contains(&record.encode_identity(hash)))
     }
 }
 
@@ -107,6 +107,7 @@ struct FilePseudonyms {
     record: RegistrationRecord,
     paths: HashSet<Pseudonym>,
     identities: Option<HashSet<Pseudonym>>,
+    has_unkeyed_identities: bool,
 }
 
 #[derive(Clone)]
@@ -173,6 +174,7 @@ impl SourceComparer {
                 record: RegistrationRecord::new(Some(&record), ""),
                 paths: record.paths.into_iter().collect(),
                 identities: record.file_identities.map(HashSet::from_iter),
+                has_unkeyed_identities: record.has_unkeyed_identities,
             }))
         };
         let digest = files.summary.as_ref().map(|summary| summary.head_digest);
@@ -188,6 +190,8 @@ struct Comparison<'a> {
     identities: Option<Vec<NameHash>>,
     /// `identities`, or else the paths.
     own_hashes: HashSet<NameHash>,
+    /// The [`shorten_identity`] of each of `identities`.
+    short_identities: Option<HashSet<Pseudonym>>,
 }
 
 impl<'a> Comparison<'a> {
@@ -199,7 +203,8 @@ impl<'a> Comparison<'a> {
     ) -> Self {
         let identities = sources.identities.as_deref().map(list_matching_identities);
         let own_hashes = identities.as_ref().unwrap_or(&sources.paths).iter().copied().collect();
-        Self { comparer, catalog, dataset, sources, identities, own_hashes }
+        let short_identities = identities.as_ref().map(|hashes| hashes.iter().map(shorten_identity).collect());
+        Self { comparer, catalog, dataset, sources, identities, own_hashes, short_identities }
     }
 
     fn shares_file(&self, other: &Dataset, files: &DatasetFiles) -> bool {
@@ -208,7 +213,12 @@ impl<'a> Comparison<'a> {
                 && hash_files(files, self.identities.is_some()).any(|hash| self.own_hashes.contains(&hash));
         }
         let Some(other_files) = self.comparer.get_file_pseudonyms(other, files) else { return true };
-        let FilePseudonyms { record, paths, identities } = &*other_files;
+        let FilePseudonyms { record, paths, identities, has_unkeyed_identities } = &*other_files;
+        if *has_unkeyed_identities && let Some((left, right)) = identities.as_ref().zip(self.short_identities.as_ref())
+        {
+            // It iterates over the smaller set.
+            return !left.is_disjoint(right);
+        }
         let (pseudonyms, hashes) =
             identities.as_ref().zip(self.identities.as_ref()).unwrap_or((paths, &self.sources.paths));
         hashes.iter().any(|hash| pseudonyms.contains(&record.create_pseudonym(hash)))

@@ -8,7 +8,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles, REGISTRATION_RECORD_VERSION};
-use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
+use fedvar_protocol::inspection::{FileMeasurements, InspectedFile, NameHash};
 use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub struct RegistrationRecord {
     pub summary_description_offset: Option<u64>,
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
     pub file_identities: Option<Vec<Pseudonym>>,
+    /// `file_identities` are results of [`shorten_identity`]. Earlier releases stored pseudonyms.
+    pub has_unkeyed_identities: bool,
     /// See [`super::exclusivity::SourceHashes::header_hashes`].
     pub header_hashes: Vec<Pseudonym>,
 }
@@ -53,6 +55,7 @@ impl RegistrationRecord {
         Self {
             key: previous.map_or_else(rand::random, |record| record.key),
             site_url: site_url.into(),
+            has_unkeyed_identities: true,
             ..Self::default()
         }
     }
@@ -111,6 +114,11 @@ impl RegistrationRecord {
         *self.hash_with_key(hash).first_chunk().expect("a digest has 32 bytes")
     }
 
+    /// Returns the form that `identity` has in `file_identities`.
+    pub fn encode_identity(&self, identity: &NameHash) -> Pseudonym {
+        if self.has_unkeyed_identities { shorten_identity(identity) } else { self.create_pseudonym(identity) }
+    }
+
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.
     pub fn take_inspections<'a>(&mut self, files: &'a DatasetFiles) -> HashMap<&'a str, InspectedFile> {
         let mut inspections = HashMap::new();
@@ -154,6 +162,11 @@ impl RegistrationRecord {
             removed_file_count: count_missing(&previous_paths, &self.paths),
         }
     }
+}
+
+/// An identity includes the digest of its file's index, so a guessed path does not give it, and it needs no key.
+pub fn shorten_identity(identity: &NameHash) -> Pseudonym {
+    std::array::from_fn(|index| identity[index] ^ identity[size_of::<Pseudonym>() + index])
 }
 
 /// Counts the `items` that are not among `others`.

@@ -9,7 +9,7 @@ use fedvar_genome::possible_interval::IntervalSource;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
-use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, NameHash};
+use fedvar_protocol::inspection::{InspectSummary, InspectedSummary};
 use tokio::task::spawn_blocking;
 
 use super::active::create_summary_directory;
@@ -156,10 +156,9 @@ fn apply_description(
     draft.add_target_contigs(target_contigs);
     set_people(draft, &description)?;
     draft.coverage_fault = draft.find_summary_coverage_fault(&description);
-    let create_pseudonyms =
-        |hashes: &Vec<NameHash>| hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
-    (draft.record.paths, draft.record.file_identities) =
-        (create_pseudonyms(&description.file_hashes), description.file_identities.as_ref().map(create_pseudonyms));
+    draft.record.paths = description.file_hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
+    let encode_identities = |hashes: &Vec<_>| hashes.iter().map(|hash| draft.record.encode_identity(hash)).collect();
+    draft.record.file_identities = description.file_identities.as_ref().map(encode_identities);
     (draft.sources.paths, draft.sources.identities) = (description.file_hashes, description.file_identities);
     draft.sources.header_hashes = description.header_hashes;
     draft.earlier_head_digests = description.earlier_head_digests;

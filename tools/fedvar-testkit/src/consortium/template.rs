@@ -13,7 +13,7 @@ use fedvar_coverage::{CallSetAssignment, CallSetId, FileFacts, Signature};
 use fedvar_evaluate::{
     CallSpans, FileColumns, FileProfile, Line, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder,
 };
-use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path};
+use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path, identify_file};
 use fedvar_formats::summary::EncodedPart;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds, SpanKind, push_cluster};
@@ -241,11 +241,14 @@ fn describe_dataset(
             .contigs
             .insert(key.clone(), SurveyedContig { name: contig.name.as_str().into(), key, survey });
     }
+    let paths = (0..file_count).map(|index| format!("{}/{index}.vcf.gz", cohort.id)).collect_vec();
+    let identify_path = |path: &String| identify_file(path, 1, blake3::hash(path.as_bytes()).as_bytes());
     DatasetDescription {
         reference_digest: Some(reference_digest),
         people: (0..cohort.person_count).map(|person| hash_person_name(&cohort.format_person_name(person))).collect(),
         call_sets: CallSetAssignment::infer(&[facts]).expect("the files are one call set").call_sets,
-        file_hashes: (0..file_count).map(|index| hash_path(&format!("{}/{index}.vcf.gz", cohort.id))).collect(),
+        file_hashes: paths.iter().map(|path| hash_path(path)).collect(),
+        file_identities: Some(paths.iter().flat_map(identify_path).collect()),
         has_untargeted_single_sample_file: cohort.has_reference_blocks,
         withdrawn_people: Some(Vec::new()),
         ownerless_files: Some(Vec::new()),
