@@ -145,13 +145,10 @@ impl Storage {
         join_all(readers.iter().map(SiteReader::build_report)).await.into_iter().flatten().collect()
     }
 
-    /// Omits the sites whose condition is the default.
     pub fn list_site_conditions(&self) -> BTreeMap<Name, SiteCondition> {
         let (readers, now) = (self.readers.read(), Instant::now());
         let get_condition = |reader: &SiteReader| reader.0.permits.lock_schedule().get_condition(now);
-        let conditions = readers.current.iter().map(|(site, reader)| (site, get_condition(reader)));
-        let conditions = conditions.filter(|(_, condition)| *condition != SiteCondition::default());
-        conditions.map(|(site, condition)| (site.clone(), condition)).collect()
+        readers.current.iter().map(|(site, reader)| (site.clone(), get_condition(reader))).collect()
     }
 
     /// Call it when a dataset of `site` is replaced or deleted, so that its changed files are no longer reported.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fedvar_protocol::Name;
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject, ReadPeople};
 use fedvar_protocol::list_sums::SumCounts;
-use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
+use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, SiteCondition, WorkerReport};
 use fedvar_protocol::probe::ProbeDatasets;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, WorkerCapacity};
 use fedvar_protocol::resident::{FetchHead, FetchPages, ResidentReport, ResidentSection};
@@ -57,12 +57,14 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
 }
 
 fn report_capacity(worker: &Worker) -> WorkerCapacity {
+    let mut sites = worker.storage.list_site_conditions();
+    sites.retain(|_, condition| *condition != SiteCondition::default());
     WorkerCapacity {
         decode_thread_count: worker.pool.thread_count as u32,
         scan_task_count: worker.metrics.pending_tasks[WorkClass::Scan as usize].get() as u32,
         has_scan_backlog: worker.pool.has_queued_job(WorkClass::Scan),
         queue_delay: worker.transport.get_queue_delay(),
-        sites: worker.storage.list_site_conditions(),
+        sites,
         warming_sites: worker.loading_datasets.list_new_sites(),
     }
 }
