@@ -17,7 +17,7 @@ use crate::track_steps::TrackStep;
 const HAS_CORRECTIONS: u8 = 4;
 
 #[derive(Clone, Default)]
-struct TrackEncoder {
+pub(crate) struct TrackEncoder {
     callability: Callability,
     /// The number of people from `position` on, which is not written yet.
     count: i64,
@@ -30,7 +30,33 @@ struct TrackEncoder {
 }
 
 impl TrackEncoder {
+    pub fn new(callability: Callability, start: u64) -> Self {
+        Self { callability, position: start, written_position: start, corrected_position: start, ..Self::default() }
+    }
+
+    /// Writes the only step at `position`.
+    #[inline]
+    pub fn write_change(&mut self, position: u64, change: i64) {
+        (self.position, self.count) = (position, self.count + change);
+        self.write_step();
+    }
+
+    /// Appends what is written to `output`, unless that is nothing.
+    pub fn append_track(&self, stratum: u32, output: &mut Vec<u8>) {
+        let has_corrections = !self.corrections.is_empty();
+        if !self.steps.is_empty() || has_corrections {
+            write_varint(stratum.into(), output);
+            output.push(self.callability.get_code() | (HAS_CORRECTIONS * u8::from(has_corrections)));
+            self.callability.encode_suffix(output);
+            write_byte_string(&self.steps, output);
+        }
+        if has_corrections {
+            write_byte_string(&self.corrections, output);
+        }
+    }
+
     /// Returns the number of bytes written.
+    #[inline]
     fn write_step(&mut self) -> usize {
         let (old_size, distance) = (self.steps.len(), self.position - self.written_position);
         if self.count != self.written_count {
@@ -45,12 +71,15 @@ impl TrackEncoder {
     }
 
     /// Returns the number of bytes written.
-    fn write_correction(&mut self, step: &TrackStep) -> usize {
+    #[inline]
+    pub fn write_correction(&mut self, position: u64, distance: u8, person_count: i64) -> usize {
         let old_size = self.corrections.len();
-        let offset = step.position - std::mem::replace(&mut self.corrected_position, step.position);
-        write_varint(offset << 1 | u64::from(step.distance != 1), &mut self.corrections);
-        self.corrections.extend((step.distance != 1).then_some(step.distance));
-        write_varint(encode_zigzag(step.person_count), &mut self.corrections);
+        let offset = position - std::mem::replace(&mut self.corrected_position, position);
+        write_varint(offset << 1 | u64::from(distance != 1), &mut self.corrections);
+        if distance != 1 {
+            self.corrections.push(distance);
+        }
+        write_varint(encode_zigzag(person_count), &mut self.corrections);
         self.corrections.len() - old_size
     }
 }
@@ -85,19 +114,12 @@ impl TrackWriter {
         }
         let encoders = &mut self.encoders[stratum as usize];
         let index = encoders.iter().position(|encoder| encoder.callability == callability).unwrap_or_else(|| {
-            let (position, written_position, corrected_position) = (self.start, self.start, self.start);
-            encoders.push(TrackEncoder {
-                callability,
-                position,
-                written_position,
-                corrected_position,
-                ..Default::default()
-            });
+            encoders.push(TrackEncoder::new(callability, self.start));
             encoders.len() - 1
         });
         let encoder = &mut encoders[index];
         if distance > 0 {
-            self.size += encoder.write_correction(step);
+            self.size += encoder.write_correction(position, distance, person_count);
             return;
         }
         if encoder.position != position {
@@ -113,16 +135,7 @@ impl TrackWriter {
         for (stratum, encoders) in (0..).zip(&mut self.encoders) {
             for encoder in encoders {
                 encoder.write_step();
-                let has_corrections = !encoder.corrections.is_empty();
-                if !encoder.steps.is_empty() || has_corrections {
-                    write_varint(stratum, output);
-                    output.push(encoder.callability.get_code() | (HAS_CORRECTIONS * u8::from(has_corrections)));
-                    encoder.callability.encode_suffix(output);
-                    write_byte_string(&encoder.steps, output);
-                }
-                if has_corrections {
-                    write_byte_string(&encoder.corrections, output);
-                }
+                encoder.append_track(stratum, output);
                 encoder.steps.clear();
                 encoder.corrections.clear();
                 encoder.corrected_position = next_start;

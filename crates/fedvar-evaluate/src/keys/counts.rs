@@ -24,7 +24,7 @@ const MIN_STEPS_PER_CHUNK: usize = 32;
 const TRACK_SIZE: usize = 6;
 
 /// Visits the steps that a row of the page at `page_start` predicts: each class has its callability only at the row.
-#[inline]
+#[inline(always)]
 fn visit_predicted_steps(
     row: &Row<'_>,
     page_start: u64,
@@ -34,20 +34,26 @@ fn visit_predicted_steps(
     if certain_interval.start < page_start || certain_interval.base_count() > MAX_COUNTED_BASE_COUNT {
         return Ok(());
     }
-    row.visit_classes(|class, person_count| {
-        let Some(surrounding) = class.callability.predict_surrounding() else { return Ok(()) };
-        let is_missing = surrounding == Callability::NONE && certain_interval.base_count() > 1;
-        let bases = if is_missing { row.key.get_marked_bases() } else { row.key.span };
-        for (position, distance, sign) in [(bases.start, 0, 1), (bases.start, 1, 1), (bases.end + 1, 0, -1)] {
-            let (stratum, person_count) = (class.stratum, sign * i64::from(person_count));
-            let step = TrackStep { position, stratum, callability: class.callability, distance, person_count };
-            visit(step);
+    row.visit_classes(
+        #[inline(always)]
+        |class, person_count| {
+            let Some(surrounding) = class.callability.predict_surrounding() else { return Ok(()) };
+            let is_missing = surrounding == Callability::NONE && certain_interval.base_count() > 1;
+            let bases = if is_missing { row.key.get_marked_bases() } else { row.key.span };
+            let mut visit_track = |callability, person_count: i64| {
+                let step =
+                    TrackStep { position: bases.start, stratum: class.stratum, callability, distance: 0, person_count };
+                visit(step);
+                visit(TrackStep { distance: 1, ..step });
+                visit(TrackStep { position: bases.end + 1, person_count: -person_count, ..step });
+            };
+            visit_track(class.callability, person_count.into());
             if surrounding != Callability::NONE {
-                visit(TrackStep { callability: surrounding, person_count: -person_count, ..step });
+                visit_track(surrounding, -i64::from(person_count));
             }
-        }
-        Ok(())
-    })
+            Ok(())
+        },
+    )
 }
 
 /// Returns the page of `interval`. `rows` overlap it, and `row_indexes` has the index of each key's row. The merged
@@ -184,6 +190,17 @@ fn read_step(input: &mut &[u8]) -> Option<(usize, u8, i32)> {
     Some(((code >> 1) as usize, distance, decode_zigzag(read_varint(input)?) as i32))
 }
 
+#[inline(always)]
+fn create_step(
+    tracks: &[[u8; TRACK_SIZE]],
+    position: u64,
+    (track_index, distance, person_count): (usize, u8, i32),
+) -> Option<TrackStep> {
+    let &[stratum @ .., small, structural] = tracks.get(track_index)?;
+    let (stratum, callability) = (u32::from_le_bytes(stratum), Callability::from_levels([small, structural]));
+    Some(TrackStep { position, stratum, callability, distance, person_count: person_count.into() })
+}
+
 impl StepCursor<'_> {
     #[inline(always)]
     fn take_steps(&mut self, end: u64) -> Option<()> {
@@ -224,7 +241,7 @@ impl<'a> CountsPage<'a> {
     }
 
     /// Returns the row of `key`, which has `index` in the Keys page, and visits the steps that it predicts.
-    #[inline]
+    #[inline(always)]
     pub fn read_row<'k>(&self, key: RowKey<'k>, index: usize, visit: impl FnMut(TrackStep)) -> Option<Row<'k>>
     where
         'a: 'k,
@@ -236,13 +253,6 @@ impl<'a> CountsPage<'a> {
             visit_predicted_steps(&row, self.start, visit).ok()?;
         }
         Some(row)
-    }
-
-    #[inline(always)]
-    fn create_step(&self, position: u64, (track_index, distance, person_count): (usize, u8, i32)) -> Option<TrackStep> {
-        let &[stratum @ .., small, structural] = self.tracks.get(track_index)?;
-        let (stratum, callability) = (u32::from_le_bytes(stratum), Callability::from_levels([small, structural]));
-        Some(TrackStep { position, stratum, callability, distance, person_count: person_count.into() })
     }
 
     /// Visits steps that add up to the residual steps up to `position`, without corrections. `cursor` has not passed it.
@@ -263,31 +273,76 @@ impl<'a> CountsPage<'a> {
         }
         cursor.take_steps(position)?;
         for (track_index, &sum) in cursor.sums.iter().enumerate().filter(|(_, sum)| **sum != 0) {
-            visit(self.create_step(position, (track_index, 0, sum))?);
+            visit(create_step(self.tracks, position, (track_index, 0, sum))?);
         }
         Some(())
     }
 
+    /// Returns the residual steps from some position up to `start` on. The first of them sum up the earlier ones.
+    #[inline]
+    pub fn open_residual_steps(&self, start: u64) -> Option<ResidualSteps<'a>> {
+        let chunk_index = self.steps.find_chunk(start);
+        let (interval, mut own_steps) = self.steps.get_chunk(chunk_index)?;
+        let input = read_byte_string(&mut own_steps)?;
+        let (tracks, table, position) = (self.tracks, self.steps, interval.start);
+        Some(ResidualSteps { tracks, table, chunk_index, interval, input, own_steps, position, min_next_position: 0 })
+    }
+
     /// Visits residual steps in ascending order, up to the end of `interval`. They sum up to those before it.
     #[inline]
-    pub fn visit_residual_steps(&self, interval: Interval, mut visit: impl FnMut(TrackStep)) -> Option<()> {
-        let first_index = self.steps.find_chunk(interval.start);
-        for index in first_index.. {
-            let (chunk_interval, mut input) = self.steps.get_chunk(index)?;
-            let first_steps = read_byte_string(&mut input)?;
-            for mut input in [if index == first_index { first_steps } else { &[] }, input] {
-                let mut position = chunk_interval.start;
-                while !input.is_empty() {
-                    position = position.checked_add(read_varint(&mut input)?)?;
-                    if position > interval.end.min(chunk_interval.end) {
-                        return (position > interval.end).then_some(());
-                    }
-                    visit(self.create_step(position, read_step(&mut input)?)?);
-                }
+    pub fn visit_residual_steps(&self, interval: Interval, visit: impl FnMut(TrackStep)) -> Option<()> {
+        self.open_residual_steps(interval.start)?.visit_steps(interval.end, visit)
+    }
+}
+
+/// A position among the residual steps of a page.
+pub(super) struct ResidualSteps<'a> {
+    tracks: &'a [[u8; TRACK_SIZE]],
+    table: ChunkTable<'a>,
+    chunk_index: usize,
+    /// That of the chunk.
+    interval: Interval,
+    input: &'a [u8],
+    /// They follow `input` while that has the sums of the earlier chunks.
+    own_steps: &'a [u8],
+    /// That of the last visited step.
+    position: u64,
+    min_next_position: u64,
+}
+
+impl ResidualSteps<'_> {
+    /// Visits the next steps up to `last_position`, in ascending order. Returns `None` if they are malformed.
+    #[inline(always)]
+    pub fn visit_steps(&mut self, last_position: u64, mut visit: impl FnMut(TrackStep)) -> Option<()> {
+        while self.min_next_position <= last_position {
+            if self.input.is_empty() {
+                self.select_next_input(last_position)?;
+                continue;
             }
-            if chunk_interval.end >= interval.end {
+            let mut input = self.input;
+            let position =
+                self.position.checked_add(read_varint(&mut input)?).filter(|&next| next <= self.interval.end)?;
+            if position > last_position {
+                self.min_next_position = position;
                 break;
             }
+            let step = create_step(self.tracks, position, read_step(&mut input)?)?;
+            (self.input, self.position) = (input, position);
+            visit(step);
+        }
+        Some(())
+    }
+
+    fn select_next_input(&mut self, last_position: u64) -> Option<()> {
+        if !self.own_steps.is_empty() {
+            self.input = std::mem::take(&mut self.own_steps);
+        } else if self.interval.end >= last_position {
+            self.min_next_position = self.interval.end + 1;
+        } else {
+            self.chunk_index += 1;
+            (self.interval, self.input) = self.table.get_chunk(self.chunk_index)?;
+            read_byte_string(&mut self.input)?;
+            self.position = self.interval.start;
         }
         Some(())
     }

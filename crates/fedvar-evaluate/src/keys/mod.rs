@@ -13,14 +13,16 @@ mod sums;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unpack;
 mod witnesses;
 
 use fedvar_genome::interval::Interval;
 
 pub(crate) use self::clusters::Cluster;
 pub use self::encode::{EncodedKeyPage, encode_key_pages};
-pub use self::search::{Narrowing, Probe, search_keys, unpack_block};
+pub use self::search::{Narrowing, Probe, search_keys};
 pub use self::sums::{KeyCounter, KeyList, KeySums};
+pub use self::unpack::unpack_block;
 pub(crate) use self::witnesses::BaseState;
 
 /// A Keys page in memory.

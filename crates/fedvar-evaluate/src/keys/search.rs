@@ -4,7 +4,6 @@ use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::haplotype::find_related_pair_positions;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::variant_type::TypeSet;
-use fedvar_genome::varint::{write_byte_string, write_varint};
 use smallvec::SmallVec;
 
 use super::KeyPage;
@@ -12,13 +11,12 @@ use super::chunk::{Chunk, Key, split_plain_indel};
 use super::clusters::{visit_clusters, visit_pairs};
 use super::counts::{CountsPage, TrackSums};
 use super::table::ChunkTable;
+use super::unpack::unpack_part;
 use super::witnesses::visit_runs;
 use crate::baseline::find_counted_bases;
-use crate::block::{Block, Detail, Row};
+use crate::block::Row;
 use crate::evaluate::KeyWindow;
 use crate::key::{RowKey, pack_bases};
-use crate::track::TrackWriter;
-use crate::track_steps::{MAX_COUNTED_BASE_COUNT, TrackStep};
 use crate::{Evaluator, ListedKey, Lookup, LookupResult, Selection};
 
 /// What pages in memory show about a lookup.
@@ -266,62 +264,4 @@ impl<'p, F: Fn(u64) -> Option<KeyPage<'p>>> KeySearch<'_, 'p, F> {
         }
         self.evaluator.look_up_in_blocks(&narrowing.narrow_lookup(lookup), &blocks).ok()
     }
-}
-
-/// Returns the block of `interval`, a part of that of `page`, with [`Detail::Counts`] and without totals.
-/// Returns `None` if the page lacks its counts, is malformed, or names more than `stratum_count` strata.
-pub fn unpack_block(page: KeyPage<'_>, interval: Interval, stratum_count: usize) -> Option<Block> {
-    page.interval.contains(interval).then(|| unpack_part(page, interval, u64::MAX, stratum_count))?
-}
-
-/// Inserts `step`, which belongs near the end, into `steps`, which ascend by position.
-#[inline]
-fn insert_step(steps: &mut Vec<TrackStep>, step: TrackStep) {
-    let later_count = steps.iter().rev().take_while(|other| other.position > step.position).count();
-    steps.insert(steps.len() - later_count, step);
-}
-
-/// As [`unpack_block`]. The tracks are valid only up to `last_base`.
-fn unpack_part(page: KeyPage<'_>, interval: Interval, last_base: u64, stratum_count: usize) -> Option<Block> {
-    let (table, counts) =
-        (ChunkTable::parse(page.interval, page.keys)?, CountsPage::parse(page.interval, page.counts?)?);
-    let bases = Interval::new(interval.start, last_base.min(interval.end + MAX_COUNTED_BASE_COUNT));
-    let (mut residual_steps, mut steps, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-    counts.visit_residual_steps(bases, |step| residual_steps.push(step))?;
-    let mut residual_steps = residual_steps.into_iter().peekable();
-    let mut selection = Selection::overlapping(bases.intersect(page.interval)?);
-    let (mut base_position, mut position) = (interval.start, interval.start);
-    for index in table.find_chunk(interval.start).. {
-        let chunk = Chunk::parse(table.get_chunk(index)?)?;
-        chunk.visit_keys(selection, |Key { key, .. }, index| {
-            while let Some(step) = residual_steps.next_if(|step| step.position <= key.span.start) {
-                insert_step(&mut steps, step);
-            }
-            let row = counts.read_row(key, index, |step| insert_step(&mut steps, step))?;
-            if rows.is_empty() {
-                base_position = key.span.start.min(interval.start);
-                position = base_position;
-            }
-            if key.span.start <= interval.end {
-                row.encode(&mut position, &mut rows);
-            }
-            Some(())
-        })?;
-        if chunk.interval.end >= selection.interval.end {
-            break;
-        }
-        selection.min_position = chunk.interval.end + 1;
-    }
-    residual_steps.for_each(|step| insert_step(&mut steps, step));
-    let mut tracks = TrackWriter::new(interval.start);
-    for step in steps.iter().take_while(|step| step.position <= bases.end) {
-        ((step.stratum as usize) < stratum_count).then_some(())?;
-        let position = if step.distance == 0 { step.position.max(interval.start) } else { step.position };
-        tracks.add_step(&TrackStep { position, ..*step });
-    }
-    let mut content = Vec::with_capacity(rows.len() + tracks.size() + 32);
-    write_varint(interval.start - base_position, &mut content);
-    write_byte_string(&rows, &mut content);
-    tracks.flush(interval.end + 1, &mut content);
-    Some(Block::new(interval, Detail::Counts, content.into()))
 }
