@@ -31,6 +31,7 @@ mod schedule;
 mod service_error;
 mod spare_connections;
 mod storage;
+mod timer_grid;
 mod validation;
 
 pub use allowance::{Allowance, DailyAllowance, PermitUsage, SiteContact};
@@ -40,3 +41,4 @@ pub use lease::MAX_DELIVERY_DELAY;
 pub use path::validate_path;
 pub use reader::{ReadContext, SiteReader};
 pub use storage::Storage;
+pub use timer_grid::TimerGrid;

@@ -8,14 +8,14 @@ use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::WorkClass;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Response};
 use crate::endpoint::{Endpoint, has_equal_access};
 use crate::lease::{Epoch, Lease};
 use crate::metrics::SiteMetrics;
 use crate::schedule::{ObjectRequest, Observation, Outcome, RequestStart, Schedule, Waiter};
-use crate::{ReadContext, ReadError};
+use crate::{ReadContext, ReadError, TimerGrid};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
 /// That of a pool in which nothing waits for a timer. A worker can have hundreds.
@@ -47,14 +47,14 @@ pub(crate) struct Admission {
 }
 
 impl PermitPool {
-    pub fn start(schedule: Schedule, lease: Arc<Lease>, metrics: SiteMetrics) -> Arc<Self> {
+    pub fn start(schedule: Schedule, lease: Arc<Lease>, timer_grid: TimerGrid, metrics: SiteMetrics) -> Arc<Self> {
         let pool = Arc::new(Self {
             lease,
             schedule: Mutex::new(schedule),
             is_dormant: false.into(),
             activity: Arc::default(),
         });
-        tokio::spawn(run_maintenance(Arc::downgrade(&pool), metrics));
+        tokio::spawn(run_maintenance(Arc::downgrade(&pool), timer_grid, metrics));
         pool
     }
 
@@ -201,7 +201,7 @@ impl PermitPool {
     }
 }
 
-async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
+async fn run_maintenance(pool: Weak<PermitPool>, timer_grid: TimerGrid, metrics: SiteMetrics) {
     for pass in 0.. {
         let Some(pool) = pool.upgrade() else { return };
         pool.update_schedule(|schedule, now| {
@@ -223,7 +223,11 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
         let activity = pool.is_dormant().then(|| pool.activity.clone());
         drop(pool);
         if let Some(activity) = activity {
-            let _ = timeout(DORMANT_INTERVAL, activity.notified()).await;
+            tokio::select! {
+                biased;
+                () = activity.notified() => {}
+                () = timer_grid.sleep_until_tick(DORMANT_INTERVAL) => continue,
+            }
         }
         sleep(MAINTENANCE_INTERVAL).await;
     }

@@ -25,6 +25,7 @@ use crate::probe::run_probes;
 use crate::round::SiteState;
 use crate::schedule::Schedule;
 use crate::spare_connections::keep_spare_connections;
+use crate::timer_grid::TimerGrid;
 use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ pub struct Storage {
     metrics: Arc<Metrics>,
     connector: Arc<dyn Connector>,
     lease: Arc<Lease>,
+    pub timer_grid: TimerGrid,
     pub(crate) secrets: SecretReader,
     readers: Arc<RwLock<Readers>>,
 }
@@ -55,6 +57,7 @@ impl Storage {
             metrics: Arc::new(Metrics::register(registry)),
             connector: Arc::new(connector),
             lease: Arc::default(),
+            timer_grid: TimerGrid::default(),
             secrets: SecretReader::default(),
             readers: Arc::default(),
         }
@@ -164,14 +167,19 @@ impl Storage {
         let unpublished_metrics = Metrics::register(&mut Registry::default()).select_site(&site.id);
         let mut schedule = Schedule::new(site.clone(), self.tuning.clone());
         schedule.configure(site, Allowance { permit_count: 1, reader_count: 1, ..Allowance::default() });
-        PermitPool::start(schedule, self.lease.clone(), unpublished_metrics)
+        PermitPool::start(schedule, self.lease.clone(), self.timer_grid, unpublished_metrics)
     }
 
     fn create_reader(&self, site: Arc<Site>) -> SiteReader {
         let dialer =
             Dialer { connector: self.connector.clone(), lease: self.lease.clone(), write_lock: Arc::default() };
         let metrics = self.metrics.select_site(&site.id);
-        let permits = PermitPool::start(Schedule::new(site, self.tuning.clone()), self.lease.clone(), metrics.clone());
+        let permits = PermitPool::start(
+            Schedule::new(site, self.tuning.clone()),
+            self.lease.clone(),
+            self.timer_grid,
+            metrics.clone(),
+        );
         let hedging = Hedging::new(self.tuning.clone()).into();
         let endpoints = EndpointCache::new(self.secrets.clone());
         let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints });

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use super::assignment::RunAssignment;
 use super::load::load_dataset;
 use super::store::Priority;
+use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 
 /// With a shorter `cache_ttl`, resident data would expire between two confirmations.
@@ -29,6 +30,12 @@ impl Drop for Reservation<'_> {
     }
 }
 
+/// Returns whether the summaries of `site` are confirmed without any query.
+#[inline]
+pub(crate) fn has_background_confirmations(site: &SiteAccess) -> bool {
+    site.worker.tuning.keeps_resident_keys && Duration::from_millis(site.site.cache_ttl_ms) >= MIN_RESIDENT_TTL
+}
+
 /// Returns when the dataset is unloaded. It calls `on_loaded` whenever the first copies are loaded, as far as the
 /// memory and the site allow.
 pub(crate) async fn maintain_resident_data(
@@ -41,7 +48,7 @@ pub(crate) async fn maintain_resident_data(
         resident.set_load_ended(true);
         on_loaded();
     };
-    if access.get_cache_ttl() < MIN_RESIDENT_TTL {
+    if !has_background_confirmations(&access.site) {
         end_load();
         while !access.dataset.is_unloaded() {
             resident.removal.notified().await;
@@ -120,7 +127,7 @@ async fn repeat_loads(
             Ok(()) = placements.changed() => {}
             Ok(()) = confirmations.changed(), if !is_confirmed => {}
             () = dataset.resident.removal.notified() => {}
-            () = sleep(RETRY_DELAY) => {}
+            () = site.worker.storage.timer_grid.sleep_until_tick(RETRY_DELAY) => {}
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::dataset::LoadedDataset;
 use crate::dataset::compiled::CompiledDataset;
 use crate::dataset::footprint::BinSet;
 use crate::dataset::store::needs_reload;
+use crate::resident::maintenance::has_background_confirmations;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::source::summary::probe_resident_pages;
 use crate::source::versions::ObjectKind;
@@ -161,10 +162,9 @@ pub(super) fn find_data_age_ms(site: &SiteAccess, dataset: &LoadedDataset, now: 
         return None;
     }
     let age = dataset.versions.get_age_at(ObjectKind::Summary.identify(0), now);
-    let can_use_stale_data = || {
-        age >= Duration::from_millis(site.site.cache_ttl_ms)
-            && site.use_stale_data(&dataset.get_summary(0).object.path, age, &AtomicU64::new(0))
+    let is_usable = match age < Duration::from_millis(site.site.cache_ttl_ms) {
+        true => has_background_confirmations(site) || age < site.get_renewal_age(),
+        false => site.use_stale_data(&dataset.get_summary(0).object.path, age, &AtomicU64::new(0)),
     };
-    let is_usable = age < site.get_renewal_age() || can_use_stale_data();
     is_usable.then(|| age.as_millis() as u64 + 1)
 }
