@@ -18,8 +18,8 @@ use crate::schedule::{ObjectRequest, Observation, Outcome, RequestStart, Schedul
 use crate::{ReadContext, ReadError, TimerGrid};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
-/// That of a pool in which nothing waits for a timer. A worker can have hundreds.
-const DORMANT_INTERVAL: Duration = Duration::from_millis(500);
+/// That of a pool in which nothing waits for a timer, which only sweeps. A worker can have hundreds.
+const DORMANT_INTERVAL: Duration = MAINTENANCE_INTERVAL.saturating_mul(SWEEP_PERIOD as u32);
 
 /// Closed connections and cancelled reads are looked for in one of this many maintenance passes.
 const SWEEP_PERIOD: u64 = 4;

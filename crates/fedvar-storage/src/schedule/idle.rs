@@ -33,6 +33,11 @@ impl IdleConnections {
         self.connections.len()
     }
 
+    /// Returns whether a connection must be closed before the site's observed timeout.
+    pub fn has_expiring_connection(&self) -> bool {
+        self.observed_timeout.is_some() && !self.connections.is_empty()
+    }
+
     pub fn push_connection(&mut self, connection: Connection, now: Instant) {
         self.connections.push_back((connection, now));
     }

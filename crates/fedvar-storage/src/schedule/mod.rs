@@ -232,6 +232,7 @@ impl Schedule {
     pub fn needs_timer(&self) -> bool {
         self.count_busy_permits() > 0
             || self.idle_connections.len() > self.permit_count
+            || self.idle_connections.has_expiring_connection()
             || self.queues.iter().any(|queue| !queue.waiters.is_empty())
     }
 
