@@ -50,6 +50,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [index-queries](index-queries.md): From an index to byte ranges
 - [inflate-batches](inflate-batches.md): Inflating faster than libdeflate
 - [intermittent-tests](intermittent-tests.md): Tests that failed intermittently
+- [key-pages](key-pages.md): Variants from memory, without carriers
 - [ledger-format](ledger-format.md): The encoding of the ledger
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where

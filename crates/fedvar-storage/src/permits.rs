@@ -229,7 +229,7 @@ async fn run_maintenance(pool: Weak<PermitPool>, timer_grid: TimerGrid, metrics:
                 () = timer_grid.sleep_until_tick(DORMANT_INTERVAL) => continue,
             }
         }
-        sleep(MAINTENANCE_INTERVAL).await;
+        timer_grid.sleep_until_tick(MAINTENANCE_INTERVAL).await;
     }
 }
 
