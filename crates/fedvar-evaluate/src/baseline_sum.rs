@@ -99,6 +99,24 @@ struct PeopleSum {
 }
 
 impl PeopleSum {
+    /// Returns what one of its people adds to a variant with `coverage`.
+    fn count_person(&self, coverage: VariantCoverage) -> VariantCounts {
+        let mut counts = VariantCounts::default();
+        counts.add_people(1, (&Call::default(), self.callability.unwrap_or_default()), coverage, false);
+        // The people of a track are also in the sum of all people.
+        let track_count = i32::from(self.callability.is_some());
+        counts.add_people(-track_count, (&Call::default(), Callability::NONE), coverage, false);
+        counts
+    }
+
+    fn list_person_counts(&self, rows: &[SummedRow], person_counts: &mut [i32]) {
+        let mut sums = [0i32; 2];
+        for ((count, row), difference) in person_counts.iter_mut().zip(rows).zip(&self.differences) {
+            sums = [sums[0].wrapping_add(difference[0]), sums[1].wrapping_add(difference[1])];
+            *count = if row.bases.start > row.span.start { sums[1] } else { sums[0] };
+        }
+    }
+
     #[inline]
     fn add_people(&mut self, rows: Range<usize>, person_count: i32) {
         for (row, change) in [(rows.start, person_count), (rows.end, person_count.wrapping_neg())] {
@@ -231,38 +249,43 @@ impl BaselineSum {
     /// Adds the sum to the counts of each row.
     pub fn add_to_rows<T>(&self, rows: &mut [T], get_counts: impl Fn(&mut T) -> &mut VariantCounts) {
         assert_eq!(rows.len(), self.index.rows.len(), "the rows are those of `new`");
-        for PeopleSum { coverages, callability, differences } in &self.sums {
-            let count_person = |&coverage: &VariantCoverage| {
-                let mut counts = VariantCounts::default();
-                counts.add_people(1, (&Call::default(), callability.unwrap_or_default()), coverage, false);
-                // The people of a track are also in the sum of all people.
-                counts.add_people(
-                    -i32::from(callability.is_some()),
-                    (&Call::default(), Callability::NONE),
-                    coverage,
-                    false,
-                );
-                counts
-            };
-            let counts_by_type = Vec::from_iter(coverages.iter().map(count_person));
-            if counts_by_type.iter().all(|&counts| counts == VariantCounts::default()) {
-                continue;
-            }
-            // Consecutive rows mostly have the same type and the same people, and so the same counts.
-            let (mut person_counts, mut factors, mut counts) = ([0i32; 2], (0, 0), VariantCounts::default());
-            for ((row, summed_row), difference) in rows.iter_mut().zip(&self.index.rows).zip(differences) {
-                person_counts =
-                    [person_counts[0].wrapping_add(difference[0]), person_counts[1].wrapping_add(difference[1])];
-                let person_count = person_counts[usize::from(summed_row.bases.start > summed_row.span.start)];
-                if person_count == 0 {
+        // Each has the distinct counts of one person, and by row the number of such people.
+        let mut columns = Vec::<(VariantCounts, Vec<i32>)>::new();
+        let mut person_counts = vec![0; rows.len()];
+        for sum in &self.sums {
+            let counts_by_type = Vec::from_iter(sum.coverages.iter().map(|&coverage| sum.count_person(coverage)));
+            let mut has_person_counts = false;
+            for (index, counts) in counts_by_type.iter().enumerate() {
+                if *counts == VariantCounts::default() || counts_by_type[..index].contains(counts) {
                     continue;
                 }
-                if std::mem::replace(&mut factors, (summed_row.type_index, person_count)) != factors {
-                    counts = VariantCounts::default();
-                    counts.add_multiple(&counts_by_type[summed_row.type_index], person_count);
+                if !std::mem::replace(&mut has_person_counts, true) {
+                    sum.list_person_counts(&self.index.rows, &mut person_counts);
                 }
-                *get_counts(row) += counts;
+                let column_index = columns.iter().position(|column| column.0 == *counts).unwrap_or_else(|| {
+                    columns.push((*counts, vec![0; rows.len()]));
+                    columns.len() - 1
+                });
+                let type_masks = Vec::from_iter(counts_by_type.iter().map(|other| -i32::from(other == counts)));
+                for ((total, count), row) in
+                    columns[column_index].1.iter_mut().zip(&person_counts).zip(&self.index.rows)
+                {
+                    *total = total.wrapping_add(count & type_masks[row.type_index]);
+                }
             }
+        }
+        // One person has only a few counts that are not 0.
+        let mut terms = Vec::new();
+        for (counts, column) in &columns {
+            let factors = counts.to_array().into_iter().enumerate().filter(|&(_, factor)| factor != 0);
+            terms.extend(factors.map(|(field_index, factor)| (field_index, factor, &column[..])));
+        }
+        for (row_index, row) in rows.iter_mut().enumerate() {
+            let mut fields = get_counts(row).to_array();
+            for &(field_index, factor, column) in &terms {
+                fields[field_index] = fields[field_index].wrapping_add(factor.wrapping_mul(column[row_index]));
+            }
+            *get_counts(row) = VariantCounts::from_array(fields);
         }
     }
 }

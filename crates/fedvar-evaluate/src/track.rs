@@ -240,7 +240,7 @@ struct CorrectionCursor {
 
 impl CorrectionCursor {
     /// Returns the position, the distance and the number of people, or `None` if they are malformed.
-    #[inline]
+    #[inline(always)]
     fn read_correction(&mut self, tracks: &Tracks) -> Option<(u64, u8, i64)> {
         let mut input = &tracks.bytes[self.unread_range.clone()];
         let code = read_varint(&mut input)?;
@@ -284,19 +284,20 @@ impl TrackCursor {
         last_base: u64,
         mut visit: impl FnMut(Interval, i32),
     ) -> Option<()> {
-        let mut corrections = self.corrections.clone();
+        let (mut corrections, mut later_corrections) = (self.corrections.clone(), self.corrections.clone());
         while !corrections.unread_range.is_empty() {
             let (position, distance, person_count) = corrections.read_correction(tracks)?;
             if position > last_base {
                 break;
             }
             if position <= starts.end {
-                self.corrections = corrections.clone();
+                later_corrections = corrections.clone();
             }
             if position > starts.start {
                 visit(Interval { start: position.checked_sub(distance.into())?, end: position }, person_count as i32);
             }
         }
+        self.corrections = later_corrections;
         Some(())
     }
 
@@ -307,7 +308,7 @@ impl TrackCursor {
     }
 
     /// Does [`Self::advance`], and visits the position and the change of each step that it takes.
-    #[inline]
+    #[inline(always)]
     pub fn visit_steps(&mut self, tracks: &Tracks, position: u64, mut visit: impl FnMut(u64, i32)) -> Option<u64> {
         let (mut input, mut next_position) = (&tracks.bytes[self.steps.clone()], u64::MAX);
         let (mut last_position, mut person_count) = (self.position, self.person_count);

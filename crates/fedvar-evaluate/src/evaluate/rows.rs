@@ -28,10 +28,16 @@ struct RowLister<'a> {
 }
 
 impl RowLister<'_> {
+    fn takes_snvs(&self) -> bool {
+        self.keeps_every_variant && self.carriers.is_none()
+    }
+
     /// Appends `row` if it can matter, and returns whether it has a carrier.
     fn add_row(&mut self, row: &Row<'_>) -> Result<bool, EvaluateError> {
+        // `take_snvs` has just failed to pack such a row.
+        let is_untried = !self.takes_snvs() || row.key.find_bases().is_none();
         let Self { evaluator, answer, table, decoder, .. } = self;
-        if let Some(word) = table.as_mut().and_then(|table| table.pack_row(row)) {
+        if let Some(word) = table.as_mut().filter(|_| is_untried).and_then(|table| table.pack_row(row)) {
             answer.rows.push_counts(&row.key, RowCounts::Packed(word));
             return Ok(word.get_carrier_count() > 0);
         }
@@ -61,9 +67,8 @@ impl RowLister<'_> {
 impl<'a> RowVisitor<'a> for RowLister<'_> {
     #[inline]
     fn take_snvs(&mut self, reader: &mut RowReader<'a>, starts: Interval) {
-        if let Some(table) = &mut self.table
-            && self.keeps_every_variant
-            && self.carriers.is_none()
+        if self.takes_snvs()
+            && let Some(table) = &mut self.table
         {
             self.answer.evidence.counts.has_carrier |= table.pack_snvs(reader, starts, &mut self.answer.rows);
         }
