@@ -33,9 +33,12 @@ the rates were low, so they include idle CPU and are about twice those of an idl
 | --- | --- |
 | Lookups | A block declines for one dataset at a time. A bitmap by position tells which datasets have the plain result. |
 | Rows | A row's usual counts are lanes of one word, and counts are linear in the people of each class. So a worker computes the word with one multiplication for each class, and the merge adds lanes. Keys and words are two columns. |
-| Hot rows | A block keeps its stored chunks and their JSON. A result refers to whole chunks. |
-| Hot counts | A table of the gaps between each person's variants gives the distinct carriers of any region, and holds no people. |
-| Refreshing | A summary is confirmed, and not read again. |
+| Variants | A block fills the probe of each site itself, so neither a worker nor a plan of all datasets is needed. It has no part for a dataset that is silent in it. |
+| Hot rows | A block keeps compressed chunks of 1,024 rows, which results share. A query encodes only the ends of its region. |
+| Hot counts | The block sums the datasets that it decides. A site with an unsaturated panel goes to the workers' stored sums, and an unsaturated genome gets a task on cached pages. |
+| Refreshing | A probe confirms a summary, which is not read again. |
+| Memory | An entry is an index into the distinct pairs of dataset and word, and totals are varints. |
+| Cold starts | A region that overlaps a hot block loads its other blocks and waits, because that costs about as much as its own tasks. |
 
 Rejected on paper:
 
@@ -43,3 +46,22 @@ Rejected on paper:
 - **Sending pages unevaluated.** A page has 17 bytes a row, and groups, filters and withdrawals would still need evaluated rows.
 - **Remembering the counts of each distinct string of classes.** It would exploit the pool of `full`. Real rows rarely repeat.
 - **Carrier sets in hot blocks.** Members are promised that a coordinator keeps them only while a query runs.
+- **A table of the gaps between each person's variants.** It gives the distinct carriers of any region and names nobody. But gaps cross
+  blocks, so each table needs the sets of 100 kb more, and building one would take an estimated 0.4 s on `full`, at each coordinator.
+- **Keeping the JSON of hot rows.** A row has about 400 bytes of JSON and 5 in a chunk, so the hot genes would take 200 MB or more.
+- **Updating a block in place** when one dataset is replaced. A new row needs the baselines of all datasets, so we estimated a gain of only three times.
+
+## Results
+
+RESULTS
+
+## What remains
+
+- **Reads.** Evaluating pages is 16% of the workers' CPU for an uncached count. The rest is the cost of 50 to 60 reads and 40 tasks, in which no
+  function has more than 6%. Only `resident: counts` removes the reads.
+- **Unsaturated hot counts.** On `full`, 30% of the hot counts have a dataset in which somebody is no carrier, and need about 29 tasks.
+- **A replaced dataset** makes each coordinator merge every block again in which it is not silent.
+- **`consortium` at full size** has blocks of an estimated 10 MB, so 512 MiB do not hold its longest hot gene.
+- **Listing** takes about 60 ns a row on the busy machine. Most of that is probably the unpredictable number of classes in a row.
+
+A profile of the `fast` build overstates small functions such as `extend_from_slice`, because it inlines nothing across code generation units.

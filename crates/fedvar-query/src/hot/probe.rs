@@ -27,8 +27,8 @@ impl HotBlocks {
             let (sources, age_ms) = (block.match_scope(&key, &outline.scope), block.get_age_ms(now));
             for (probe, site) in probes.iter_mut().zip(&sources.sites) {
                 probe.take_if(|_| !site.is_usable(age_ms));
-                if let Some(probe) = probe {
-                    probe.data_age_ms = probe.data_age_ms.max(site.data_age_ms + age_ms);
+                if let Some((probe, data_age_ms)) = probe.as_mut().zip(site.data_age_ms) {
+                    probe.data_age_ms = probe.data_age_ms.max(data_age_ms + age_ms);
                 }
             }
             if let Some(variant) = &target.variant {

@@ -28,8 +28,8 @@ pub(super) struct SiteSources {
     pub parts: Vec<(u32, u32)>,
     /// The minimum over the probed datasets. It is 0 if the block lacks one.
     lifetime_ms: u32,
-    /// The maximum over the probed datasets.
-    pub data_age_ms: u64,
+    /// The maximum over the probed datasets, if there are any.
+    pub data_age_ms: Option<u64>,
     /// If any stale source of the site is revoked, this one is.
     oldest_stale_source: Option<Source>,
 }
@@ -79,7 +79,7 @@ impl ScopeSources {
                 let part = get_source(scope_index as usize).and_then(|source| source.part).unwrap_or_default();
                 site.parts.extend(part.index.map(|part_index| (index, part_index)));
                 site.lifetime_ms = site.lifetime_ms.min(part.lifetime_ms);
-                site.data_age_ms = site.data_age_ms.max(part.data_age_ms);
+                site.data_age_ms = site.data_age_ms.max(Some(part.data_age_ms));
             }
             sites.push(site);
         }

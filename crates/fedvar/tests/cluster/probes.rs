@@ -225,6 +225,19 @@ async fn hot_block_is_confirmed_without_tasks_until_its_summary_is_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn site_without_caching_does_not_get_the_age_of_a_hot_block() {
+    let network = Network::start(&["query.hot_block_query_count=1"]).await;
+    let update = SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..SiteUpdate::default() };
+    network.cluster.client.update_site("b", &update).await.unwrap();
+    let request = json!({"kind": "count", "assembly": "test", "variant": "chr1:10100:A:C"});
+    for _ in 0..4 {
+        let document = network.cluster.run_query(request.clone()).await.unwrap();
+        assert_eq!((document.sites[1].data_age_s, document.stale_sites.len()), (None, 0));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn site_of_silent_datasets_is_incomplete_once_it_is_paused_or_unconfirmed() {
     let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
     let (cluster, request) =
