@@ -53,7 +53,7 @@ Rejected on paper:
 
 ## Results
 
-RESULTS
+Each row of the tables is one run by the method above, so differences below a quarter mean little.
 
 ## What remains
 
