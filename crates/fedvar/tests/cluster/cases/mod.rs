@@ -8,6 +8,7 @@ mod inputs;
 mod lists;
 mod paths;
 mod runner;
+mod sums;
 
 use std::fs;
 use std::path::PathBuf;
@@ -67,9 +68,18 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         ..DATASET_SUMMARIES
     },
     probes: AnswerPath {
-        tuning: &["worker.keeps_resident_keys=true", "query.probes_datasets=true"],
+        tuning: &[
+            "worker.keeps_resident_keys=true",
+            "worker.caches_windows=true",
+            "query.probes_datasets=true",
+            "query.max_small_scope_dataset_count=0",
+        ],
         warm_up: WarmUp::WaitForCounts,
-        shares: &[MinShare(PROBED_DATASETS, "present variant", 20), MinShare(PROBED_DATASETS, "absent variant", 20)],
+        shares: &[
+            MinShare(PROBED_DATASETS, "present variant", 20),
+            MinShare(PROBED_DATASETS, "absent variant", 20),
+            MinShare(ANSWERED_DATASETS, "present region", 20),
+        ],
         fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS],
         ..DATASET_SUMMARIES
     },

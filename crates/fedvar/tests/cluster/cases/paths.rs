@@ -39,6 +39,7 @@ pub const SHARD_ROW_HITS: Metric = "fedvar_worker_row_hits_total";
 pub const KEY_HITS: Metric = "fedvar_worker_key_hits_total";
 pub const RESIDENT_PAGE_HITS: Metric = "fedvar_worker_resident_page_hits_total";
 pub const PROBED_DATASETS: Metric = "fedvar_worker_probed_datasets_total";
+pub const ANSWERED_DATASETS: Metric = "fedvar_worker_probed_datasets_total{outcome=\"answered\"";
 pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
 
 /// Each source of answers other than a summary's pages.

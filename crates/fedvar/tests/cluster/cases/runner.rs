@@ -15,6 +15,7 @@ use super::answers::{check_alternatives, check_beacon_step, check_query_step, ch
 use super::inputs::{prepare_dataset_body, write_case_files};
 use super::lists::check_list_step;
 use super::paths::{AnswerPath, BASE_TUNING, DataSource, MetricValues, PathUsage, WarmUp};
+use super::sums::check_sums_step;
 use super::{Case, SELECTION_VARIABLE};
 use crate::harness::{TestCluster, TestSite};
 
@@ -126,6 +127,9 @@ impl Runner {
         let (earlier_values, mut outcomes) = (MetricValues::fetch(&self.cluster).await, Vec::new());
         for _ in 0..MAX_ATTEMPT_COUNT {
             check_query_step(&self.cluster, assembly, step).await?;
+            if self.path.tuning.contains(&"query.probes_datasets=true") {
+                check_sums_step(&self.cluster, assembly, step).await?;
+            }
             let values = MetricValues::fetch(&self.cluster).await;
             let has_grown = |counter| values.sum_metric(counter) > earlier_values.sum_metric(counter);
             outcomes = shares.iter().map(|&(index, counter)| (index, has_grown(counter))).collect();
