@@ -7,13 +7,13 @@ use fedvar_protocol::dataset::DatasetVersion;
 use foldhash::HashMap;
 
 use super::LoadedDataset;
-use super::footprint::CoarseFootprint;
+use super::footprint::ContigFootprint;
 
-/// Bounds the memory of all arrays to about 100 MB. Each scope can have its own.
+/// Bounds the memory of all arrays to about 120 MB. Each scope can have its own.
 const MAX_DATASET_COUNT: usize = 1 << 20;
 
 pub(crate) struct CompiledDataset {
-    pub footprint: CoarseFootprint,
+    pub footprint: ContigFootprint,
     pub dataset: Arc<LoadedDataset>,
     pub contig_number: u32,
 }
@@ -22,7 +22,7 @@ impl CompiledDataset {
     /// Returns `None` until `dataset` has a footprint on `contig`, which only a dataset's summary gives it.
     pub fn new(dataset: &Arc<LoadedDataset>, contig: &ContigKey) -> Option<Self> {
         let contig_number = dataset.find_contig_number(contig)?;
-        let footprint = dataset.contigs[contig_number as usize].footprint.get()?.coarse;
+        let footprint = dataset.contigs[contig_number as usize].footprint.get()?.clone();
         Some(Self { footprint, dataset: dataset.clone(), contig_number })
     }
 }

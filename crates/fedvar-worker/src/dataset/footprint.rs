@@ -1,14 +1,17 @@
 //! Where on one contig a dataset has anything to say.
 
+use std::sync::Arc;
+
 use fedvar_formats::summary::PagedSummary;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::possible_interval::IntervalSource;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::probe::ProbeTarget;
 
 use super::people::ContigPeople;
 
+const INTERVALS_PER_BUCKET: u64 = 2;
 const BIN_SHIFT: u32 = 17;
 const BIN_WORD_COUNT: usize = 8;
 const BIN_COUNT: u64 = 64 * BIN_WORD_COUNT as u64;
@@ -34,33 +37,19 @@ impl BinSet {
     }
 }
 
-/// Shows without following a pointer that most panels are silent.
-#[derive(Clone, Copy)]
-pub(crate) struct CoarseFootprint {
+/// A clone shares the intervals.
+#[derive(Clone)]
+pub(crate) struct ContigFootprint {
+    /// They show without following a pointer that most panels are silent.
     bins: BinSet,
+    /// Sorted and disjoint. They contain every row and track, and every base that somebody covers.
+    pub intervals: Arc<[Interval]>,
+    /// For each bucket of positions, the number of intervals that end before it. The last bucket has no end.
+    bucket_offsets: Arc<[u32]>,
+    bucket_shift: u8,
     covers_structural_variants: bool,
     /// A region anywhere on the contig can depend on the summary's table of long intervals. No small variant does.
     has_long_intervals: bool,
-}
-
-impl CoarseFootprint {
-    #[inline]
-    fn depends_on_intervals(&self, target: &ProbeTarget) -> bool {
-        let counts_distant_rows = target.lists_rows && self.covers_structural_variants;
-        !(counts_distant_rows || (self.has_long_intervals && target.variant.is_none()))
-    }
-
-    /// Implies [`ContigFootprint::is_silent`]. `target_bins` are those of the target's interval.
-    #[inline]
-    pub fn is_silent(&self, target: &ProbeTarget, target_bins: &BinSet) -> bool {
-        self.depends_on_intervals(target) && !self.bins.overlaps(target_bins)
-    }
-}
-
-pub(crate) struct ContigFootprint {
-    /// Sorted and disjoint. They contain every row and track, and every base that somebody covers.
-    pub intervals: Box<[Interval]>,
-    pub coarse: CoarseFootprint,
 }
 
 impl ContigFootprint {
@@ -72,32 +61,75 @@ impl ContigFootprint {
             summary.contigs.get(contig).map(|contig| contig.index.list_occupied_intervals()).unwrap_or_default();
         intervals.extend(coverages.clone().flat_map(|coverage| coverage.list_covered_intervals()));
         let covered_types = coverages.map(|coverage| coverage.get_covered_types());
-        let intervals = merge_intervals(intervals);
-        let coarse = CoarseFootprint {
-            bins: BinSet::new(&intervals),
+        Self {
             covers_structural_variants: covered_types.fold(TypeSet::NONE, TypeSet::union).overlaps(TypeSet::STRUCTURAL),
             has_long_intervals: sources.iter().any(|source| summary.long_intervals.contains_key(&source.contig)),
-        };
-        Self { intervals: intervals.into(), coarse }
+            ..Self::from_intervals(merge_intervals(intervals))
+        }
+    }
+
+    fn from_intervals(intervals: Vec<Interval>) -> Self {
+        let last_start = intervals.last().map_or(0, |interval| interval.start);
+        let bucket_length = last_start / (intervals.len() as u64 / INTERVALS_PER_BUCKET + 1);
+        let bucket_shift = bucket_length.next_power_of_two().ilog2() as u8;
+        let find_offset =
+            |bucket: u64| intervals.partition_point(|interval| interval.end < bucket << bucket_shift) as u32;
+        Self {
+            bins: BinSet::new(&intervals),
+            bucket_offsets: (0..=last_start >> bucket_shift).map(find_offset).collect(),
+            bucket_shift,
+            intervals: intervals.into(),
+            covers_structural_variants: false,
+            has_long_intervals: false,
+        }
+    }
+
+    /// Returns the intervals that end at `position` or later. A search of an exome's would miss the cache six times.
+    #[inline]
+    fn list_intervals_from(&self, position: u64) -> &[Interval] {
+        let bucket = ((position >> self.bucket_shift) as usize).min(self.bucket_offsets.len() - 1);
+        let start = self.bucket_offsets[bucket] as usize;
+        let end = self.bucket_offsets.get(bucket + 1).map_or(self.intervals.len(), |&offset| offset as usize);
+        &self.intervals[start + self.intervals[start..end].partition_point(|interval| interval.end < position)..]
     }
 
     /// Returns `interval` without the bases at its ends that are outside the footprint.
     pub fn clip_interval(&self, interval: Interval) -> Option<Interval> {
-        let intervals = &self.intervals[self.intervals.partition_point(|own| own.end < interval.start)..];
+        let intervals = self.list_intervals_from(interval.start);
         let intervals = &intervals[..intervals.partition_point(|own| own.start <= interval.end)];
         intervals.first()?.enclose(*intervals.last()?).intersect(interval)
     }
 
-    /// See [`ProbeTarget::interval`].
+    /// See [`ProbeTarget::interval`], whose bins are `target_bins`.
     #[inline]
-    pub fn is_silent(&self, target: &ProbeTarget) -> bool {
-        self.coarse.depends_on_intervals(target) && !overlaps_any(&self.intervals, target.interval)
+    pub fn is_silent(&self, target: &ProbeTarget, target_bins: &BinSet) -> bool {
+        let Interval { start, end } = target.interval;
+        let counts_distant_rows = target.lists_rows && self.covers_structural_variants;
+        let has_interval = || self.list_intervals_from(start).first().is_some_and(|interval| interval.start <= end);
+        !(counts_distant_rows
+            || (self.has_long_intervals && target.variant.is_none())
+            || (self.bins.overlaps(target_bins) && has_interval()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn buckets_give_the_intervals_of_a_binary_search() {
+        let starts = [1, 20, 21_000, 21_100, 21_200, 32_768, 900_000, 1_048_576];
+        for interval_count in 0..=starts.len() {
+            let mut intervals =
+                Vec::from_iter(starts[..interval_count].iter().map(|&start| Interval::new(start, start + 9)));
+            intervals.extend((interval_count % 2 == 1).then(|| Interval::new(2_000_000, Interval::WHOLE_CONTIG.end)));
+            let footprint = ContigFootprint::from_intervals(intervals.clone());
+            for position in starts.iter().flat_map(|start| start - 1..start + 12).chain([500_000, 9_000_000]) {
+                let expected = &intervals[intervals.partition_point(|interval| interval.end < position)..];
+                assert_eq!(footprint.list_intervals_from(position), expected, "{position} in {intervals:?}");
+            }
+        }
+    }
 
     #[test]
     fn overlapping_intervals_share_a_bin() {

@@ -88,9 +88,7 @@ impl Prober<'_> {
         if target.is_confirmation {
             return (!needs_reload(dataset)).then_some(());
         }
-        if compiled.footprint.is_silent(target, &self.target_bins)
-            || dataset.contigs[contig_number as usize].footprint.get()?.is_silent(target)
-        {
+        if compiled.footprint.is_silent(target, &self.target_bins) {
             self.silent_count += 1;
             return Some(());
         }
