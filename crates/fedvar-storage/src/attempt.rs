@@ -95,7 +95,7 @@ impl Dialer {
             (self.lease.clone(), self.write_lock.clone(), Arc::<AtomicBool>::default());
         let socket = LeasedSocket { socket, lease, epoch, write_lock, has_written: has_written.clone() };
         let socket = timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??;
-        Connection::open(socket, has_written, epoch, endpoint.site.clone()).await
+        Ok(Connection::new(socket, has_written, epoch, endpoint.site.clone()))
     }
 
     /// Sends one request for `target`. The caller must poll this future to its end.

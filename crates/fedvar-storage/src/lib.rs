@@ -26,6 +26,7 @@ mod path;
 mod permits;
 mod probe;
 mod reader;
+mod response_reader;
 mod round;
 mod schedule;
 mod service_error;

@@ -9,13 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use bytes::Bytes;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::site_access::SiteCredentials;
 use fedvar_rpc::Socket;
 use http::header::{ACCEPT_ENCODING, HOST, RANGE, USER_AGENT};
 use http::{Request, Uri};
-use http_body_util::Empty;
 use percent_encoding::{percent_decode_str, percent_encode, utf8_percent_encode};
 use rustls::pki_types::ServerName;
 use tokio_rustls::TlsConnector;
@@ -153,7 +151,7 @@ impl Endpoint {
         Ok(Box::new(connector.connect(name, socket).await?))
     }
 
-    pub fn build_request(&self, target: &Target) -> Result<Request<Empty<Bytes>>, String> {
+    pub fn build_request(&self, target: &Target) -> Result<Request<()>, String> {
         let mut request = Request::builder()
             .header(HOST, &self.url[Position::BeforeHost..Position::AfterPort])
             .header(USER_AGENT, concat!("fedvar/", env!("CARGO_PKG_VERSION")))
@@ -179,7 +177,7 @@ impl Endpoint {
         }
         // Signers need the absolute URI, and a server expects only its path and query.
         *request.uri_mut() = request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
-        Ok(request.map(|()| Empty::new()))
+        Ok(request)
     }
 }
 
