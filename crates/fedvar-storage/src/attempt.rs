@@ -162,7 +162,12 @@ impl Dialer {
             Err(ExchangeError::Closed(socket)) => {
                 let cause = "the site closed the connection without a response";
                 permit.observation = Observation::NoResponse(RequestFailure::new(cause));
-                tokio::spawn(free_if_undelivered(permit.withhold(), socket));
+                let is_last_permit = permit.is_last_usable();
+                let check = tokio::spawn(free_if_undelivered(permit.withhold(), socket));
+                if is_last_permit {
+                    // Until the check has freed the permit, a retry would fail at once.
+                    let _ = check.await;
+                }
                 Err(Failure::Retryable(FailureKind::Transient, cause.into()))
             }
             Err(ExchangeError::Interrupted(cause)) => {

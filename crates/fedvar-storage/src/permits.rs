@@ -280,6 +280,11 @@ impl Permit {
         }
     }
 
+    /// Returns whether all other permits of the pool are withheld.
+    pub fn is_last_usable(&self) -> bool {
+        self.pool.lock_schedule().count_usable_permits() <= 1
+    }
+
     /// Withholds this outstanding permit. The result frees it, and is called only on proof that its request never arrived.
     pub fn withhold(self) -> impl FnOnce() {
         let (pool, start, path) = (self.pool.clone(), self.start, self.path.clone());

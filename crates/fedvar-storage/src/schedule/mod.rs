@@ -625,6 +625,10 @@ impl Schedule {
         self.permit_count.saturating_sub(self.count_busy_permits())
     }
 
+    pub fn count_usable_permits(&self) -> usize {
+        self.permit_count.saturating_sub(self.withholdings.len())
+    }
+
     fn has_imminent_release(&self, now: Instant) -> bool {
         self.withholdings.iter().any(|withholding| withholding.release_time <= now + MAX_WITHHOLDING_WAIT)
     }
