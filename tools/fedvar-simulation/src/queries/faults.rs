@@ -147,6 +147,16 @@ impl Faults {
         Some(lost_indexes.to_vec())
     }
 
+    /// Restarts coordinator `index` at once, which closes the epoch, while a follower that cannot apply the fence appends.
+    fn restart_beside_lagging_voter(&mut self, simulation: &mut Sim, index: usize) -> Vec<Repair> {
+        let followers =
+            self.coordinators.iter().enumerate().filter(|(other, host)| *other != index && !host.is_leader());
+        let disk = Vec::from_iter(followers).choose(&mut self.random).map(|(_, host)| host.get_disk());
+        let restart = self.cut_power(simulation, index);
+        self.repairs.push((simulation.elapsed(), restart));
+        Vec::from_iter(disk.inspect(|disk| disk.ledger.set_hung(true)).map(Repair::ResetDisk))
+    }
+
     /// Flips a bit in one result segment of a coordinator, which may be running.
     fn damage_segment(&mut self, index: usize) {
         let segments = self.coordinators[index].get_disk().segments.clone();
@@ -237,6 +247,9 @@ impl Faults {
             17 => {
                 disk.set_latency(Duration::from_millis(self.random.random_range(20..1_500)));
                 ("slow disks", vec![Repair::ResetDisk(disk)])
+            }
+            18 | 19 if self.workers.is_empty() => {
+                ("restarts beside a lagging voter", self.restart_beside_lagging_voter(simulation, index))
             }
             20..23 if are_disks_intact => {
                 self.damage_segment(index);
