@@ -36,6 +36,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [evidence-version](evidence-version.md): Old versions stop at the boundary
 - [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
 - [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
+- [file-path](file-path.md): The cost of a query on unmodified files
 - [floods](floods.md): Floods: pacing heavy users
 - [full-federation](full-federation.md): Computing 1.5 PB on demand
 - [fuzzing](fuzzing.md): Fuzzing the parsers
@@ -76,6 +77,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [region-cost](region-cost.md): The cost of regions and of hot data
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
+- [release-archive](release-archive.md): The release archive links against glibc 2.17
 - [request-cost](request-cost.md): The cost of a hot variant's request
 - [resident-counts](resident-counts.md): Resident counts
 - [resident-keys](resident-keys.md): Resident keys
