@@ -120,3 +120,13 @@ The limits on reads are now checked before a query's first task, so one that nee
 
 With a fixed 0.5 s, the window leaked. Once queues made every query slower than that, it admitted twice its size each second whatever was completed: `interactive` at 6,000/s held a queue of 2 to 8 s
 in two runs of three. The time now grows by eight queue delays, and falls slowly. After an overload, the window also no longer jumps back to its initial size.
+
+`fedvar bench --scenario surge --service-cores 4 --duration-s 21` on `full --scale 0.05`, one run each. Builds shared those cores, so the highest rate was 500 to 600 a second, and cached queries had a p99 of 250 to 530 ms before the surge.
+
+| Surge of 10 s | Admitted | Partial | Admitted cached queries in the surge, p99 | Last busy response |
+| --- | --- | --- | --- | --- |
+| 1,800/s, before the fix of the leak | 5,129 | 0 | **1,479 ms** | within 1 s of the end |
+| 5,000/s | 6,246 | 0 | **1,104 ms** | within 1 s of the end |
+
+The target of 200 ms is missed; the cached median of the whole runs was 106 and 85 ms. The likely cause, not isolated: three coordinators each count the same four cores, so the initial windows hold 0.4 s of work, and the smallest 0.2 s.
+Not tried: a smaller window while few queries run, which would slow a burst, and a priority for cached tasks at the workers.

@@ -54,6 +54,9 @@ No run had a busy response, a wrong answer or a read above a cap.
 
 At `0678595`, each uncached query waited 9.8 s for the first, and half were refused for the last. The hung site had at most 164 of its 300 permits in use.
 
+On `full --scale 0.05` and a busy machine, the same rows gave 366, 427 and 657 ms after the first 5 s, again with no busy response and no partial answer from 1 s after the recovery. The seconds before
+the wave of scans at second 30 had a p99 of at most 220 ms with a 503 or a hang.
+
 ## What remains
 
 The two cases of outage-20 have no solution that keeps the cap: a reader with one permit cannot try a file without risking it, and a fault that meets every permit in flight takes them all.

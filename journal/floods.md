@@ -45,3 +45,8 @@ We had stopped tuning after one passing run of 32 s each. The code was frozen by
 | --- | --- | --- |
 | The flood's first 1-4 s | The driver lagged by 274-911 ms, against 31 and 121 ms in the passing runs. The two longest lags had the two slowest first seconds. | Every waiting query holds a connection, so a flood opens about 800 at each coordinator at once, and the other users share the driver's pool. Let fewer queries wait, and give the floods their own driver threads. |
 | 5 s in succession, in two runs with one user | The median stayed under 100 ms, and no machine was above 81% CPU in the first run, in which a site was reported as congested. | The rate grew until one site's reads or one host's link were full. The pacer watches the median dataset, which ignores that. Let a congested site lower the rate. |
+
+## With the window
+
+`fedvar bench --scenario flood --duration-s 30` on `full --scale 0.05`, one run on a busy machine: the others got no busy or partial answer, and their p99 was 307 ms. That of their worst class was **558 ms**:
+932 ms in the first 10 s of the flood, nearly all from its first 2 s, and 257 ms afterwards.
