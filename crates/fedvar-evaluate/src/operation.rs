@@ -162,6 +162,22 @@ impl Lookup {
         !TypeSet::SMALL.contains(key.classify()) && classify_allele(key.alternate) == AlleleKind::Sequence
     }
 
+    /// Returns whether it looks up a small variant that is spelled out.
+    #[inline]
+    pub fn is_small_variant(&self) -> bool {
+        let types = RowKey::new(&self.variant, Default::default()).classify();
+        self.composite_region.is_none()
+            && TypeSet::SMALL.contains(types)
+            && classify_allele(&self.variant.alternate) == AlleleKind::Sequence
+    }
+
+    /// Returns an interval that contains every base on which the result for a small variant depends.
+    #[inline]
+    pub fn enclose_intervals(&self) -> Interval {
+        self.interval.enclose(self.search_interval).enclose(self.variant.span())
+    }
+
+    #[inline]
     pub fn is_breakend(&self) -> bool {
         classify_allele(&self.variant.alternate) == AlleleKind::Breakend
     }

@@ -78,6 +78,15 @@ impl Evaluator<'_> {
         }
     }
 
+    /// Checks that the result of a small variant is the default where a dataset has no row, track or coverage.
+    pub fn check_footprint(&self) -> Result<(), Unsupported> {
+        let Self { contig: _, sequence: _, strata: _, coverage: _, groups, options } = self;
+        if groups.is_some_and(|groups| groups.len() > 1) || options.returns_carriers || !options.keeps_every_variant() {
+            return Err(Unsupported);
+        }
+        options.check_keys()
+    }
+
     /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
     pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
         let Self { contig: _, sequence: _, strata: _, coverage, groups, options } = self;

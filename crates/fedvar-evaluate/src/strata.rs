@@ -480,10 +480,17 @@ pub struct Group {
     pub(crate) withdrawn: Option<Arc<Group>>,
 }
 
-impl Group {
-    pub fn new(people: SampleSet, strata: &Strata) -> Self {
-        let mut person_counts = vec![0; strata.person_counts.len()];
-        let (mut runs, mut stratum, mut run_end) = (strata.definition.runs.iter(), NO_STRATUM, 0u32);
+impl Strata {
+    pub(crate) fn count_people_by_stratum(&self, people: &SampleSet) -> Vec<u32> {
+        if let [(0, length)] = self.definition.runs[..]
+            && people.as_words().len() <= length.div_ceil(64) as usize
+            && (length..length.next_multiple_of(64)).all(|person| !people.contains(person))
+            && self.person_counts.len() == 1
+        {
+            return vec![people.count_samples() as u32];
+        }
+        let mut person_counts = vec![0; self.person_counts.len()];
+        let (mut runs, mut stratum, mut run_end) = (self.definition.runs.iter(), NO_STRATUM, 0u32);
         people.as_members().for_each(|person| {
             while person >= run_end {
                 let &(next_stratum, length) = runs.next().unwrap_or(&(NO_STRATUM, u32::MAX));
@@ -493,6 +500,13 @@ impl Group {
                 *count += 1;
             }
         });
+        person_counts
+    }
+}
+
+impl Group {
+    pub fn new(people: SampleSet, strata: &Strata) -> Self {
+        let person_counts = strata.count_people_by_stratum(&people);
         Self { people, person_counts, withdrawn: None }
     }
 

@@ -42,10 +42,18 @@ pub enum AlleleKind {
     Sequence,
 }
 
+#[inline]
 pub fn classify_allele(alternate: &str) -> AlleleKind {
+    if alternate.bytes().all(is_base) && !alternate.is_empty() {
+        AlleleKind::Sequence
+    } else {
+        classify_other_allele(alternate)
+    }
+}
+
+fn classify_other_allele(alternate: &str) -> AlleleKind {
     let is_placeholder = |name: &&str| alternate.eq_ignore_ascii_case(name);
     match alternate.as_bytes() {
-        [b'A' | b'C' | b'G' | b'T'] => AlleleKind::Sequence,
         _ if ["", ".", "*", "<*:DEL>", "<*>", "<NON_REF>", "<X>"].iter().any(is_placeholder) => AlleleKind::Placeholder,
         bytes if bytes.iter().any(|byte| matches!(byte, b'[' | b']')) => AlleleKind::Breakend,
         [.., b'>'] if get_symbolic_id(alternate).is_some() => AlleleKind::Symbolic,

@@ -6,7 +6,7 @@ use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, writ
 use super::{Block, Detail};
 use crate::EvaluateError;
 use crate::callability::Callability;
-use crate::sample_set::{Members, SetDecoder};
+use crate::sample_set::{Members, SampleSet, SetDecoder};
 use crate::step_counter::StepCounter;
 use crate::strata::{Group, Strata};
 use crate::track::{TrackWriter, Tracks};
@@ -73,7 +73,7 @@ impl Block {
         strata: &Strata,
         groups: Option<&[Group]>,
     ) -> Result<Vec<Tracks>, EvaluateError> {
-        if self.detail < Detail::Calls && groups.is_none() || !self.has_tracks() {
+        if !self.needs_replay(groups) {
             return Ok(vec![self.get_stored_tracks()?; groups.map_or(1, <[_]>::len)]);
         }
         let interval = interval.intersect(self.interval).expect("the caller selected an overlapping block");
@@ -98,6 +98,34 @@ impl Block {
             Tracks { interval, bytes: bytes.into() }
         };
         Ok(writers.into_iter().map(finish_tracks).collect())
+    }
+
+    /// Returns whether [`Self::compute_tracks`] replays the changes of each person.
+    pub(crate) fn needs_replay(&self, groups: Option<&[Group]>) -> bool {
+        (self.detail == Detail::Calls || groups.is_some()) && self.has_tracks()
+    }
+
+    /// Returns the people with each callability at `position`, apart from those who have none.
+    pub(crate) fn partition_people(
+        &self,
+        position: u64,
+        number_count: u32,
+    ) -> Result<Vec<(Callability, SampleSet)>, EvaluateError> {
+        let mut sets = Vec::<(Callability, SampleSet)>::new();
+        self.visit_sets(
+            Interval::new(position, position),
+            number_count,
+            |ChangedSet { callability, people, .. }| {
+                if callability != Callability::NONE && sets.iter().all(|(other, _)| *other != callability) {
+                    sets.push((callability, SampleSet::with_capacity(number_count)));
+                }
+                for (other, set) in &mut sets {
+                    if *other == callability { set.insert_members(people) } else { set.remove_members(people) }
+                }
+                Some(())
+            },
+        )?;
+        Ok(sets)
     }
 
     /// Returns the lowest callability over `bases` of each person number below `number_count`.

@@ -1,20 +1,22 @@
 //! Cursors with which ascending lookups decode the rows and the tracks of each block once.
 
 use fedvar_genome::interval::Interval;
+use smallvec::SmallVec;
 
 use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
-use crate::baseline::{BaselineView, TracksCursor};
+use crate::baseline::{BaselineView, TracksCursor, find_counted_bases};
 use crate::block::{Block, Row, RowReader};
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::operation::Lookup;
+use crate::strata::Group;
 use crate::track::Tracks;
 
 /// A larger window is that of a long lookup. Filtering it for each later lookup would take quadratic time.
 const MAX_KEPT_ROW_COUNT: usize = 512;
 /// Tracks that need a replay of each person's changes are computed for several lookups only if there are this many.
-const MIN_SHARING_LOOKUP_COUNT: usize = 4;
+const MIN_SHARING_LOOKUP_COUNT: usize = 16;
 
 /// The rows of an interval that moves forward.
 #[derive(Default)]
@@ -69,9 +71,12 @@ impl<'a> RowWindow<'a> {
     }
 }
 
+/// By group.
+type Baselines = SmallVec<[VariantCounts; 1]>;
+
 /// The tracks of one block, at a position that moves forward.
 #[derive(Default)]
-pub(super) struct TrackWindow {
+pub(crate) struct TrackWindow {
     /// The positions for which `tracks` can still be used.
     positions: Option<Interval>,
     /// By group.
@@ -86,7 +91,7 @@ impl TrackWindow {
         key: &RowKey<'_>,
         blocks: &[Block],
         later_lookups: &[Lookup],
-    ) -> Result<smallvec::SmallVec<[VariantCounts; 1]>, EvaluateError> {
+    ) -> Result<Baselines, EvaluateError> {
         let (position, types, coverage) = (key.span.start, key.classify(), evaluator.coverage);
         let (first_base, mut tracks) = (Interval::new(position, position), [].iter_mut());
         if !blocks.is_empty() && coverage.needs_tracks(types) {
@@ -97,7 +102,12 @@ impl TrackWindow {
                 let later_positions = later_lookups.iter().map(|lookup| lookup.variant.position);
                 let later_positions =
                     later_positions.take_while(|later| (position..=block.interval.end).contains(later));
-                let end = later_positions.skip(MIN_SHARING_LOOKUP_COUNT - 2).last().unwrap_or(position);
+                let end = later_positions.skip(MIN_SHARING_LOOKUP_COUNT - 2).last();
+                let is_one_base = find_counted_bases(key, types, coverage.has_version_4_blocks) == first_base;
+                if end.is_none() && is_one_base && block.needs_replay(evaluator.groups) {
+                    return count_baselines_at_base(evaluator, key, block);
+                }
+                let end = end.unwrap_or(position);
                 let tracks = block.compute_tracks(Interval::new(position, end), evaluator.strata, evaluator.groups)?;
                 positions = tracks.first().map(|tracks| tracks.interval);
                 self.tracks.clear();
@@ -118,4 +128,35 @@ impl TrackWindow {
         };
         evaluator.list_groups().map(count_group).collect()
     }
+}
+
+/// For a variant whose only counted base is its position. That needs no history of each person, as tracks do.
+fn count_baselines_at_base(
+    evaluator: &Evaluator<'_>,
+    key: &RowKey<'_>,
+    block: &Block,
+) -> Result<Baselines, EvaluateError> {
+    let (sets, mut people) = (block.partition_people(key.span.start, evaluator.strata.number_count())?, Vec::new());
+    let count_group = |group: Option<&Group>| {
+        let person_counts = evaluator.get_person_counts(group);
+        people.clear();
+        for (callability, set) in &sets {
+            let own_people = group.map(|group| set.intersect(&group.people));
+            let counts = evaluator.strata.count_people_by_stratum(own_people.as_ref().unwrap_or(set));
+            people.extend(
+                (0..)
+                    .zip(counts)
+                    .filter(|entry| entry.1 > 0)
+                    .map(|(stratum, count)| (stratum, *callability, count.cast_signed())),
+            );
+        }
+        people.sort_unstable();
+        let (baseline, mut total) =
+            (BaselineView { coverage: evaluator.coverage, person_counts, tracks: &[] }, VariantCounts::default());
+        baseline
+            .count_strata(people.iter().copied(), key.get_certain_interval(), key.classify())
+            .for_each(|counts| total += counts);
+        total
+    };
+    Ok(evaluator.list_groups().map(count_group).collect())
 }

@@ -2,7 +2,7 @@
 
 mod combination;
 mod composites;
-mod cursors;
+pub(crate) mod cursors;
 mod keys;
 mod lookup;
 mod possible_intervals;

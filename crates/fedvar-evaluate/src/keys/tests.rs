@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::evaluate::cursors::TrackWindow;
 use crate::sample_set::Members;
 use crate::*;
 
@@ -267,6 +268,12 @@ fn results_of_a_list_equal_those_of_its_single_lookups() {
             TaskAnswer::Region(_) => unreachable!("a lookup has results"),
         };
         assert!(evaluate_list(&options, &dataset.calls) == expected, "seed {seed}");
+        for lookup in &lookups {
+            let key = RowKey::from_query(&lookup.variant, evaluator.sequence);
+            let [alone, shared] = [&[][..], &vec![lookup.clone(); 100]]
+                .map(|later| TrackWindow::default().count_baselines(&evaluator, &key, &dataset.calls, later).unwrap());
+            assert_eq!(alone, shared, "seed {seed}, {lookup:?}");
+        }
         let blocks = if groups.is_some() { &dataset.calls } else { &dataset.counts };
         let counted = evaluate_list(&EvaluationOptions { is_count_only: true, ..options.clone() }, blocks);
         assert!(

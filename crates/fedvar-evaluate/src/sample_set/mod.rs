@@ -202,8 +202,15 @@ impl SampleSet {
     }
 
     /// Removes the samples of `other`.
+    pub fn remove_members(&mut self, members: Members<'_>) {
+        match members {
+            Members::List(numbers) => numbers.iter().for_each(|&number| self.remove(number)),
+            Members::Bitmap(words) => self.0.iter_mut().zip(words).for_each(|(word, other_word)| *word &= !other_word),
+        }
+    }
+
     pub fn remove_all(&mut self, other: &Self) {
-        self.0.iter_mut().zip(&other.0).for_each(|(word, other_word)| *word &= !other_word);
+        self.remove_members(other.as_members());
     }
 
     #[inline]

@@ -170,9 +170,7 @@ impl Execution<'_> {
         let is_overlapping = |interval| overlaps_any(intervals, interval);
         self.task.coverage_intervals.iter().copied().any(is_overlapping)
             || match &self.task.operation {
-                Operation::Lookup(lookups) => lookups.iter().any(|lookup| {
-                    is_overlapping(lookup.interval.enclose(lookup.search_interval).enclose(lookup.variant.span()))
-                }),
+                Operation::Lookup(lookups) => lookups.iter().any(|lookup| is_overlapping(lookup.enclose_intervals())),
                 operation => operation.get_selection().is_some_and(|selection| is_overlapping(selection.interval)),
             }
     }
