@@ -77,14 +77,36 @@ pub struct Shifts {
 /// ```
 pub fn count_symbolic_shifts(span: Interval, sequence: &dyn ContigSequence) -> Shifts {
     let length = span.end - span.start;
-    let is_repeated = |&position: &u64| {
-        length > 0
-            && sequence
-                .get_base(position)
-                .is_some_and(|base| is_base(base) && sequence.get_base(position + length) == Some(base))
+    if length == 0 || span.end > sequence.base_count() {
+        return Shifts::default();
+    }
+    let read_pairs = |position: u64, count: u64| {
+        let read_bases = |position| sequence.read_bases_after(position, count as usize);
+        read_bases(position).into_iter().zip(read_bases(position + length))
     };
-    let left = (1..=span.start).rev().take_while(is_repeated).count() as u64;
-    Shifts { left, right: (span.start + 1..).take_while(is_repeated).count() as u64 }
+    let is_repeated = |&(first, second): &(u8, u8)| is_base(first) && first == second;
+    let left = count_in_chunks(span.start, |offset, count| {
+        read_pairs(span.start - offset - count, count).rev().take_while(is_repeated).count()
+    });
+    let right = count_in_chunks(sequence.base_count() - span.end, |offset, count| {
+        read_pairs(span.start + offset, count).take_while(is_repeated).count()
+    });
+    Shifts { left, right }
+}
+
+/// Sums `count_matches(offset, length)` over consecutive chunks of `0..max_count`, until one does not match whole.
+/// Chunks grow, because most alleles cannot move, and one between segmental duplications can move by 100 kb.
+fn count_in_chunks(max_count: u64, count_matches: impl Fn(u64, u64) -> usize) -> u64 {
+    let mut offset = 0;
+    while offset < max_count {
+        let length = offset.clamp(16, 1 << 16).min(max_count - offset);
+        let match_count = count_matches(offset, length) as u64;
+        offset += match_count;
+        if match_count < length {
+            break;
+        }
+    }
+    offset
 }
 
 /// Returns the repeat of the letters of an allele such as `-` or `+T`, which cannot be left-aligned, if it exceeds the span.
@@ -111,6 +133,22 @@ pub fn find_surrounding_repeat(variant: &Variant, sequence: &dyn ContigSequence)
 mod tests {
     use super::*;
     use crate::normalize::{SpanFields, normalize_allele};
+
+    #[test]
+    fn shifts_end_at_a_mismatch_a_gap_and_the_contig_ends() {
+        let sequence = format!("{}G{}NN{}", "CA".repeat(50), "T".repeat(200_000), "A".repeat(40)).into_bytes();
+        let cases = [
+            ((70, 74), (70, 26)),
+            ((70, 73), (0, 0)),
+            ((150_000, 150_010), (149_899, 50_091)),
+            ((200_102, 200_103), (0, 0)),
+            ((200_110, 200_120), (7, 23)),
+            ((200_110, 200_150), (0, 0)),
+        ];
+        for ((start, end), (left, right)) in cases {
+            assert_eq!(count_symbolic_shifts(Interval::new(start, end), &sequence), Shifts { left, right }, "{start}");
+        }
+    }
 
     /// Compares each indel of up to three bases with all edits of its length that give the same sequence.
     #[test]
