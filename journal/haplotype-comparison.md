@@ -54,6 +54,9 @@ reference lacks. Its records are listed instead.
 
 None of the 4,973 variants, 94 of them indels, that only that package's other 203 people carry is inconclusive.
 
+With the flanks of [absent-71](bugs/absent-71-to-73.md), no miss was inconclusive on any of the three. The regions were 490 on `peak` at scale 0.08, 302 on `hospitals`
+with 21,020 people, and 918 on the real calls.
+
 ## The oracle on new seeds
 
 On seeds 101 to 120, all 800 runs with small variants passed, and 13 of 80 with structural ones failed for one cause. A symbolic deletion is not shifted

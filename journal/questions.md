@@ -33,3 +33,32 @@ region's time, because its frequency plan is a first round of reads. The effect 
 The first three pairs suggested a slowdown of 10 to 20%, on a machine without a free core. With free cores, the difference is smaller than that
 between seeds, and the p99 over all other queries did not rise. The questions are 12% more queries, and cost 31% more reads and about 24% more CPU time at the
 workers, so they do slow a cluster that has no spare CPU. No run was on an idle machine.
+
+## Rare `lof` carriers by phenotype
+
+`fedvar bench --scenario classification` adds 10 such counts a second to the peak load. The target is a p99 of 500 ms. These runs had `hospitals` at
+`--scale 0.25 --people-scale 0.25`, 4 workers and a high CPU priority on a busy machine. No answer was wrong. The full size was not measured.
+
+| Run | p50, ms | p99, ms | Worst p99 of the other classes, ms |
+| --- | ---: | ---: | ---: |
+| First version, default cache, which is too small for the sheets at this scale | | 1,000 to 1,300 | |
+| First version, `--cache-mib 100`, 25 s | 137 | 349 | 205 |
+| With the changes below and that day's other changes to reads, 20 s | 27 | 276 | 137 |
+
+A count first took about 60 ms of the workers' CPU. The profile led to three changes, which were not timed separately:
+
+- The repeat beside each variant was measured base by base, for each period. It is now one read and a comparison of words.
+- Each thread cached one page of the reference, and now caches 128.
+- The frequency pass searched for witnesses and composites, and the pass over unknown values for witnesses. Neither result was used.
+
+The benchmark's check is exact only for variants whose frequency is at least 25% away from the limit, and takes consequences from the service's own library.
+
+## The cost to queries that use no new field
+
+The limit is 5%. Only call quality does work for such a query, so one build was compared with itself, with a temporary switch that judges no call.
+The figures are the workers' CPU time, for two seeds in alternation on a busy machine. The differences are noise, and a run with quality came first in each pair.
+
+| Source | With quality | Without |
+| --- | --- | --- |
+| Summaries of `hospitals` at scale 0.1; `quiet` for 6 s; ms a query | 2.23; 2.05 | 2.30; 2.18 |
+| The VCF of `wide` at scale 0.1; three queries; s | 13.3; 9.8 | 13.6; 10.5 |

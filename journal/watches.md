@@ -42,6 +42,19 @@ Counts are now stored by dataset, and an event compares their sums.
 Evaluations bypass the budget, the quota and the list of recent queries, but not admission or the audit log. Submitting and releasing ordinary queries was
 the simpler option, but costs two more commits each, and a user with 10,000 watched variants would use up the hourly budget without sending a request.
 
+## Under load
+
+`fedvar bench --scenario follow-up` opens a dataset to the watches' owners every 5 s, and checks each event against the generator. The delay ends at the event's `time`.
+Both runs had `full` at scale 0.05, on a busy machine, and no wrong event.
+
+| Watches; owners | Load | Events | Delay, p50 and maximum | Others' worst p99 |
+| --- | --- | ---: | --- | --- |
+| 20,000; 200 | 20 queries/s for 30 s, normal CPU priority | 5,946 | 3.0 and 15.1 s | 1,079 ms |
+| 100,000; 1,000 | Peak load for 40 s, high CPU priority | 38,240 | 4.9 and 12.3 s | 285 ms |
+
+The second run meets the 60 s for events, and misses the 250 ms for other queries. The miss is in the start phase, with empty caches; the steady phase had 179 ms.
+Between the runs, evaluations got the batch priority, and stopped computing the groups of every user for each owner. The 180 s of the full scenario were not run.
+
 ## Rights
 
 Stored tokens give the current groups. A provider cannot be asked about an absent user, so the groups of the last request are kept for 90 days, and each event

@@ -20,6 +20,9 @@ The oracle now also asks for both ends of the repeat. Its imprecise record has a
 **A fault that the fix exposed.** The stand-in variant of a possible interval had the REF `N`, which contradicts a reference, and was therefore related to every
 structural query that it overlapped. It now has the reference base.
 
+**A fault of the fix.** `feature_pairs` found that a query for the symbolic allele itself, with a filter that hides its carriers, was related to its own flank.
+Its row now decides the variant queries near its written position.
+
 ## absent-72: a protein target
 
 It was answered as a region, which needs a witness at only some base, and is absent if a filter hides its carriers. It stands for a few variants, so it now has
