@@ -302,3 +302,28 @@ async fn annotation_sums_resident_counts_and_has_no_part_of_an_incomplete_site()
     assert_eq!(expected[0].verdict, Verdict::Present);
     assert_eq!(annotate(&options, &[66_100]).await, [Annotation { is_partial: true, ..expected[0] }]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sum_of_a_common_variant_is_kept_only_for_the_same_datasets() {
+    let network = Network::start(&["query.hot_block_query_count=1000000"]).await;
+    let (cluster, options) = (&network.cluster, AnnotationOptions { assembly: "test".into(), ..Default::default() });
+    let update = SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() };
+    cluster.client.update_site("a", &update).await.unwrap();
+    for (id, carrier_count, expected) in [("common", 30, 31), ("second", 25, 56), ("common", 20, 46)] {
+        let format_snv = |position, calls: String| format!("chr1\t{position}\t.\tA\tC\t.\tPASS\t.\tGT{calls}\n");
+        let failing_snv = format_snv(90_000, "\t0/1".repeat(carrier_count)).replace("PASS", "LowQual");
+        let records = format_snv(80_000, "\t1/1".repeat(carrier_count)) + &failing_snv;
+        network.register("a", id, &records, None, json!({"whole_genome": true})).await;
+        wait_until("both sums are cached", async || {
+            let hit_count = sum_worker_metric(cluster, "common_sum_hits_total").await;
+            for (pass_only, expected) in [(false, [expected - 1, expected]), (true, [expected - 1, 1])] {
+                let options = AnnotationOptions { pass_only, ..options.clone() };
+                let batch =
+                    fetch_batch(&cluster.client, &options, "chr1:80000:A:C\nchr1:90000:A:C\n".into()).await.unwrap();
+                assert!(batch.rows.into_iter().map(|row| row.unwrap().carrier_count.unwrap()).eq(expected));
+            }
+            sum_worker_metric(cluster, "common_sum_hits_total").await == hit_count + 3
+        })
+        .await;
+    }
+}
