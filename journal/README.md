@@ -81,6 +81,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [request-cost](request-cost.md): The cost of a hot variant's request
 - [resident-counts](resident-counts.md): Resident counts
 - [resident-keys](resident-keys.md): Resident keys
+- [response-reader](response-reader.md): Reading a site's responses without hyper's client
 - [restart-rule](restart-rule.md): The restart rule
 - [result-segments](result-segments.md): Finished queries outside Raft
 - [row-merge](row-merge.md): Merging, storing and paging rows

@@ -50,11 +50,45 @@ A dataset is silent if it has no row, track or coverage near the target, and its
 
 ## Results
 
-One run each of 30 sites of `consortium` at 100 queries/s, without link-time optimization, on a busy machine:
+All figures are CPU ms for each query, of one coordinator plus four workers. Each is one run of 10 to 70 s from a cold start, without link-time
+optimization, at a low rate on a busy machine. They show differences, and exceed those of a release build on an idle machine.
 
-| `query.probes_datasets` | Coordinator and workers, CPU ms a query | Reads | `exists` p99 |
+### Each change alone
+
+| Change | Load | Without | With |
 | --- | --- | --- | --- |
-| `false` | 5.4 + 13.7 | 16,773 | 374 ms |
-| `true`, before the sums of hits and the workers' arrays | 5.9 + 12.8 | 12,302 | 159 ms |
+| Probes (`query.probes_datasets`) | `full --scale 0.05`, uniform variants | 1.5 + 2.3 | 1.6 + 2.2 |
+| Probes, with region sums | 30 sites of `consortium`, three waves of 200 scans | 6.4 + 25.3 | 4.1 + 16.2 |
+| The workers' arrays, and sums of hits | 3,000 datasets, uniform variants; the workers' probes without their key searches | 2.4 | 0.9 |
+| [Cohorts](step-counting.md) | 30 sites of `consortium`, the mix; workers | 12.8 | 7.4 |
+| [Reading responses directly](response-reader.md) | `full --scale 0.05`, uniform region counts; workers | 19.7 | 18.0 |
 
-With 300 datasets, tracks and rows hide the gain.
+- **On `full`, a probe saves no CPU.** No dataset is silent there, and a present count pays for both the probe and its tasks.
+- **The first wave of scans gains nothing,** because all of its probes precede the first stored sums.
+- The pair for the workers' arrays is from two profiles under different load. A quarter of the remaining probe was the binary search of exomes'
+  footprints, which buckets then replaced without a measurement.
+
+### Each class against its floor
+
+`fedvar bench --federation full-0.05 --scenario interactive --coordinators 1 --idle-s 2 --mix MIX --hot-percent 0|100`, at 40 to 500 queries/s. The build
+precedes the [confirmation of hot blocks](region-cost.md), and the hot rows include the blocks' loads.
+
+| Class | Measured | Floor |
+| --- | --- | --- |
+| A hot variant | 1.1 + 0.5 | 0.05 |
+| A uniform variant, with 4.4 reads on average | 1.6 + 2.2 | 0.05 without a read; 0.35 for a present count |
+| An uncached region `count` | 2.6 + 18.0 | 5.5 |
+| An uncached region's `records` | 13.2 + 30.4 | 2.8 |
+| A hot region `count` | 1.7 + 4.8 | 1.0 |
+| A hot region's `records` | 4.8 + 3.5 | 0.2 |
+
+No class is within twice its floor. A release build of `fbe40fb6`, which has the probe and none of the later steps, took 3.5 to 3.9 ms for the mix
+at 6,000 queries/s on an idle machine, against 3.3 for 0.3 and a target of 1.0.
+
+## What is next
+
+1. **Reads and regions.** Reads were 36% of the workers on `full`, and pages 21%. `consortium` needs 89 reads a query with default settings.
+2. **Panels in the first wave of scans,** and regions without a hit, still get tasks.
+3. **A present `exists`** reads the datasets whose miss is undecided, although a document with `site_detail: hits` shows nothing of them.
+4. **The stored document** is compressed, and decoded again for the response: 10% of the coordinator for a hot variant.
+5. **Cold starts** were not examined. Queries with `people` or `group_by` are not probed.

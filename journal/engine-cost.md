@@ -61,5 +61,5 @@ Classes were not timed against their floors, and the path on unmodified files is
 2. **The first seconds** set the worst p99, at over three times that of the steady phase.
 3. **Lists.** With withdrawals, each lookup replays its block's changes of callability from the start (27% of the workers). Searching keys takes 36%.
 4. **Rows.** Listing is flat at the level of instructions, so a large gain needs columnar pages. Validating batches takes 5% of the coordinator.
-5. **Compiled scopes,** and no task for a dataset without a key in the region. `consortium` needs both.
+5. **Compiled scopes,** and no task for a dataset without a key in the region. They became [probes](compiled-plans.md).
 6. **Hot variants reach the workers,** at 0.6 to 1.0 ms a query in one small run. A hot block declines the whole lookup if any one dataset can have a composite there; that is an untested guess at the cause.
