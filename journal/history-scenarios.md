@@ -64,3 +64,7 @@ One run each, on a busy machine:
 The two violations were one bug. A registration discards a site's part, and a waiting query's last round asked no site, so its partial answer lacked healthy sites.
 
 The disk scan reported the stored parts of waiting queries as resident data, because both hold rows in one encoding. With `waiting-queries` it does not search for those fragments.
+
+A fourth run had all seven scenarios and `faults` (`648d478f`, seed 104, 180 s, 3,802 queries). The five promises held. Five answers named a site as stale with an age beyond its limit: a hot block's
+presence probe gave its own age to a site of which it had no dataset. No old data was used, but a healthy site could be marked too (`test_idle_hot_block_does_not_make_a_healthy_site_stale`).
+Seven sites with a healthy path timed out. The five that were printed were sent in one second, at a load average above 200 and beside a benchmark of higher priority; that cause is likely, but not shown.

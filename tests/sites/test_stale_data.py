@@ -77,6 +77,22 @@ def test_data_in_memory_answers_during_an_outage(federation, fault):
     wait_until(lambda: get_health(federation) == "healthy")
 
 
+def test_idle_hot_block_does_not_make_a_healthy_site_stale(federation):
+    """Only site b has a summary, so the block's presence probe answers for no dataset of site a."""
+    update_site(federation, cache_ttl_s=TTL_S, stale_if_error_s=3600)
+    federation.add_dataset(federation.write_vcf("lab", "P0 P1", [format_snv(100, "0/1 0/0")]))
+    path = federation.write_vcf("other", "Q0 Q1", [format_snv(100, "1/1 0/0")])
+    federation.write_table("files.tsv", "path", path)
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    with federation.start_site("b"):
+        federation.service.administer("PATCH", "/v1/sites/b", {"cache_ttl_s": 60})
+        federation.add_dataset("--summary", "summary", dataset_id="other", site_id="b")
+        wait_until(lambda: run_query(federation) and count_hot_answers(federation) > 0)
+        time.sleep(TTL_S + 1)
+        document = run_query(federation)
+    assert (document["state"], document["stale_sites"]) == ("complete", [])
+
+
 def test_default_allows_no_stale_answer(federation):
     document, _ = start_outage(federation, stale_if_error_s=0)
     assert (document["state"], document["stale_sites"], get_health(federation)) == ("partial", [], "failing")
