@@ -79,4 +79,41 @@ twice, because a query that needs one from a site that is down is partial in spi
 Three runs with default settings, at 100, 400 and 1,000 queries/s, gave no figures, and their profiles were empty. Each was ended by a timeout of 60 s. The likely cause is the driver's
 preparation: it creates up to 2,005 tokens with one commit of the catalog each, which took 40 s in a smaller federation. Allow several minutes for each run.
 
-Next: profile the workers at 50 queries/s, and count the reads by section of the summary.
+## The control plane
+
+Scale 0.25 with 300 sites, on a machine with three to five times as many threads as cores. The steps were not timed alone; the shares are from profiles.
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| One commit of the catalog for each dataset and token | 2,005 tokens took 40 s | Requests that wait for the catalog's lock share a commit. Each is validated against the earlier ones, and keeps its own version. Tokens take a few seconds. |
+| A registration hashed its files under the key of every other dataset of its site | 18% of the coordinator | A file's identity contains its index's digest, so it needs no key, and two sets are intersected. One key for a site would have linked people across datasets. |
+| The planner of grants ran for every change of the catalog | 14% while registering, 36% when idle | It wakes for changes of sites, and pauses for eight times its last duration. |
+| Each worker visited each pool every 50 ms, and searched all for new demand | 34% of an idle worker | A pool without requests is dormant, and timers share their deadlines. |
+| Pings listed the condition of each site | | They omit the healthy ones. |
+
+Start and registration fell from 143 s to 66, 70 and 76 s, against a target of 60. The later runs had a high priority and resident counts, and the first had neither.
+A run with only the first, third, fourth and fifth changes took 93 s under the later conditions.
+
+A dormant interval of 500 ms failed a test, because a reader learns a site's idle timeout from its sweeps. It is now the sweeps' 200 ms. Restarting the 50 ms timer after each
+dormancy failed another, which is sensitive to when withheld permits are released. The shared deadlines keep the phase.
+
+## Results
+
+`consortium-outages` at scale 0.25 without withdrawals or scans, one run each, with a high priority on a busy machine. No answer was wrong, and no read exceeded a cap.
+
+| Mix and rate | Build | Answers | Latency | Service CPU |
+| --- | --- | --- | --- | --- |
+| Variants, 750/s for 30 s | `2290f4aa` and the changes above | All 22,416 complete | p50 7 ms, p99 188 ms. 13 of the 30 seconds had under 50 ms; the profile of the slowest is loads of hot blocks. | 8.5 ms |
+| Variants and `records`, 850/s | `813ad390` | 56% complete, 44% busy | Seconds | 26 ms a sent query |
+| The same, 425/s | `08c0909e` and the changes above | 70% complete, 7% partial, 23% busy | Seconds | 62 ms |
+| The same with `--cache-mib 32768`, beside a test run | The same | 52% complete | Seconds | 46 ms |
+
+Idle CPU with `cache_ttl_s` 20 was 0.99 cores in the first run, in which the workers send 900 confirmations a second.
+
+**`records` is the gap.** One that no hot block answers costs about 0.3 s at the workers and 0.15 s at the coordinator, estimated from overloaded runs, which inflate it. The workers' time is unpacking resident pages (45%) and packing rows (13%).
+The coordinator's is the sum of tracks and the merge of rows. The target's 30 uniform ones a second would thus need about 14 cores. The 70 hot ones cost the same until their blocks are loaded, and
+those loads compete with them, so a cold start did not recover within 35 s. Variants wait in the same queues, although they need a fiftieth of the time.
+
+A wrong guess: the hot cache is a twenty-fourth of `--cache-mib`, which shrinks with `--scale` while a gene does not. Four times the cache did not end the overload.
+
+Next, in this order: run the rows of large regions below the priority of variants, at both ends; load hot blocks before the queries that they replace; send only the residual steps of tracks.

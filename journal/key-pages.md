@@ -25,3 +25,22 @@ A query waits for its slowest dataset, so one read in 40 sites gave `exists` a p
 blocks, and the conformance paths `resident_keys` and `resident_counts` run every case through it. Regions unpack a block from the same two pages.
 
 The Keys of summaries 3 and 4 lack clusters and witnesses, so they are not loaded. Such a dataset is read until it is summarized again.
+
+## Measured
+
+| | Before | After |
+| --- | ---: | ---: |
+| Bytes a variant on `full --scale 0.05` (290 million), keys | 1.7, from the 20 GB of the full size | 3.0 |
+| The same, counts | | 3.8 |
+| Two copies on `consortium --scale 0.25`, keys | | 1.5 GB |
+| The same with counts | | 7.9 GB |
+| Reads of 6,089 uniform variants with resident counts, on `full` and on 30 sites of `consortium` | | 0 and 0 |
+| `exists` p99 at peak load on `full`, idle machine, at `fbe40fb6`, which also has the probes | 111 ms | 13 ms |
+
+- **The price is memory.** Two copies of the keys of `full` no longer fit its 32 GiB. The first copy does, and about 40% of the second, so the loss of a worker costs reads.
+- **Clusters still need some carriers.** Of 22,416 variants on `consortium`, 70% of them in hot genes, 100 needed a read, for a cluster or for a dataset that had just been replaced. Such a query is partial if that site is down.
+- **A probe** took roughly 1 µs a dataset by the profile of a busy machine, against a target of well under that. Most of it is cache misses: a quarter in a binary search, probably of the
+  dataset's footprint, a fifth in reaching the dataset, and about a third in the keys.
+- **Unpacking a block** for a region was 5.2 times the cost of packing its rows afterwards, when it kept every step in one sorted vector. With a window of 128 positions for each
+  track it is 4.2 times. The guess had been a half. The rest is spread over decoding the classes twice, and encoding tracks that the coordinator decodes again. A real gain needs rows
+  and tracks to go from the pages into the answer without a block, or an answer that carries only the residual steps.
