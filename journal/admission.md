@@ -118,8 +118,19 @@ A query leaves the window after 0.5 s, or a hung site would fill it. The window 
 A window that doubled in 120 ms outran its signal, and gave a p99 of 287 ms in the engine's model of a surge; 300 ms gives under 200 ms.
 The limits on reads are now checked before a query's first task, so one that needs none is not refused, and the check takes no time for each dataset.
 
-With a fixed 0.5 s, the window leaked. Once queues made every query slower than that, it admitted twice its size each second whatever was completed: `interactive` at 6,000/s held a queue of 2 to 8 s
-in two runs of three. The time now grows by eight queue delays, and falls slowly. After an overload, the window also no longer jumps back to its initial size.
+With a fixed 0.5 s, the window leaked. Once queues made every query slower than that, it admitted twice its size each second whatever was completed. The time now
+grows by eight queue delays, and falls slowly. After an overload, the window also no longer jumps back to its initial size.
+
+**That did not end the standing queue that led to it.** `interactive` at 6,000/s on `full`, 15 s from cold on an idle machine, three seeds:
+
+| Commit | Latency |
+| --- | --- |
+| 0.3 | p50 52, 150 and 41 ms; 6% busy in the first run |
+| `fbe40fb6`, with the leak | p50 3,705, 2,095 and 25 ms |
+| `2a912eca` | p99 10.5, 1.7 and 1.1 s; the first run had a p50 of **3.4 s and no busy response** |
+
+It was not reproduced on a shared machine, where the same load gives busy responses. A guess: the queue is one that no delay signal shows, so the window grows and only the backlog's 4 s bound it. Those queries then
+hold the driver's 4,000 connections to a coordinator, and cached ones wait in the driver. Sampling `fedvar_query_window_size` and `fedvar_query_duration_seconds` in that run would decide it.
 
 `fedvar bench --scenario surge --service-cores 4 --duration-s 21` on `full --scale 0.05`, one run each. Builds shared those cores, so the highest rate was 500 to 600 a second, and cached queries had a p99 of 250 to 530 ms before the surge.
 
