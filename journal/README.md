@@ -43,6 +43,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [graceful-reload](graceful-reload.md): Permits after a site's graceful reload
 - [grants](grants.md): Grants, leases and the quarantine
 - [haplotype-comparison](haplotype-comparison.md): Comparing haplotypes
+- [headline-timings](headline-timings.md): Timing 0.4 against 0.3 while it was tuned
 - [hedging](hedging.md): Hedged reads
 - [history-checker](history-checker.md): The history checker
 - [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses

@@ -102,7 +102,7 @@ The second run admitted about 4,300 queries in its first second, which is the 0.
 first backlog stays for seconds, and cached queries share its queues. Not tried: to start from the recent completions at once while CPU is short, and to count cached queries too. The flood's run did not end within
 its 120 s, start included, so its target is unmeasured.
 
-## A window, since 0.5
+## A window, since 0.4
 
 Every limit above begins high and falls when a delay appears, so it has admitted seconds of work before it acts.
 

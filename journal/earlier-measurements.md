@@ -4,6 +4,7 @@ The manual has only figures of today's code. These pages were its performance se
 
 | Page | Measures |
 | --- | --- |
+| [Peak load](measurements/peak.md) | Unmodified files, with 0.2 and 0.3 |
 | [A file for each patient](measurements/hospitals.md) | Peak load on dataset summaries; `fedvar summarize` |
 | [Capacity](measurements/capacity.md) | 1.6 PB, thousands of queries a second, and 200 sites; the first, slower build of 0.4 |
 | [Faults](measurements/faults.md) | Cut links, lost machines, floods, overload and distance |
