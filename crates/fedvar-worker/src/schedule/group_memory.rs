@@ -56,8 +56,11 @@ impl GroupMemory {
             tokio::select! {
                 biased;
                 permit = self.tiers[tier].reserve_memory(site, user, size) => {
-                    attempt.grant.get_or_init(|| (tier, Instant::now()));
-                    return permit;
+                    // The memory can come from the task that has just shown this site to be slow.
+                    if select_tier() <= tier {
+                        attempt.grant.get_or_init(|| (tier, Instant::now()));
+                        return permit;
+                    }
                 }
                 () = wait_until(|| select_tier() != tier) => {}
             }
