@@ -58,11 +58,13 @@ optimization, at a low rate on a busy machine. They show differences, and exceed
 | Change | Load | Without | With |
 | --- | --- | --- | --- |
 | Probes (`query.probes_datasets`) | `full --scale 0.05`, uniform variants | 1.5 + 2.3 | 1.6 + 2.2 |
+| Probes | `consortium --scale 0.25` (3,000 datasets), uniform variants at 60 queries/s | 9.9 + 21.2 | 5.3 + 8.8 |
 | Probes, with region sums | 30 sites of `consortium`, three waves of 200 scans | 6.4 + 25.3 | 4.1 + 16.2 |
 | The workers' arrays, and sums of hits | 3,000 datasets, uniform variants; the workers' probes without their key searches | 2.4 | 0.9 |
 | [Cohorts](step-counting.md) | 30 sites of `consortium`, the mix; workers | 12.8 | 7.4 |
 | [Reading responses directly](response-reader.md) | `full --scale 0.05`, uniform region counts; workers | 19.7 | 18.0 |
 
+- With 3,000 datasets, absent variants that need no read had a p99 of 10 ms with probes and 31 ms without. They were only 202 of the 904 queries.
 - **On `full`, a probe saves no CPU.** No dataset is silent there, and a present count pays for both the probe and its tasks.
 - **The first wave of scans gains nothing,** because all of its probes precede the first stored sums.
 - The pair for the workers' arrays is from two profiles under different load. A quarter of the remaining probe was the binary search of exomes'
@@ -84,6 +86,8 @@ precedes the [confirmation of hot blocks](region-cost.md), and the hot rows incl
 
 No class is within twice its floor. A release build of `fbe40fb6`, which has the probe and none of the later steps, took 3.5 to 3.9 ms for the mix
 at 6,000 queries/s on an idle machine, against 3.3 for 0.3 and a target of 1.0.
+
+On `2a912eca`, which adds the sums and the arrays, the same runs took 3.8, 3.5 and 3.5 ms. `consortium` has not been run at its target of 1,000 queries/s.
 
 ## What is next
 
