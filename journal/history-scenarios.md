@@ -68,3 +68,5 @@ The disk scan reported the stored parts of waiting queries as resident data, bec
 A fourth run had all seven scenarios and `faults` (`648d478f`, seed 104, 180 s, 3,802 queries). The five promises held. Five answers named a site as stale with an age beyond its limit: a hot block's
 presence probe gave its own age to a site of which it had no dataset. No old data was used, but a healthy site could be marked too (`test_idle_hot_block_does_not_make_a_healthy_site_stale`).
 Seven sites with a healthy path timed out. The five that were printed were sent in one second, at a load average above 200 and beside a benchmark of higher priority; that cause is likely, but not shown.
+
+On the same day, `fedvar-simulation permits` passed the new seeds 46,000 to 46,023. `fedvar bench --scenario crash-loop --duration-s 60` on 40 sites had no partial answer among 1,194.

@@ -27,6 +27,8 @@ A waiting query's rows are still limited to 32 MiB, because its parts are in the
 So a fast site never waits for more than one such interval, whatever the number of slow ones; the former overdraft served only one further site. This deviates from the design: a task
 still holds its masks during its reads, and can still be restarted. A silent site holds nothing.
 
+The first version could give a preempted task's memory to the same site's next task, which blocked the pool for another 2 s. Its test failed in 7 of 16 runs, by the order of a hash map, and now in none of 16.
+
 ## Tests
 
 `tests/engine/spilled_rows.rs`, `site_gets_memory_beside_any_number_of_slow_sites` and `site_gets_memory_beside_any_number_of_hung_sites`.

@@ -44,6 +44,10 @@ The time meets its target of 120 s. The memory is about 200 MB on each coordinat
 running query in its manifest, and the parts pass through the state store's write buffer. The idle CPU is probably the takeover loop and the schedule's
 sync, which both walk all running queries. The other users' p99 was not measured.
 
+That script is now `fedvar bench --scenario waiting`, which adds peak load and checks every answer. The scans of running queries are throttled. One run at `648d478f` on `full --scale 0.05` and a busy machine, with
+**40,000** counts in 60 s: none was wrong or busy, and the last ended 11 s after the site's return. The others' worst p99 was **541 ms** while the counts arrived, from 5 s after the fault, and 245 ms afterwards.
+The three coordinators had 1,706 MiB in all; no valid run without the counts was made, so their share is unknown. A run with 100,000 was stopped after 240 s, while it checked the answers. Another, starved of CPU, was mostly refused, as was its control.
+
 ## Not done
 
 The design meant this to replace row leases and the fallback run, by spilling each site's rows. A part is built in memory, so a waiting `records` query is
