@@ -59,9 +59,10 @@ barrier mainly saves a round trip.
 | 4,000/s | Busy, with all changes and the hot blocks of 16ec93aa | 0.65 ms | 0.09 ms | 0.15 ms |
 | 400/s | Busy, with all changes and the hot blocks of 16ec93aa | 1.5 ms | 0.2 ms | 1.0 ms |
 
+On an idle machine, 2a912eca answered all of 20,000/s, with a steady p99 of 31 ms and 0.55 ms a query. The target is 25 ms at 50,000/s.
 At 36,000/s, with about 13 cores and `--coordinator-argument=--runtime-threads=8`, it answered 14,300/s and refused the rest as busy. No answer was wrong and no ID lost.
 
-The log is no longer the gap: 0.15 ms needs a query that is planned, looked up, merged and rendered with a fifth of the work. The next step would be
+The log is no longer the gap: 0.15 ms needs a query that is planned, looked up, merged and rendered with a quarter of the work. The next step would be
 a cache of finished results by variant, catalog version and scope, which must join the conformance suite. The older commit path cannot be
 deleted, because checkpoints, running queries and large results use it.
 

@@ -49,7 +49,7 @@ guessed case is real too.
 **Two damaged stores were retried for ever.** A missing `version` file and a truncated manifest surface as ordinary I/O errors, and
 only fjall's own errors counted as damage. Damage can also panic fjall's recovery, which is caught.
 
-**A silent rollback, found by 1 of about 900 simulation seeds.** Leader C and A had committed 20 entries without B. A returned on an older disk,
+**A silent rollback, found by 1 of about 1,600 simulation seeds.** Leader C and A had committed 20 entries without B. A returned on an older disk,
 and C lost its state and then its checkpoint. A node without a state reports no log, so A's bound was B's log, B was elected, and a listing lacked an
 acknowledged query. Two of three disks had lost data, which the promises do not cover, but the cluster must then refuse. Such a node now reports its last
 purged entry, which is committed, and the rule fails if no log reaches it. Its later entries still do not count: they may be uncommitted, and the

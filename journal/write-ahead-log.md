@@ -141,18 +141,26 @@ The cached quota, which keeps a user near it out of the log, was at first taken 
 
 ## Tests
 
-The scenario `commits` of the simulation has about 200 queries and 1.3 s of CPU a seed. After that fix, 2640 new seeds passed; the aim was 10,000.
-Before it, 60 seeds each of `queries` and `removals` passed, and each of these removals was run on 60 seeds:
+A seed of the scenario `commits` has about 200 queries, and takes 0.9 s of CPU in an optimized build and 8 s in a debug build. Its profile is flat.
+At 6befb845, 2,900 new seeds passed (`commits --seed 110000 --seed-count 2900`). **The aim of 10,000 is missed**, for lack of CPU time. That build had the
+removals below behind an environment variable, which was unset. Before the restart rule's fix, 1,400 others passed, with 60 of `keys` and 24 each of `queries` and `removals`.
+
+Each of these removals was run on the protocol with provisional records. The seeds of the last five rows pass without their removal, or with another one.
 
 | Removed | Failing seeds |
 | --- | --- |
-| The read quorum of a survey (one reply suffices) | 60 |
-| A holder's check of the key | 60 |
-| The lock of a key | 52 |
-| The sync | 24 |
-| The barrier's comparison of indexes | 17 |
-| The distinction of restarted holders | 9 |
-| The fence | 1 |
+| The read quorum of a survey (one reply suffices) | 24 of 24 |
+| A holder's check of the key | 24 of 24 |
+| The lock of a key | 22 of 24 |
+| The sync | 14 of 24 |
+| The separate barrier's comparison of indexes | 3 of 24 |
+| The distinction of restarted holders | 2 of 24 |
+| The catalog check of an append, at the holder and the writer | 1 of 24 |
+| That check at the holder alone | 0 of 24. It needs a survey between the holder's reply and the writer's verdict. |
+| The fence | 3 of 200 |
+
+The fence at first failed none of 120 seeds, because a writer usually applies it before a survey ends. So `commits` gained a fault that restarts
+one voter while another one's ledger hangs. The only failure of those 120 also occurred with the fence, and was a flaw of the [restart rule](restart-rule.md#what-went-wrong).
 
 A history run of 150 s after the fix, with 6,616 queries, cuts, a hung and a slow disk and a flipped bit, had no violation. It had no emptied
 disk or power loss.
@@ -172,7 +180,9 @@ the log at 400/s. CPU is in ms a query.
 
 **Both targets are missed.** The log saves a third at 400/s, and nothing measurable at 4,000/s, where Raft's rounds were already shared.
 The workers' share suggests that hot blocks did not answer these queries. Then each also wrote an audit record and made calls to workers, which
-would be most of the cost. That was not investigated, and no profile was taken. An earlier commit on a federation of scale 0.05 took 3.5 ms at 400/s.
+would be most of the cost. [A later profile](request-cost.md) confirmed that hot blocks declined them. An earlier commit on a federation of scale 0.05 took 3.5 ms at 400/s.
 
-Not measured: 50,000 queries/s, the p99 after the leader's death, the barrier and the append apart, and other pauses than 10 ms
-between barriers and 6 ms between appends. In simulated time, no query at a follower took 50 ms during an election.
+With `--rate 1000 --duration-s 35 --fault kill:leader,at=20` on `full` at `--scale 0.05`, the p99 at the other coordinators was 57 ms in the 10 s
+after the kill, and 42 ms after that. The target is 250 ms. No query was busy, wrong or lost. This is one run, at a load average of 85.
+An earlier run at 300/s shared its CPU time with a compiler at a load average of 200, and collapsed before the kill: half of the queries waited 86 s, and none
+was wrong or lost. I did not trace it. An append that times out takes Raft's path with a survey for each key, which may prolong an overload.
