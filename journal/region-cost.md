@@ -38,7 +38,7 @@ the rates were low, so they include idle CPU and are about twice those of an idl
 | Hot counts | The block sums the datasets that it decides. A site with an unsaturated panel goes to the workers' stored sums, and an unsaturated genome gets a task on cached pages. |
 | Refreshing | A probe confirms a summary, which is not read again. |
 | Memory | An entry is an index into the distinct pairs of dataset and word, and totals are varints. |
-| Cold starts | A region that overlaps a hot block loads its other blocks and waits, because that costs about as much as its own tasks. |
+| Cold starts | A region that overlaps a hot block loads its other blocks and waits, because that costs about as much as its own tasks. It does so only if every dataset has a summary: from files, the load read beyond the region. |
 
 Rejected on paper:
 

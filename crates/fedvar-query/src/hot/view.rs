@@ -122,7 +122,9 @@ impl HotBlocks {
                 || interval.base_count() >= MIN_WAITING_COUNT_LENGTH
                 || queue_delay >= MIN_BUSY_QUEUE_DELAY,
         );
-        if is_waiting && keys.len() > 1 && blocks.iter().any(Option::is_none) {
+        // Without a summary, the rest of a cold block can be far more bytes than the query needs.
+        let has_only_summaries = || plan.scope.datasets.iter().all(|dataset| dataset.summary_path.is_some());
+        if is_waiting && keys.len() > 1 && blocks.iter().any(Option::is_none) && has_only_summaries() {
             self.list_cold_neighbors(&keys, Instant::now())
                 .into_iter()
                 .for_each(|key| self.start_load(plan, key, None));
