@@ -53,7 +53,36 @@ Rejected on paper:
 
 ## Results
 
-Each row of the tables is one run by the method above, so differences below a quarter mean little.
+Each figure is one run by the method above, so a difference below a quarter means little. The later builds also have other changes, such as the
+workers' probe and the new keys, and the last one inlines more in `fedvar-evaluate`. Hot classes include their misses and loads. **No class has reached its floor.**
+
+| Class | Floor on `full` | `full`: before; after `35a3bbfb` | Hot | `hospitals` | Hot | `consortium`, 30 sites | Hot |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Hot variant | 0.05 | 1.7; 0.64 + 0.14 | 96% | 1.7; 0.89 + 0.24 | 99.5% | 4.6; 0.94 + 0.21 | 93% |
+| Hot `records` | 0.2 | 6.6; 3.2 + 1.3 | 97% | 9.5; 3.9 + 2.0 | 99.6% | 44; 6.6 + 5.2 | 100% |
+| Hot `count` | 1.0 | 4.1; 1.4 + 2.7 | 70% | 6.4; 3.2 + 3.4 | 0% | 12.5; 3.5 + 4.8 | 0% |
+| Uncached `records` | 2.8 | 63; 13.7 + 27.8 | | 41; 12.6 + 20.4 | | 143; 33 + 58 | |
+| Uncached `count` | 5.5 | 24; 2.9 + 19.6 | | 21; 6.1 + 12.7 | | 47; 8.2 + 23.7 | |
+
+Idle CPU is much of the small figures: for hot `records` on `hospitals`, the workers ran 0.2 tasks a query and still took 2 ms.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Packed words, and declining one dataset at a time, with the workers' probe | Uncached `records` on `full` | 21.1 + 41.6 | 14.8 + 30.9 |
+| | Hot variants on `full`; the hot share | 1.05 + 0.63; 65% | 0.66 + 0.17; 98% |
+| The block's own probe, and shared chunks | Hot `records` on `full`, coordinator | 4.5 | 3.9 |
+| | Hot variants on `full` | 0.66 + 0.17 | 0.86 + 0.23, so no gain with 40 datasets |
+| A table for one group, and the JSON writer | Uncached `records` on `consortium`, workers, with the new step counter | 73 | 49 to 58 |
+| | The share of `write_rows` in hot `records` | 23% | 5 to 7%, without its copies and floats |
+| Distinct entries, and encoded totals | One block of `full`; of `consortium`, in MB | 1.66; 2.74 | 0.96; 1.43 |
+| Confirmations, neighbours, and a merge on its own thread | The hot share of `records` on `consortium`, at 20/s after 6 s | 78% | 100% |
+| Baselines summed by distinct counts | Uncached `records` on `consortium`, coordinator | 33.0 | 33.2, so no measured gain |
+
+Mistakes:
+
+- A variant first counted a sixteenth of a region whenever most of its datasets needed no task. A present `count` still costs 14 reads, so hot variants
+  stayed cold for too long. The score now follows the share of datasets with a task.
+- The block's probe gave its own age to a site without summaries, which could then appear in `stale_sites`. A test now covers it.
 
 ## What remains
 
