@@ -91,6 +91,8 @@ Mistakes:
 - **Unsaturated hot counts.** On `full`, 30% of the hot counts have a dataset in which somebody is no carrier, and need about 29 tasks.
 - **A replaced dataset** makes each coordinator merge every block again in which it is not silent.
 - **`consortium` at full size** has blocks of an estimated 10 MB, so 512 MiB do not hold its longest hot gene.
+- **`test_lower_limit_ends_the_stale_data` failed once in CI:** a document during the outage had no `stale_sites`. It passed 124 further runs, and the cause is unknown.
+  Its dataset has no summary, so neither probes nor confirmations apply. A partial answer would explain it, and the test now prints the document.
 - **Listing** takes about 60 ns a row on the busy machine. Most of that is probably the unpredictable number of classes in a row.
 
 A profile of the `fast` build overstates small functions such as `extend_from_slice`, because it inlines nothing across code generation units.

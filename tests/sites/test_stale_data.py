@@ -56,7 +56,8 @@ def wait_for_hot_block(federation):
     initial_count = count_hot_answers(federation)
 
     def is_answered_from_hot_block():
-        assert [site["id"] for site in run_query(federation)["stale_sites"]] == ["a"]
+        document = run_query(federation)
+        assert [site["id"] for site in document["stale_sites"]] == ["a"], document
         return count_hot_answers(federation) > initial_count
 
     wait_until(is_answered_from_hot_block)
