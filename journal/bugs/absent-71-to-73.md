@@ -38,3 +38,13 @@ A filter by consequences reads only the bases where its terms can occur, so it n
 | Read the introns | Rejected. They are about 95% of a gene. |
 | A possible interval for every query | Rejected. Nothing bounds it, so one such record would make the rest of its contig inconclusive. |
 | A possible interval of 2.5 Mb that only such a filter uses, if the allele starts in its gene or its region | Chosen. The filter then agrees with the same region without it. |
+
+## `feature_pairs` on further seeds
+
+Seeds 201 to 212 and 225 to 260 gave 24 differences in 7,200 questions. The test reports the first field that differs, which was never the verdict of a whole answer.
+
+| Difference | Questions | State |
+| --- | ---: | --- |
+| With `pass_only` and the reason `filtered`, the model expected null counts or no groups | 14 | The model was wrong, and is corrected. |
+| A region has `related_variants`, or one of its datasets is not absent | 8 | Open. The model has no flanks, which is the likely cause. |
+| A list has one reason more, or one less | 2 | Open, cause unknown: seeds 248 and 242. |

@@ -15,6 +15,8 @@ pub struct Evidence {
     pub is_uncalled: bool,
     pub has_related_variants: bool,
     pub is_filtered: bool,
+    /// The cause is `filter`, which makes counts null, and not `pass_only`.
+    pub is_excluded: bool,
     /// Somebody without a status is a carrier.
     pub has_unknown_values: bool,
     pub has_invalid_entry: bool,

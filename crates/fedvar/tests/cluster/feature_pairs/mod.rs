@@ -35,12 +35,12 @@ fn select_fields(result: &Value, names: &[&str]) -> Value {
     names.iter().filter_map(|&name| Some((name, result.get(name)?.clone()))).collect()
 }
 
-fn has_filtered_reason(result: &Value) -> bool {
-    result["verdict_reasons"].as_array().unwrap().contains(&json!("filtered"))
+fn has_null_counts(oracle: &Oracle, target: &Target, result: &Value) -> bool {
+    result["verdict_reasons"].as_array().unwrap().contains(&json!("filtered")) && oracle.is_excluded(target)
 }
 
 fn compute_groups(oracle: &Oracle, target: &Target, result: &Value) -> Value {
-    let is_filtered = has_filtered_reason(result);
+    let is_filtered = has_null_counts(oracle, target, result);
     let statuses = (0..3).map(get_status).filter(|_| !is_filtered);
     let groups = statuses.map(|status| {
         let mut group = oracle.select_status(status).compute_group(target);
@@ -109,7 +109,7 @@ fn compute_document(question: &Question, datasets: &[&Dataset]) -> Value {
     }
     let mut result = oracle.compute_result(target);
     result["datasets"] = compute_dataset_entries(&oracle, question).into();
-    let is_filtered = has_filtered_reason(&result);
+    let is_filtered = has_null_counts(&oracle, target, &result);
     match target {
         _ if !question.groups_by_status => {}
         Target::List(queries, None) => {

@@ -216,6 +216,11 @@ impl<'a> Oracle<'a> {
         }
     }
 
+    /// Returns whether `filter` leaves out `target`, or an entry of it.
+    pub fn is_excluded(&self, target: &Target) -> bool {
+        self.evaluate_target(target).0.is_excluded
+    }
+
     fn list_types(&self) -> &'static [bool] {
         self.question.filter.map_or(&[false, true], |filter| filter.list_covered_types())
     }
@@ -360,6 +365,7 @@ impl<'a> Oracle<'a> {
             has_hit,
             has_carrier: has_lookup(|lookup| lookup.counts.carrier_count > 0),
             has_uncounted_evidence: has_lookup(|lookup| lookup.counts.has_uncounted_evidence()),
+            is_excluded: is_filtered,
             is_filtered: is_filtered || !has_hit && has_lookup(|lookup| lookup.has_failing_hit),
             lacks_genotypes: !has_lookup(Lookup::supports_absence),
             is_uncalled: is_listed_without_genotypes(&lookups) || is_uncalled_structural,
@@ -416,6 +422,7 @@ impl<'a> Oracle<'a> {
             is_uncalled: list_misses().any(|entry| entry.is_uncalled),
             has_related_variants: entries.iter().any(|entry| entry.has_related_variants),
             is_filtered: entries.iter().any(|entry| entry.is_filtered),
+            is_excluded: entries.iter().any(|entry| entry.is_excluded),
             has_unknown_values: entries.iter().any(|entry| entry.has_unknown_values),
             has_invalid_entry: entries.len() < queries.len(),
             ..Evidence::default()
@@ -472,7 +479,7 @@ impl<'a> Oracle<'a> {
                 _ => {}
             }
         }
-        let is_known = carrier_count > 0 || !evidence.has_hit && !evidence.is_filtered;
+        let is_known = carrier_count > 0 || !evidence.has_hit && !evidence.is_excluded;
         let fields = json!({
             "variants": results,
             "sample_count": sample_count,
