@@ -81,7 +81,8 @@ impl Model {
     /// Lines in files without blocks apply only if the person `is_covered`.
     fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
         let files = || self.files.iter().filter(move |file| file.people.contains(&person));
-        let has_gvcf = files().any(|file| file.content.has_reference_blocks);
+        let has_gvcf =
+            files().any(|file| file.content.has_reference_blocks && (!is_structural || self.covers_type(file, true)));
         // The blocks of a gVCF without structural records are calls for the structural classes of its call set.
         let has_inherited_class = files().any(|file| {
             file.content.has_reference_blocks && !file.content.covers_structural && self.covers_type(file, true)
