@@ -39,12 +39,17 @@ A filter by consequences reads only the bases where its terms can occur, so it n
 | A possible interval for every query | Rejected. Nothing bounds it, so one such record would make the rest of its contig inconclusive. |
 | A possible interval of 2.5 Mb that only such a filter uses, if the allele starts in its gene or its region | Chosen. The filter then agrees with the same region without it. |
 
-## `feature_pairs` on further seeds
+## Further seeds
 
-Seeds 201 to 212 and 225 to 260 gave 24 differences in 7,200 questions. The test reports the first field that differs, which was never the verdict of a whole answer.
+**The oracle with small variants** passed 863 of 880 runs on seeds 201 to 220. The other 17 are one locus of seed 218, which is absent-74 in the README.
+The reference has `CACTCGAT CCCGAA GGAGGAGGAGGAG`, the middle part becomes `GAAGGAAG`, and the five edits of one alignment are absent. The cause is not known.
 
-| Difference | Questions | State |
-| --- | ---: | --- |
-| With `pass_only` and the reason `filtered`, the model expected null counts or no groups | 14 | The model was wrong, and is corrected. |
-| A region has `related_variants`, or one of its datasets is not absent | 8 | Open. The model has no flanks, which is the likely cause. |
-| A list has one reason more, or one less | 2 | Open, cause unknown: seeds 248 and 242. |
+**`feature_pairs`** on seeds 201 to 260 differed from its model in these ways. It reports only the first field that differs.
+
+| Difference | Seeds | State |
+| --- | --- | --- |
+| With `pass_only` and the reason `filtered`, the model expected null counts or no groups. | Many | The model was wrong, and is corrected. |
+| The model counted a gVCF's blocks for structural variants that its call set does not cover. | 222 | The model was wrong, and is corrected. |
+| The service counts one person fewer as called for structural variants. | 221, 224 | Open. Seed 224 differs also with the corrected model, and 221 was not run with it. |
+| A region has `related_variants`, or one of its datasets is not absent. | 211, 215, 233, 248, 255, 259 | Open. The model has no flanks, which is the likely cause. |
+| An inconclusive answer has other reasons. | 214, 242, 248 | Open, cause unknown. |
