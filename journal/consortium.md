@@ -117,3 +117,18 @@ those loads compete with them, so a cold start did not recover within 35 s. Vari
 A wrong guess: the hot cache is a twenty-fourth of `--cache-mib`, which shrinks with `--scale` while a gene does not. Four times the cache did not end the overload.
 
 Next, in this order: run the rows of large regions below the priority of variants, at both ends; load hot blocks before the queries that they replace; send only the residual steps of tracks.
+
+## Default settings
+
+Scale 0.25 without withdrawals, 50 queries/s for 15 s from empty caches, `--cache-mib 32768`, one run at a load average of 30. All 771 answers were complete.
+
+| Measure | Target | Result |
+| --- | --- | --- |
+| Start and registration | 60 s | 53 s |
+| Idle CPU | 0.2 cores | 0.48 |
+| Absent variants without a read, p99 | 25 ms | 19 ms |
+| Worst class, p99 | 900 ms at 1,000/s | 1,008 ms |
+| A query | | 86 ms of CPU and 129 reads |
+
+`power-loss` on `full --scale 0.05` at 400/s without scans: none of 11,887 answers was busy or partial, and the worst second had a p99 of 4.4 s.
+At full size, two runs at 400/s did not end within a timeout of 140 s, and gave no figures.
