@@ -30,3 +30,13 @@ At 10,000/s, `fbe40fb6` answered 142,040 queries with a median of 5.8 s, and ref
 | Fat link-time optimization, for an estimated 5 to 10% | The build did not end in 1,000 s, against 340 s with thin LTO and the generation of `full`. That is too long for the README's first command. |
 | `hot-variants` at 30,000/s | Stopped after 170 s, probably in the check of its answers, which was then made cheaper. |
 | `consortium` and `consortium-outages` at `2a912eca`, 25 s each | Both were stopped after 140 s without figures. It is not known in which phase. Allow 5 minutes. |
+
+## Longer runs
+
+`2a57139c` alternated with `0678595` at 4,000 queries/s for 45 s. The host withheld CPU time in the first two pairs. The cost is equal, so the guess about cold caches was wrong.
+
+| Measure | 0.4 | 0.3 |
+| --- | --- | --- |
+| Service CPU for each query, ms | 4.0; 3.8; 3.9 | 3.9; 3.8; 3.5 |
+| Worst p99, ms | 1,843; 353; 265 | 371 busy; 711; 231 |
+| Median, ms | 23; 24; 15 | 39; 44; 27 |
