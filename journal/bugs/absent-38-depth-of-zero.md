@@ -29,7 +29,7 @@ Testers found that depths of whole numbers were still targets if all were 0, if 
 refused a BED5 whose scores were all `0.0`, and dropped target 0 of adjoining, numbered targets.
 
 Fix: the untitled score `0.0` and a numbering of the whole file are targets, and a known title marks a column of depths. A title only adds
-exclusions. [The rules](../../docs/reference/datasets.md#a-0-in-a-targets-file) are in the manual.
+exclusions. [The rules](../../docs/reference/datasets.md#targets) are in the manual.
 
 Failed attempts, whose regressions a tester found:
 
