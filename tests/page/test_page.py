@@ -231,6 +231,16 @@ def test_status_puts_failing_sites_first_and_keeps_the_scroll_position_and_the_f
     expect(button).to_be_in_viewport()
     assert scroll_position > 0
 
+    def add_warning(route):
+        status = route.fetch().json()
+        status["coordinators"][-1]["warnings"] = ["a long warning " * 200]
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", add_warning)
+    expect(page.locator("main")).to_contain_text("a long warning")
+    expect(button).to_be_in_viewport()
+    page.unroute_all(behavior="wait")
+
     steward = service.administer("POST", "/v1/tokens", {"user": "steward", "role": "steward", "site": "a"})
     page.goto(f"{service.url}/#view=status&token={steward['token']}")
     expect(page.locator("h2")).to_have_text(["Sites (1 of 1 healthy)"])

@@ -1,6 +1,6 @@
 // Hooks. Asynchronous work ends with its component, so that an old answer cannot replace a new one.
 
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { requestJson } from "./api";
 import { loadViewState, storeViewState } from "./view-state";
 
@@ -77,6 +77,16 @@ export function useFocusIfLost<Target extends HTMLElement>(isEnabled = true) {
     if (isEnabled && document.activeElement?.matches("body, nav a")) target.current?.focus({ preventScroll: true });
   }, [isEnabled]);
   return target;
+}
+
+// Scrolls after each render, so that content that grows above the focused element does not push it out of the viewport.
+export function useFocusAnchor() {
+  const element = document.activeElement;
+  const previousTop = element?.getBoundingClientRect().top ?? -1;
+  useLayoutEffect(() => {
+    if (element?.matches("button") && previousTop >= 0 && previousTop < innerHeight)
+      scrollBy(0, element.getBoundingClientRect().top - previousTop);
+  });
 }
 
 // As `useState`, but a value with a `key` is kept until the tab is closed or its user signs out.

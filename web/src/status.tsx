@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { requestJson, sleep } from "./api";
 import { formatQuantity } from "./format";
-import { useTask } from "./hooks";
+import { useFocusAnchor, useTask } from "./hooks";
 import { type Column, Table } from "./table";
 import type { ClusterStatus, CoordinatorStatus, SiteStatus, WorkerStatus } from "./types";
 import { Card, ErrorMessage, StateLabel } from "./widgets";
@@ -77,6 +77,7 @@ function describeOutage({ coordinators, is_recovery_pending: isRecoveryPending }
 export function StatusView() {
   const [status, setStatus] = useState<ClusterStatus & { time: string }>();
   const [{ error }, startTask] = useTask();
+  useFocusAnchor();
   useEffect(() => {
     startTask(async (signal) => {
       for (;;) {

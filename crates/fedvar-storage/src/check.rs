@@ -17,14 +17,14 @@ use crate::permits::PermitPool;
 use crate::round::SiteState;
 use crate::schedule::SETTLING_TIME;
 use crate::validation::{validate_probe, validate_range};
-use crate::{ReadContext, ReadError, SiteReader, Storage, validate_path};
+use crate::{ReadContext, ReadError, Storage, validate_path};
 
 /// Several reads of one object reveal replicas whose validators differ.
 const READ_COUNT: u64 = 4;
 /// Many objects get fewer reads each, so that the check of a distant site ends within its timeout.
 const TOTAL_READ_COUNT: u64 = 16;
 const READ_SIZE: u64 = 1024;
-/// A coordinator can see a grant a few heartbeats before its worker does.
+/// A coordinator can see a grant a few heartbeats before its worker does, and a lease can lapse during a check.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SUMMARY_REMEDY: &str = "or register a dataset summary, which verifies itself";
@@ -46,12 +46,24 @@ impl Storage {
     }
 
     /// Each request takes a permit of the registered site with the same ID, unless [`CheckSite::is_reserved`].
-    async fn check_site(self, request: CheckSite) -> SiteCheckReport {
-        let mut check = match self.create_check(request.site, request.is_reserved).await {
+    pub async fn check_site(self, request: CheckSite) -> SiteCheckReport {
+        let deadline = Instant::now() + GRANT_TIMEOUT;
+        loop {
+            let report = self.run_check(&request).await;
+            let lacks_permits = report.problem == Some(ReadError::NoPermits.to_string());
+            if !lacks_permits || report.has_open_request || Instant::now() >= deadline {
+                return report;
+            }
+            tokio::time::sleep(GRANT_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn run_check(&self, request: &CheckSite) -> SiteCheckReport {
+        let mut check = match self.create_check(request.site.clone(), request.is_reserved).await {
             Ok(check) => check,
             Err(error) => return SiteCheckReport { problem: Some(error.to_string()), ..Default::default() },
         };
-        let problem = check.read_objects(request.objects).await.err().map(describe_failure);
+        let problem = check.read_objects(request.objects.clone()).await.err().map(describe_failure);
         // The report ends the reservation, so it waits as a permit does before a new connection.
         if check.reserved_pool.is_some() {
             tokio::time::sleep(SETTLING_TIME).await;
@@ -62,16 +74,8 @@ impl Storage {
         SiteCheckReport { median_latency_ms, problem, has_open_request: check.has_open_request }
     }
 
-    async fn wait_for_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
-        let deadline = Instant::now() + GRANT_TIMEOUT;
-        while self.get_reader(site).is_err() && Instant::now() < deadline {
-            tokio::time::sleep(GRANT_POLL_INTERVAL).await;
-        }
-        self.get_reader(site)
-    }
-
     async fn create_check(&self, site: Arc<Site>, is_reserved: bool) -> Result<SiteCheck, ReadError> {
-        let state = self.wait_for_reader(&site.id).await?.0;
+        let state = self.get_reader(&site.id)?.0;
         let reserved_pool = is_reserved.then(|| self.create_reserved_pool(&site));
         let mut endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
         endpoint.is_trial = true;

@@ -24,8 +24,6 @@ const MAX_DATASET_COUNT: usize = 4;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
-const GRANT_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_GRANT_RETRY_COUNT: usize = 10;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(check_site))
@@ -66,20 +64,7 @@ fn compute_check_timeout(check: &CheckSite) -> Duration {
     MAX_CHECK_TIMEOUT.min(CHECK_TIMEOUT * check.objects.len() as u32)
 }
 
-/// A new or resumed reader is in the grant table before a heartbeat has delivered its permits.
 async fn run_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> SiteCheckReport {
-    let no_permits = Some(fedvar_protocol::task::WorkerFailure::NoPermits.to_string());
-    for _ in 0..MAX_GRANT_RETRY_COUNT {
-        let report = send_check(state, reader, check).await;
-        if report.problem != no_permits || report.has_open_request {
-            return report;
-        }
-        tokio::time::sleep(GRANT_RETRY_DELAY).await;
-    }
-    send_check(state, reader, check).await
-}
-
-async fn send_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> SiteCheckReport {
     let channel = state.transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Interactive);
     let check_timeout = compute_check_timeout(check);
     let problem = match timeout(check_timeout, channel.call(check)).await {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::harness::{INTERACTIVE, SCAN, build_site, create_storage, grant_permits};
 
-const OBJECT_SIZE: u64 = 1 << 40;
+pub const OBJECT_SIZE: u64 = 1 << 40;
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
 
 #[derive(Clone, Copy)]

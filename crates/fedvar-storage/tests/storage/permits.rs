@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use fedvar_protocol::catalog::Site;
+use fedvar_protocol::file::ObjectVersion;
+use fedvar_protocol::site_access::check::CheckSite;
 use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{MAX_DELIVERY_DELAY, ReadError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{INTERACTIVE, create_storage, grant_permits};
-use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
+use crate::model::{Action, ModelSite, OBJECT_SIZE, build_model_site, start_load, time_read, time_reads};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -105,6 +107,22 @@ async fn read_in_flight_is_aborted_after_the_lease_and_its_permit_is_reported() 
     assert_eq!(time_read(reader, 1, INTERACTIVE).await, Err(ReadError::NoPermits));
     assert_eq!(start_time.elapsed().as_secs(), (SECOND + MAX_DELIVERY_DELAY).as_secs());
     assert_eq!(storage.get_usage().values().map(|usage| usage.occupied_count).sum::<u32>(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_check_outlasts_a_grant_that_ends_between_its_reads() {
+    let (storage, site) =
+        (create_storage(&StorageTuning::default(), ModelSite::with_latency(100)), build_model_site(1));
+    grant_permits(&storage, &site, 1, 60 * SECOND);
+    let version = ObjectVersion { size: OBJECT_SIZE, etag: Some("\"1\"".into()), last_modified: None };
+    let request =
+        CheckSite { site: site.clone().into(), objects: vec![("file".into(), Some(version))], is_reserved: false };
+    let check = tokio::spawn(storage.clone().check_site(request));
+    sleep(SECOND / 20).await;
+    storage.apply_grants([], Instant::now() + 60 * SECOND);
+    sleep(SECOND).await;
+    grant_permits(&storage, &site, 1, 60 * SECOND);
+    assert_eq!(check.await.unwrap().problem, None);
 }
 
 #[tokio::test(start_paused = true)]
