@@ -46,8 +46,6 @@ pub struct ConsequenceFilter {
     required_intervals: Vec<Interval>,
     /// The filter lacks the transcripts after this position.
     last_position: u64,
-    /// The start of the target or of its first transcript, before the target is narrowed to the searched bases.
-    first_position: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -213,20 +211,7 @@ impl ConsequenceFilter {
         required_intervals.extend(&unmapped_intervals);
         required_intervals.extend(condition.keeps_intergenic().then_some(Interval::WHOLE_CONTIG));
         let [unmapped_intervals, required_intervals] = [unmapped_intervals, required_intervals].map(merge_intervals);
-        let starts = transcripts.iter().map(|entry| entry.transcript.get_span().start);
-        let first_position = starts.chain(required_intervals.first().map(|interval| interval.start)).min().unwrap_or(0);
-        let last_position = MAX_POSITION;
-        Self { condition, code, transcripts, unmapped_intervals, required_intervals, last_position, first_position }
-    }
-
-    /// Returns the filter for a target that starts at `position`.
-    pub fn with_target_start(self, position: u64) -> Self {
-        Self { first_position: self.first_position.min(position), ..self }
-    }
-
-    /// Returns whether a symbolic allele at `position` that states no end may reach the searched bases after it.
-    pub fn may_match_open_allele(&self, position: u64) -> bool {
-        !self.is_protein_target() && position >= self.first_position
+        Self { condition, code, transcripts, unmapped_intervals, required_intervals, last_position: MAX_POSITION }
     }
 
     /// Such a target stands for a few variants, so it follows their rules for witnesses and filtered calls.
@@ -257,7 +242,6 @@ impl ConsequenceFilter {
             ),
             required_intervals: intersect_intervals(&[interval], &self.required_intervals),
             last_position,
-            first_position: self.first_position,
         }
     }
 

@@ -236,6 +236,8 @@ pub struct EvaluationOptions {
     pub excluded_variants: Vec<Variant>,
     /// Variants whose certain interval ends before this position are left out.
     pub min_end: u64,
+    /// A region uses a possible interval with [`Placement::OpenEnd`] only if it starts at one of these positions.
+    pub open_allele_positions: Option<Interval>,
     /// A region returns [`crate::RegionAnswer::possible_intervals`], also beside a hit, in place of their reason.
     pub lists_possible_intervals: bool,
     /// A lookup returns who its carriers are.
@@ -257,6 +259,7 @@ impl EvaluationOptions {
             consequences,
             excluded_variants,
             min_end,
+            open_allele_positions: _,
             pass_only: _,
             calls: _,
             min_dosage: _,
@@ -316,8 +319,8 @@ impl EvaluationOptions {
 
     /// Returns whether a region can keep the variant of `possible`.
     pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
-        let may_reach_target = |filter: &ConsequenceFilter| filter.may_match_open_allele(possible.interval.start);
-        if possible.placement == Placement::OpenEnd && !self.consequences.as_deref().is_some_and(may_reach_target) {
+        let has_start = |positions: Interval| (positions.start..=positions.end).contains(&possible.interval.start);
+        if possible.placement == Placement::OpenEnd && !self.open_allele_positions.is_some_and(has_start) {
             return false;
         }
         self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))

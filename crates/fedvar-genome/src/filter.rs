@@ -191,6 +191,7 @@ impl VariantFilter {
         let keeps_placement = match (variant, possible.placement) {
             (Some(variant), _) => self.matches(&variant, attributes) || self.may_match(&variant, attributes),
             (None, Placement::Overlap(length)) => self.keeps_size(length, None),
+            (None, Placement::OpenEnd) => self.positions.contains(&start),
             (None, _) => true,
         };
         let is_in_bounds = *self.positions.start() <= end && *self.ends.end() >= start.saturating_sub(1);

@@ -176,11 +176,16 @@ impl Plan {
 
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
         let (filter, excluded_variants) = self.build_task_filter(task_index);
-        let kind = self.get_dataset_kind(self.tasks[task_index].dataset_index as usize);
+        let task = &self.tasks[task_index];
+        let kind = self.get_dataset_kind(task.dataset_index as usize);
         EvaluationOptions {
             filter,
             consequences: self.build_consequence_filter(task_index),
             excluded_variants,
+            open_allele_positions: task
+                .work
+                .get_selection()
+                .and_then(|selection| self.target.find_open_allele_positions(task.contig_index, selection)),
             ..self.build_unfiltered_options(kind == QueryKind::Exists)
         }
     }
@@ -202,6 +207,7 @@ impl Plan {
             is_count_only: self.summed_loci.is_some() || self.max_rare_frequency.is_some() && self.has_row_tasks(),
             skips_witnesses: false,
             min_end: 0,
+            open_allele_positions: None,
         }
     }
 }

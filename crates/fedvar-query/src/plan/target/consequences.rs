@@ -180,7 +180,8 @@ impl TargetResolver<'_> {
             let Some(sequence) = self.get_sequence(&contig.key) else { continue };
             let regions = loci.iter().map(|locus| locus.interval).collect_vec();
             let mut parts = FilterParts::default();
-            for gene in self.list_filtered_genes(query, echo, contig, &regions)? {
+            let genes = self.list_filtered_genes(query, echo, contig, &regions)?;
+            for &gene in &genes {
                 tokio::task::coop::consume_budget().await;
                 self.add_gene_transcripts(query, condition, (gene, contig), &mut parts);
                 if transcript_count + parts.transcripts.len() > MAX_FILTER_TRANSCRIPT_COUNT {
@@ -191,11 +192,11 @@ impl TargetResolver<'_> {
             }
             transcript_count += parts.transcripts.len();
             let code = GeneticCode::for_contig(&contig.key);
-            let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals)
-                .with_target_start(regions[0].start);
+            let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals);
             let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
             if !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty() {
-                self.push_regions(&mut narrowed, contig.clone(), intervals)?;
+                let span_start = self.find_first_gene_start(&genes, contig).into_iter().chain([regions[0].start]).min();
+                self.push_regions(&mut narrowed, contig.clone(), intervals, span_start)?;
                 narrowed.consequences.filters.push(filter);
             }
         }

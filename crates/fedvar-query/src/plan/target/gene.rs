@@ -11,7 +11,7 @@ use fedvar_genome::text::abbreviate_text;
 use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, is_transcript_accession};
 use itertools::Itertools;
 
-use super::{PastedTarget, Target, TargetForm, TargetResolver, is_primary_contig, prefer_primary_copies};
+use super::{PastedTarget, Target, TargetContig, TargetForm, TargetResolver, is_primary_contig, prefer_primary_copies};
 use crate::QueryError;
 
 const MAX_LISTED_CHOICE_COUNT: usize = 20;
@@ -65,7 +65,8 @@ impl TargetResolver<'_> {
         let mut target = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
         for (contig, intervals) in regions {
             let is_primary = is_primary_contig(&contig.key);
-            match self.push_regions(&mut target, contig, intervals) {
+            let span_start = self.find_first_gene_start(&gene_loci, &contig);
+            match self.push_regions(&mut target, contig, intervals, span_start) {
                 Err(error) if is_primary => return Err(error),
                 result => result.unwrap_or_else(|error| last_error = error),
             }
@@ -75,6 +76,14 @@ impl TargetResolver<'_> {
         }
         *gene = gene_loci[0].name.to_string();
         Ok(target)
+    }
+
+    /// Returns the first base of `genes` on `contig`, with their pseudoautosomal parts on X.
+    pub(super) fn find_first_gene_start(&self, genes: &[&GeneLocus], contig: &TargetContig) -> Option<u64> {
+        let spans =
+            genes.iter().flat_map(|gene| gene.get_intervals(Feature::Gene).iter().map(|&span| (&gene.contig, span)));
+        let parts = spans.flat_map(|(key, span)| self.split_region(key.as_str(), span).unwrap_or_default());
+        parts.filter(|(own_contig, _)| own_contig == contig).map(|(_, part)| part.start).min()
     }
 
     /// Returns at least one locus. A symbol or an identifier takes precedence over another gene's alias.

@@ -158,7 +158,9 @@ fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellB
         let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
         let answer = match context.select_shared_totals() {
             Ok(totals) => {
-                let key = (operation.clone(), totals, context.options.lists_possible_intervals);
+                let possible_options =
+                    (context.options.lists_possible_intervals, context.options.open_allele_positions);
+                let key = (operation.clone(), totals, possible_options);
                 shared_answers.entry(key).or_insert_with(compute_answer).clone()
             }
             Err(Unsupported) => compute_answer(),
