@@ -81,14 +81,13 @@ impl Model {
     /// Lines in files without blocks apply only if the person `is_covered`.
     fn get_base_state(&self, person: u32, position: u64, is_structural: bool, is_covered: bool) -> BaseState {
         let files = || self.files.iter().filter(move |file| file.people.contains(&person));
-        let has_gvcf =
-            files().any(|file| file.content.has_reference_blocks && (!is_structural || self.covers_type(file, true)));
+        let has_small_blocks =
+            files().any(|file| file.content.has_reference_blocks) && self.declares_structural != Some(true);
         // The blocks of a gVCF without structural records are calls for the structural classes of its call set.
         let has_inherited_class = files().any(|file| {
             file.content.has_reference_blocks && !file.content.covers_structural && self.covers_type(file, true)
         });
-        let uses_small_state = if is_structural { has_inherited_class } else { is_covered }
-            || has_gvcf && self.declares_structural.unwrap_or(false) == is_structural;
+        let uses_small_state = if is_structural { has_inherited_class } else { is_covered || has_small_blocks };
         let small_states =
             files().filter(|_| uses_small_state).map(|file| file.get_base_state(person, position, false));
         let structural_files =

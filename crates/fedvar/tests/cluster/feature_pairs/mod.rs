@@ -27,6 +27,8 @@ use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
+/// They run by default too. In 224, a dataset of only structural types has an uncalled segment over a called block.
+const REGRESSION_SEEDS: [u64; 1] = [224];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
 const QUESTIONS_PER_SEED: usize = 150;
@@ -145,7 +147,8 @@ async fn answers_equal_the_model() {
     let (federation, mut pair_counts, mut failures) =
         (Federation::start().await, BTreeMap::<_, u32>::new(), Vec::new());
     let parse_seeds = |text: String| text.split_whitespace().map(|seed| seed.parse().unwrap()).collect();
-    let seeds = std::env::var("FEDVAR_SEEDS").map_or(Vec::from_iter(DEFAULT_SEEDS), parse_seeds);
+    let seeds: Vec<_> =
+        std::env::var("FEDVAR_SEEDS").map_or(DEFAULT_SEEDS.chain(REGRESSION_SEEDS).collect(), parse_seeds);
     let mut shapes = BTreeSet::new();
     for &seed in &seeds {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
