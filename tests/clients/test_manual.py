@@ -35,8 +35,8 @@ def test_tutorial_leads_to_an_answer(tmp_path):
     check_commands(steps.replace(":9001", f":{reserve_port()}"), tmp_path)
 
 
-def test_readme_classifies_a_variant_of_the_demo(tmp_path):
-    section = (REPOSITORY / "README.md").read_text().split("## Classify a variant")[1].split("\n## ")[0]
+def test_readme_commands_work_on_the_demo(tmp_path):
+    section = (REPOSITORY / "README.md").read_text().split("The demo prints")[1].split("## Speed and limits")[0]
     preamble = """
         fedvar demo --directory demo > demo.log &
         until grep -qs FEDVAR_TOKEN demo.log; do kill -0 $!; sleep 0.2; done
