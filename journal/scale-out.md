@@ -170,3 +170,11 @@ Runs of 120 s, each with new processes and a new seed. No answer was wrong, part
 In a run of 90 s with 4 cores, 30 workers left after 35 s (25 by SIGTERM, 5 by SIGKILL) and 30 joined 20 s later. All 36,600 answers were complete
 and right, no ID was lost, and no read exceeded a cap (highest concurrency 242 of 300). The worst class's p99 was 930 ms, and no second's
 p99 from the departures on was above 860 ms.
+
+## From 3 to 12 machines, with resident counts
+
+**The question.** One machine of 32 cores is full at a few hundred queries/s of `consortium`, and the manual tells operators to add machines. Do 12 equal machines
+answer 3.4 times the resident variants and `records` of 3, without a busy response? If not, what limits them?
+
+Processes on one machine cannot answer it: 12 service machines and their sites need more cores than it has, and they would share its memory bandwidth, its disk and its
+loopback. Three costs may not divide. A probe goes to every worker, three voters store every result, and each coordinator loads its own hot blocks.
