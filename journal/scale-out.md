@@ -178,3 +178,6 @@ answer 3.4 times the resident variants and `records` of 3, without a busy respon
 
 Processes on one machine cannot answer it: 12 service machines and their sites need more cores than it has, and they would share its memory bandwidth, its disk and its
 loopback. Three costs may not divide. A probe goes to every worker, three voters store every result, and each coordinator loads its own hot blocks.
+
+**The size.** In a rehearsal on loopback, three coordinators and three workers took 1.2 cores without any query, and the leader of 12 coordinators took 0.7 under a light load.
+On machines of 2 cores those fixed costs would decide the ratio, so each has 4.
