@@ -105,6 +105,8 @@ def test_rebuilt_summary_and_files_become_current_and_keep_their_withdrawals(tmp
         assert get_result("summary", variant="chr1:15001:A:G")["verdict"] == "inconclusive"
         output = deployment.run_command("admin", "register-summaries", expected_status=1).stdout
         assert "gaps stays outdated" in output, output
+        lines = deployment.run_command("dataset", "list").stdout.splitlines()
+        assert "(outdated)" in next(line for line in lines if line.startswith("gaps ")), lines
         if release == "0.2":
             # That release stored no declaration of whole genomes.
             assert "--whole-genome" in output, output

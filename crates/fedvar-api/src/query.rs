@@ -140,7 +140,7 @@ pub struct QueryRequest {
     /// The number of rows in the first page. The default is 1,000.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
-    /// The default is 10 for a small plan and 600 for a large one.
+    /// The default is 600, or 10 for an interactive query, plus 0.001 for each entry of its list.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_s: Option<f64>,
     /// Keeps the query running until each site has answered, or `timeout_s` (default 86,400) has passed.

@@ -1,7 +1,7 @@
 //! The pages that workers keep in memory: a dataset's variants, and their counts in a form with random access.
 //!
 //! A Keys page has the variants, the clusters in which somebody carries them, and the bases with a certain witness. The
-//! KeyCounts page of the same interval adds all else that its Counts pages hold. `docs/summary-format.md` has the encodings.
+//! KeyCounts page of the same interval adds all else that its Counts pages hold. `docs/internals/summary-format.md` has the encodings.
 
 mod bits;
 mod chunk;

@@ -277,11 +277,12 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
 fn format_datasets(datasets: Vec<DatasetDocument>) -> String {
     let rows = datasets.into_iter().map(|dataset| {
         let active = dataset.active.as_ref();
+        let outdated_mark = if active.is_some_and(|active| active.is_outdated) { " (outdated)" } else { "" };
         vec![
             dataset.id,
             dataset.site,
             dataset.assembly,
-            format_api_name(dataset.state),
+            format_api_name(dataset.state) + outdated_mark,
             format_optional(active.map(|active| active.sample_count)),
             format_optional(active.map(|active| active.file_count)),
             format_optional(active.map(|active| format_api_name(active.max_detail))),

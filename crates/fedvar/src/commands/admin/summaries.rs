@@ -36,8 +36,13 @@ async fn register_summary(client: &Client, id: &str) -> Result<()> {
     ensure!(dataset.state != DatasetState::Validating, "another registration is running");
     let summary_path = dataset.active.and_then(|active| active.summary_path);
     ensure!(
+        summary_path.is_some(),
+        "it is registered with its files. The service reads plain files again by itself, one dataset at a time; if they \
+         have summaries or their own targets, or the log has a refusal, its steward must register it again"
+    );
+    ensure!(
         summary_path.as_ref().is_some_and(|path| !path.ends_with(".fvs")),
-        "it is registered with its files or with one version of its summary, so its steward must register it again"
+        "it is registered with one version of its summary, so its steward must register it again"
     );
     let request = DatasetRequest {
         site: dataset.site,

@@ -123,7 +123,7 @@ fn list_dataset_notes(result: &QueryResult) -> Vec<SummaryLine> {
         ("Not covered by", result.uncovered_datasets.as_deref().unwrap_or_default(), result.uncovered_dataset_count),
         ("Partly covered by", &result.partly_covered_datasets, result.partly_covered_dataset_count),
         ("Uncounted hit in", result.uncounted_datasets.as_deref().unwrap_or_default(), result.uncounted_dataset_count),
-        ("Index not verified in", &result.unverified_datasets, result.unverified_dataset_count),
+        ("Outdated or unverified", &result.unverified_datasets, result.unverified_dataset_count),
         ("Lifted for", &result.lifted_datasets, result.lifted_dataset_count),
         ("Not consulted", &[], result.unconsulted_dataset_count.filter(|_| result.unconsulted_datasets.is_none())),
     ];
