@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fedvar_ledger::disk::Table;
+use fedvar_ledger::disk::{Disk, Table};
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -99,6 +99,12 @@ impl Faults {
         });
         let has_damaged_store = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
         self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_store
+    }
+
+    /// Returns whether the checkpoint of coordinator `index` can have replaced its state, and has not been written again.
+    fn has_only_copy_of_state(&self, index: usize) -> bool {
+        let names = self.coordinators[index].get_disk().ledger.list_stores().expect("the disk is in memory");
+        self.damaged_state_indexes.contains(&index) && !names.iter().any(|name| name == "checkpoint")
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -211,12 +217,12 @@ impl Faults {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
-            25..27 if are_disks_intact || !self.damaged_state_indexes.contains(&index) => {
+            25..27 if are_disks_intact || !self.has_only_copy_of_state(index) => {
+                // Any number of states can be damaged at once, but the loss of the only copy counts as a lost disk.
+                let repair = self.has_only_copy_of_state(index).then_some(Repair::CyclePower(index));
                 disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
-                // Any number of states can be damaged at once. A node's second damage can hit the checkpoint that has
-                // replaced its state, so it counts as a lost disk.
-                let is_first_damage = self.damaged_state_indexes.insert(index);
-                ("damaged states", Vec::from_iter((!is_first_damage).then_some(Repair::CyclePower(index))))
+                self.damaged_state_indexes.insert(index);
+                ("damaged states", Vec::from_iter(repair))
             }
             27 | 29 | 30 if are_disks_intact => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
