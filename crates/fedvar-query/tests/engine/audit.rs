@@ -151,6 +151,8 @@ async fn query_on_an_outdated_catalog_has_only_the_record_of_its_second_run() {
         sleep(Duration::from_secs(1)).await;
         let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
         assert_eq!(result.is_err(), is_revoked);
+        // The first run has no record, so it must not have read a site.
+        assert_eq!(cluster.workers.lock().received_tasks.len(), usize::from(!is_revoked));
         assert_eq!(
             Vec::from_iter(records.into_iter().map(|record| (record.id.to_string(), record.sites))),
             Vec::from_iter(result.map(|document| (document.id, number_site(&cluster, "s2"))))

@@ -7,8 +7,9 @@ use fedvar_protocol::tuning::QueryTuning;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
-use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction};
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction};
 use crate::model::{ModelDataset, Record};
 
 const SITE_COUNT: usize = 12;
@@ -50,10 +51,28 @@ async fn rows_need_no_further_task() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_rows_of_a_site_that_a_hedge_has_answered_count_once() {
+    let cluster = start_cluster(0).await;
+    let mut late_time = Instant::now();
+    cluster.set_reaction(move |_, site, _| {
+        let (now, delay) = (Instant::now(), Duration::from_secs(2));
+        // The first attempts of a query start together, and after the end of the previous query.
+        if now >= late_time || now + delay == late_time {
+            late_time = now + delay;
+            return Reaction::AnswerAfter(delay);
+        }
+        // Only some hedges win before the first replies arrive.
+        if ["s1", "s2", "s7"].contains(&site) { ANSWER } else { HANG }
+    });
+    assert_answer_equals_undisturbed_one(&cluster).await;
+    assert!(cluster.workers.lock().received_tasks.len() > 11 * SITE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_with_an_exceeded_margin_are_discarded() {
     let cluster = start_cluster(1050).await;
     assert_answer_equals_undisturbed_one(&cluster).await;
-    assert!(cluster.workers.lock().received_tasks.len() >= 10 * (SITE_COUNT + 1));
+    assert_eq!(cluster.workers.lock().received_tasks.len(), 10 * (SITE_COUNT + 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -85,7 +104,7 @@ async fn rows_in_the_reply_with_a_retired_dataset_are_kept() {
 #[tokio::test(start_paused = true)]
 async fn rows_with_a_replaced_dataset_are_read_again() {
     let cluster = start_cluster(0).await;
-    let start_time = tokio::time::Instant::now();
+    let start_time = Instant::now();
     cluster.set_reaction(move |_, site, _| match site == "s0" && start_time.elapsed() < Duration::from_secs(2) {
         true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
         false => ANSWER,

@@ -1,5 +1,6 @@
 //! A query that waits for a site keeps no other query from memory or from the quota.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fedvar_ledger::LedgerConfig;
@@ -90,8 +91,9 @@ async fn result_that_fits_the_quota_once_is_stored_beside_a_blocking_site() {
         assert!(byte_count < 1 << 16, "the waiting query has stored {byte_count} bytes");
         let document = cluster.get_document(&id, LONG_WAIT).await;
         assert_eq!(document["incomplete_sites"], expected_sites);
-        let variant_count = document["result"]["variant_count"].as_u64().unwrap();
-        assert_eq!(variant_count.cmp(&INSERTION_COUNT), (delay_s < 40).cmp(&false), "{variant_count} variants");
+        let datasets = &create_large_datasets()[usize::from(delay_s > 40)..];
+        let variants = datasets.iter().flat_map(|dataset| &dataset.records).map(|record| &record.variant);
+        assert_eq!(document["result"]["variant_count"], BTreeSet::from_iter(variants).len());
         sleep(Duration::from_secs(1)).await;
         let byte_count = cluster.results.get_status().byte_count;
         assert!((3 << 20..5 << 20).contains(&byte_count), "{byte_count}");

@@ -184,6 +184,8 @@ async fn barrier_and_appends_see_a_change_that_only_other_voters_have() {
         };
         assert!(tokio::join!(run_operation, reconnect).0.is_err() && check.is_outdated(), "{operation}");
         assert_eq!(member.get_local_catalog().version, version);
+        // A survey could have committed a result that one holder had accepted.
+        assert!(operation != "result" || list_wal_holders(&cluster).is_empty(), "{node_count} nodes");
         assert_eq!(list_audited_ids(member, &Default::default(), 10).await, [], "{operation}");
     }
 }
