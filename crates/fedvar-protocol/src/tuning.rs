@@ -102,6 +102,8 @@ pub struct WorkerTuning {
     pub caches_shard_rows: bool,
     /// Keeps the sums of the common variants of annotations (journal/annotating-files.md).
     pub caches_common_sums: bool,
+    /// A variant with fewer carriers is never common. Only tests lower it, because a rare variant can identify a patient.
+    pub min_common_carrier_count: u16,
     /// Off, a small region is read like a medium one. Tests turn it off, so that small files get cached shards.
     pub reads_small_regions_directly: bool,
     /// Concurrent scans read and decode a shard once. Off, at most 1 of 200 concurrent scans ends in time. Turn it off
@@ -137,6 +139,7 @@ impl Default for WorkerTuning {
             caches_shard_totals: true,
             caches_shard_rows: true,
             caches_common_sums: true,
+            min_common_carrier_count: 20,
             reads_small_regions_directly: true,
             shares_scans: true,
             keeps_resident_keys: true,
@@ -155,8 +158,14 @@ impl Default for WorkerTuning {
 pub struct QueryTuning {
     /// The least source size of a run, the consecutive shards that one reader serves. Tests lower it.
     pub run_size_kib: u64,
-    /// The row batches that one query holds or has requested. The rest waits on disk. Tests lower it.
+    /// The row batches that one query holds or has requested. The rest waits on disk. Tests lower it. With 0, even the
+    /// last batch does.
     pub row_buffer_kib: u64,
+    /// The least time between two rounds of a query with `wait_for_sites`. Tests lower it.
+    pub min_round_interval_ms: u64,
+    /// A query with `wait_for_sites` stores its parts and runs a second round even if every site has answered. Only tests
+    /// turn it on.
+    pub ends_from_stored_parts: bool,
     /// The recent queries of a block after which a coordinator loads it. Tests lower it.
     pub hot_block_query_count: u32,
     /// The least time from the end of one load of a block to the start of the next. Tests lower it.
@@ -205,6 +214,8 @@ impl Default for QueryTuning {
         Self {
             run_size_kib: 4096,
             row_buffer_kib: 32 << 10,
+            min_round_interval_ms: 1000,
+            ends_from_stored_parts: false,
             hot_block_query_count: 5,
             hot_block_load_interval_ms: 1000,
             negligible_plan_kib: 16 << 10,

@@ -426,10 +426,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 self.next_search_time = now + EARLY_ROW_SEARCH_INTERVAL;
                 self.start_second_pass();
             }
+            if self.row_buffer.has_excess() && (!self.merger.is_finished() || self.row_buffer.get_capacity() == 0) {
+                Box::pin(self.row_buffer.spill_excess(&mut self.merger, self.sink)).await?;
+            }
             if !self.merger.is_finished() {
-                if self.row_buffer.has_excess() {
-                    Box::pin(self.row_buffer.spill_excess(&mut self.merger, self.sink)).await?;
-                }
                 self.wait_for_events(&mut events).await;
                 // The next plan can reuse the outputs that arrive together with a retirement.
                 events.sort_by_key(|event| matches!(event, Event::DatasetRetired));

@@ -29,6 +29,8 @@ pub(crate) struct QueryMetrics {
     incomplete_sites: Family<[(&'static str, String); 1], Counter>,
     stale_sites: Family<[(&'static str, String); 1], Counter>,
     pub takeovers: Counter,
+    pub spill_files: Counter,
+    pub restored_parts: Counter,
     next_slow_log_time: Mutex<Instant>,
 }
 
@@ -40,12 +42,17 @@ impl QueryMetrics {
             incomplete_sites: Family::default(),
             stale_sites: Family::default(),
             takeovers: Counter::default(),
+            spill_files: Counter::default(),
+            restored_parts: Counter::default(),
             next_slow_log_time: Mutex::new(Instant::now()),
         };
         let help = "Time from admission to outcome, by class and state";
         registry.register("query_duration_seconds", help, metrics.durations.clone());
         registry.register("query_refusals", "Submissions without an ID, by error code", metrics.refusals.clone());
         registry.register("query_takeovers", "Queries taken over from another coordinator", metrics.takeovers.clone());
+        registry.register("query_spill_files", "Files for rows beyond a query's buffer", metrics.spill_files.clone());
+        let help = "Stored parts that rounds of waiting queries have used instead of their sites";
+        registry.register("query_restored_parts", help, metrics.restored_parts.clone());
         let help = "Answers in which the site is incomplete";
         registry.register("query_incomplete_sites", help, metrics.incomplete_sites.clone());
         registry.register("query_stale_sites", "Answers with stale data of the site", metrics.stale_sites.clone());

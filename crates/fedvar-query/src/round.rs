@@ -32,6 +32,8 @@ pub(crate) struct RoundState {
     /// At most one for each site and pass.
     pub parts: Vec<SitePart>,
     pub has_changed_parts: bool,
+    /// The parts that have stood for their sites in a whole pass.
+    pub restored_part_count: u64,
     pub answered_sites: BTreeSet<Name>,
     /// The sites that were asked and gave no answer.
     pub failed_sites: BTreeSet<Name>,
@@ -45,6 +47,8 @@ pub(crate) struct Round {
     pub is_final: bool,
     /// The sites that are known to be down. In the final round, those that have failed the previous one.
     pub blocked_sites: BTreeSet<Name>,
+    /// See [`fedvar_protocol::tuning::QueryTuning::ends_from_stored_parts`].
+    pub ends_from_stored_parts: bool,
     pub state: Mutex<RoundState>,
 }
 
@@ -103,17 +107,19 @@ impl Pass<'_> {
     pub fn record_sites(&self, merger: &Merger) -> Result<(), QueryError> {
         let (plan, state) = (self.plan, &mut *self.round.state.lock());
         let is_selected = |id: &Name| !plan.echo.skipped_sites.iter().flatten().any(|skipped| id == skipped);
-        let mut has_awaited_site = false;
+        let (mut needs_round, restored_count) = (false, self.is_restored.iter().filter(|&&is_set| is_set).count());
+        state.restored_part_count += restored_count as u64;
         for (index, planned) in plan.sites.iter().enumerate().filter(|(_, planned)| is_selected(&planned.site.id)) {
             let site = planned.site.id.clone();
             if !merger.is_complete(index) {
-                has_awaited_site = true;
+                needs_round = true;
                 state.failed_sites.extend((!self.round.blocked_sites.contains(&site)).then(|| site.clone()));
                 state.awaited_sites.insert(site);
             } else if !self.is_restored[index] && !planned.tasks.is_empty() {
                 state.parts.retain(|part| (&part.site, part.is_frequency_pass) != (&site, is_frequency_pass(plan)));
                 state.answered_sites.insert(site.clone());
                 state.has_changed_parts = true;
+                needs_round |= self.round.ends_from_stored_parts && restored_count == 0;
                 state.parts.push(SitePart {
                     site,
                     is_frequency_pass: is_frequency_pass(plan),
@@ -124,7 +130,7 @@ impl Pass<'_> {
                 });
             }
         }
-        match has_awaited_site && !self.round.is_final {
+        match needs_round && !self.round.is_final {
             true => Err(QueryError::new(ErrorKind::Unavailable, AWAITED_SITES_CODE, "a site has yet to answer")),
             false => Ok(()),
         }

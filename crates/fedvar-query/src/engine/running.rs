@@ -132,6 +132,7 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     async fn create_spill_file(&self) -> Result<Arc<SpillFile>, QueryError> {
+        self.engine.0.metrics.spill_files.inc();
         Ok(self.engine.0.results.create_spill_file().await?)
     }
 }

@@ -10,7 +10,6 @@ use fedvar_evaluate::{RowKey, VariantCounts};
 use crate::dataset::LoadId;
 
 pub(crate) const MAX_SUM_LIFETIME: Duration = Duration::from_secs(600);
-const MIN_CARRIER_COUNT: i32 = 20;
 /// At least one in this many people carries a common variant.
 const MAX_PEOPLE_PER_CARRIER: i32 = 1000;
 
@@ -48,9 +47,10 @@ impl CommonSums {
         sums: impl Iterator<Item = (&'k RowKey<'k>, VariantCounts)>,
         load_ids: &[LoadId],
         expiry_time: Instant,
+        min_carrier_count: i32,
     ) -> Option<Arc<Self>> {
         let is_common = |counts: &VariantCounts| {
-            counts.carrier_count >= MIN_CARRIER_COUNT.max(counts.count_samples() / MAX_PEOPLE_PER_CARRIER)
+            counts.carrier_count >= min_carrier_count.max(counts.count_samples() / MAX_PEOPLE_PER_CARRIER)
         };
         let sums = sums.filter(|(_, counts)| is_common(counts));
         let mut added = Vec::from_iter(sums.filter_map(|(key, counts)| Some((encode_key(key)?, counts))));

@@ -192,7 +192,9 @@ impl Summation {
     fn keep_common_sums(&self, counter: &KeyCounter<'_>) {
         let Some((dataset, key)) = self.create_cache_key() else { return };
         let sums = counter.iter_keys().zip(&self.open_sums).filter_map(|(key, sum)| Some((key, (*sum)?)));
-        let Some(sums) = CommonSums::merge(self.common_sums.as_deref(), sums, &self.list_load_ids(), self.expiry_time)
+        let (earlier, min_carrier_count) =
+            (self.common_sums.as_deref(), self.worker.tuning.min_common_carrier_count.into());
+        let Some(sums) = CommonSums::merge(earlier, sums, &self.list_load_ids(), self.expiry_time, min_carrier_count)
         else {
             return;
         };

@@ -125,6 +125,7 @@ impl QueryEngine {
             time_unix_ms,
             is_final: false,
             blocked_sites: BTreeSet::new(),
+            ends_from_stored_parts: self.0.tuning.ends_from_stored_parts,
             state: state.into(),
         })
     }
@@ -191,6 +192,7 @@ impl QueryEngine {
         let state = std::mem::take(&mut *round.state.lock());
         // The admission permit is not held during the commit.
         drop(query);
+        self.0.metrics.restored_parts.inc_by(state.restored_part_count);
         state.answered_sites.iter().for_each(|site| self.0.outages.record_answer(site));
         state.failed_sites.iter().for_each(|site| self.0.outages.record_failure(site));
         let has_timed_out = start_time.elapsed() >= timeout * 9 / 10;

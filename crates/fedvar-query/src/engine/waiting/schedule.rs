@@ -22,7 +22,6 @@ const ORPHAN_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_CONCURRENT_ROUND_COUNT: usize = 256;
 /// The rounds of one user, so that slow ones leave room for those of others.
 const MAX_USER_ROUND_COUNT: usize = 32;
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
 
 /// What other tasks share with the scheduler.
@@ -79,6 +78,7 @@ struct Queues {
     general: Queue,
     by_site: BTreeMap<Name, Queue>,
     round_counts: BTreeMap<Name, usize>,
+    min_round_interval: Duration,
 }
 
 impl Queues {
@@ -144,7 +144,7 @@ impl Queues {
             .inspect_err(|error| tracing::debug!(query_id = %id, %error, "a round will be repeated"))
             .unwrap_or_default();
         // A site that fails late, as at a corrupt block, is busy with this query for at most half of the time.
-        let delay = if end.awaited_sites.is_empty() { MIN_RETRY_DELAY } else { duration.max(MIN_RETRY_DELAY) };
+        let delay = self.min_round_interval.max(if end.awaited_sites.is_empty() { Duration::ZERO } else { duration });
         entry.timeout_factor = (entry.timeout_factor << u32::from(end.has_timed_out)).min(MAX_TIMEOUT_FACTOR);
         entry.awaited_sites = end.awaited_sites.into_iter().collect();
         self.dequeue_query(id);
@@ -188,7 +188,9 @@ impl QueryEngine {
 
     /// Never returns.
     pub(in crate::engine) async fn run_waiting_queries(&self) {
-        let (mut queues, mut rounds, mut removals) = (Queues::default(), JoinSet::new(), JoinSet::new());
+        let min_round_interval = Duration::from_millis(self.0.tuning.min_round_interval_ms);
+        let mut queues = Queues { min_round_interval, ..Queues::default() };
+        let (mut rounds, mut removals) = (JoinSet::new(), JoinSet::new());
         let (mut sync_time, mut search_time) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {

@@ -70,7 +70,14 @@ fn select_fields(expected: &Value, kind: &str) -> Value {
 }
 
 /// Checks the query of `step` in each kind and, for a variant, as the entry of a list.
-pub async fn check_query_step(cluster: &TestCluster, assembly: &Value, step: &Value) -> Result<(), String> {
+///
+/// If `is_in_outage`, an answer may instead name its incomplete sites, and a hit must name a stale one.
+pub async fn check_query_step(
+    cluster: &TestCluster,
+    assembly: &Value,
+    step: &Value,
+    is_in_outage: bool,
+) -> Result<(), String> {
     let mut bodies = Vec::new();
     for kind in ["exists", "count", "records"] {
         let mut body = step["query"].clone();
@@ -83,19 +90,30 @@ pub async fn check_query_step(cluster: &TestCluster, assembly: &Value, step: &Va
             }
         }
     }
-    let outcomes = join_all(bodies.iter().map(|body| check_query(cluster, body, step))).await;
+    let outcomes = join_all(bodies.iter().map(|body| check_query(cluster, body, step, is_in_outage))).await;
     bodies
         .iter()
         .zip(outcomes)
         .try_for_each(|(body, outcome)| outcome.map_err(|failure| format!("{failure} for {body}")))
 }
 
-async fn check_query(cluster: &TestCluster, body: &Value, step: &Value) -> Result<(), String> {
+async fn check_query(cluster: &TestCluster, body: &Value, step: &Value, is_in_outage: bool) -> Result<(), String> {
     let document = match cluster.run_query(body.clone()).await {
         Ok(document) if document.state == QueryState::Complete => json!(document),
+        Ok(document) if document.state == QueryState::Partial && is_in_outage => {
+            let is_absent = json!(document.result)["exists"] == false;
+            return if is_absent { Err("a partial answer is absent".into()) } else { Ok(()) };
+        }
+        // A waiting query has its ID before it can fail.
+        Ok(document) if document.state == QueryState::Failed && body["wait_for_sites"] == true => {
+            json!({"result": {"error": document.error}})
+        }
         Ok(document) => return Err(format!("the query is not complete: {}", json!(document.sites))),
         Err(error) => json!({"result": {"error": error.get_detail().ok_or_else(|| error.to_string())?}}),
     };
+    if is_in_outage && document["result"]["exists"] == true && document["stale_sites"][0].is_null() {
+        return Err("the answer names no stale site".into());
+    }
     if let Some(expected) = step.get("expected_query").filter(|_| body.get("variants") == step["query"].get("variants"))
     {
         find_difference("query", expected, &document["query"]).map_or(Ok(()), Err)?;

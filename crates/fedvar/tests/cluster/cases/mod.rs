@@ -23,14 +23,28 @@ const SELECTION_VARIABLE: &str = "FEDVAR_CASES";
 
 const FILES: AnswerPath = AnswerPath {
     source: DataSource::Files,
+    base_tuning: WITHOUT_FAST_PATHS,
     tuning: &[],
     warm_up: WarmUp::None,
+    mode: QueryMode::Plain,
     shares: &[MinShare(FILE_READS, "present variant", 100), MinShare(FILE_READS, "present region", 100)],
     fallbacks: &[FILE_READS],
 };
 const FILE_SUMMARIES: AnswerPath =
     AnswerPath { source: DataSource::FileSummaries, shares: &[], fallbacks: &[], ..FILES };
 const DATASET_SUMMARIES: AnswerPath = AnswerPath { source: DataSource::DatasetSummary, ..FILE_SUMMARIES };
+const DEFAULT_SUMMARIES: AnswerPath = AnswerPath {
+    base_tuning: &[],
+    warm_up: WarmUp::WaitForKeys,
+    mode: QueryMode::WithSums,
+    shares: &[
+        MinShare(PROBED_DATASETS, "present variant", 20),
+        MinShare(PROBES_OR_HOT_BLOCKS, "present variant", 50),
+        MinShare(PROBES_OR_HOT_BLOCKS, "absent variant", 50),
+    ],
+    fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, HOT_BLOCK_ANSWERS],
+    ..DATASET_SUMMARIES
+};
 
 /// Defines the module `$suite`, with one test of `$cases` for each path.
 macro_rules! define_suite {
@@ -50,8 +64,28 @@ macro_rules! define_suite {
 // A new fast path needs an entry here, with the counter that shows that it has answered.
 define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
     files: FILES,
-    bcf_files: AnswerPath { source: DataSource::BcfFiles, ..FILES },
-    file_summaries: FILE_SUMMARIES,
+    // The coordinator's part of a path does not depend on the worker's, so these two each test one of both.
+    bcf_files_and_spilled_rows: AnswerPath {
+        source: DataSource::BcfFiles,
+        tuning: &["query.row_buffer_kib=0"],
+        shares: &[
+            MinShare(FILE_READS, "present variant", 100),
+            MinShare(FILE_READS, "present region", 100),
+            MinShare(SPILL_FILES, "present region", 80),
+        ],
+        ..FILES
+    },
+    file_summaries_and_stored_parts: AnswerPath {
+        tuning: &["query.ends_from_stored_parts=true", "query.min_round_interval_ms=0"],
+        mode: QueryMode::Waiting,
+        shares: &[
+            MinShare(RESTORED_PARTS, "present variant", 100),
+            MinShare(RESTORED_PARTS, "absent variant", 100),
+            MinShare(RESTORED_PARTS, "present region", 100),
+            MinShare(RESTORED_PARTS, "absent region", 100),
+        ],
+        ..FILE_SUMMARIES
+    },
     dataset_summaries: DATASET_SUMMARIES,
     dataset_summaries_with_sheets: AnswerPath { source: DataSource::DatasetSummaryWithSheet, ..DATASET_SUMMARIES },
     resident_keys: AnswerPath {
@@ -61,9 +95,14 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         ..DATASET_SUMMARIES
     },
     resident_counts: AnswerPath {
-        tuning: &["worker.keeps_resident_keys=true"],
+        tuning: &["worker.keeps_resident_keys=true", "worker.min_common_carrier_count=1"],
         warm_up: WarmUp::WaitForCounts,
-        shares: &[MinShare(RESIDENT_PAGE_HITS, "present variant", 50), MinShare(RESIDENT_PAGE_HITS, "present region", 50)],
+        shares: &[
+            MinShare(RESIDENT_PAGE_HITS, "present variant", 50),
+            MinShare(RESIDENT_PAGE_HITS, "present region", 50),
+            MinShare(SUMMED_LOOKUPS, "present annotation", 50),
+            MinShare(COMMON_SUM_HITS, "present annotation", 50),
+        ],
         fallbacks: &[KEY_HITS],
         ..DATASET_SUMMARIES
     },
@@ -75,12 +114,14 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
             "query.max_small_scope_dataset_count=0",
         ],
         warm_up: WarmUp::WaitForCounts,
+        mode: QueryMode::WithSums,
         shares: &[
             MinShare(PROBED_DATASETS, "present variant", 20),
             MinShare(PROBED_DATASETS, "absent variant", 20),
-            MinShare(ANSWERED_DATASETS, "present region", 20),
+            // A worker answers a region's probe only from stored sums.
+            MinShare(ANSWERED_DATASETS, "present region", 45),
         ],
-        fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS],
+        fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, SUMMED_LOOKUPS, COMMON_SUM_HITS],
         ..DATASET_SUMMARIES
     },
     windows: AnswerPath {
@@ -109,6 +150,41 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
             MinShare(HOT_BLOCK_ANSWERS, "absent region", 10),
         ],
         ..DATASET_SUMMARIES
+    },
+    default_files: AnswerPath {
+        base_tuning: &[],
+        shares: &[
+            MinShare(WINDOWS_OR_HOT_BLOCKS, "present variant", 80),
+            MinShare(WINDOWS_OR_HOT_BLOCKS, "present region", 80),
+        ],
+        fallbacks: &[WINDOW_HITS, FILE_READS, SHARD_JOBS, SHARD_TOTAL_HITS, SHARD_ROW_HITS, HOT_BLOCK_ANSWERS],
+        ..FILES
+    },
+    default_summaries: DEFAULT_SUMMARIES,
+    // The defaults of a large and busy federation: hot blocks answer probes, and workers hold counts.
+    probed_hot_blocks: AnswerPath {
+        tuning: &["query.hot_block_query_count=1", "query.hot_block_load_interval_ms=0", "query.max_small_scope_dataset_count=0"],
+        warm_up: WarmUp::WaitForCounts,
+        shares: &[
+            MinShare(HOT_BLOCK_ANSWERS, "present variant", 40),
+            MinShare(HOT_BLOCK_ANSWERS, "absent variant", 40),
+            MinShare(HOT_BLOCK_ANSWERS, "present region", 25),
+            MinShare(HOT_BLOCK_ANSWERS, "absent region", 10),
+        ],
+        fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, PROBED_DATASETS, SUMMED_LOOKUPS, COMMON_SUM_HITS],
+        ..DEFAULT_SUMMARIES
+    },
+    stale_data: AnswerPath {
+        warm_up: WarmUp::None,
+        mode: QueryMode::WithOutage,
+        shares: &[
+            MinShare(STALE_ANSWERS, "stale present variant", 70),
+            MinShare(STALE_ANSWERS, "stale absent variant", 70),
+            MinShare(STALE_ANSWERS, "stale present region", 70),
+            MinShare(STALE_ANSWERS, "stale absent region", 70),
+        ],
+        fallbacks: &[KEY_HITS, PROBED_DATASETS, HOT_BLOCK_ANSWERS],
+        ..DEFAULT_SUMMARIES
     },
 });
 

@@ -28,7 +28,19 @@ pub enum WarmUp {
     ScanContigs,
 }
 
-/// The start of the lines of a Prometheus counter or gauge.
+/// How a query step is sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueryMode {
+    Plain,
+    /// Also with `site_detail: hits`, which lets a probe sum datasets.
+    WithSums,
+    /// With `wait_for_sites`.
+    Waiting,
+    /// A second time while every site refuses connections, after `cache_ttl_s` and within `stale_if_error_s`.
+    WithOutage,
+}
+
+/// The start of the lines of a Prometheus counter or gauge. Several that `|` separates stand for their sum.
 pub type Metric = &'static str;
 
 pub const FILE_READS: Metric = "fedvar_worker_windows_total{source=\"bypass\"";
@@ -41,9 +53,17 @@ pub const RESIDENT_PAGE_HITS: Metric = "fedvar_worker_resident_page_hits_total";
 pub const PROBED_DATASETS: Metric = "fedvar_worker_probed_datasets_total";
 pub const ANSWERED_DATASETS: Metric = "fedvar_worker_probed_datasets_total{outcome=\"answered\"";
 pub const HOT_BLOCK_ANSWERS: Metric = "fedvar_hot_block_answers_total";
+pub const SUMMED_LOOKUPS: Metric = "fedvar_worker_summed_lookups_total";
+pub const COMMON_SUM_HITS: Metric = "fedvar_worker_common_sum_hits_total";
+pub const SPILL_FILES: Metric = "fedvar_query_spill_files_total";
+pub const RESTORED_PARTS: Metric = "fedvar_query_restored_parts_total";
+pub const STALE_ANSWERS: Metric = "fedvar_query_stale_sites_total";
+// With default settings, the speed of the machine decides which steps find a hot block.
+pub const WINDOWS_OR_HOT_BLOCKS: Metric = "fedvar_worker_windows_total{source=\"cache\"|fedvar_hot_block_answers_total";
+pub const PROBES_OR_HOT_BLOCKS: Metric = "fedvar_worker_probed_datasets_total|fedvar_hot_block_answers_total";
 
 /// Each source of answers other than a summary's pages.
-const SOURCE_COUNTERS: [Metric; 9] = [
+const SOURCE_COUNTERS: [Metric; 14] = [
     FILE_READS,
     WINDOW_HITS,
     SHARD_JOBS,
@@ -53,10 +73,14 @@ const SOURCE_COUNTERS: [Metric; 9] = [
     RESIDENT_PAGE_HITS,
     PROBED_DATASETS,
     HOT_BLOCK_ANSWERS,
+    SUMMED_LOOKUPS,
+    COMMON_SUM_HITS,
+    SPILL_FILES,
+    RESTORED_PARTS,
+    STALE_ANSWERS,
 ];
 
-/// Turns off each fast path. [`AnswerPath::tuning`] follows it.
-pub const BASE_TUNING: [&str; 6] = [
+pub const WITHOUT_FAST_PATHS: &[&str] = &[
     "worker.caches_windows=false",
     "worker.caches_shard_totals=false",
     "worker.caches_shard_rows=false",
@@ -67,8 +91,11 @@ pub const BASE_TUNING: [&str; 6] = [
 
 pub struct AnswerPath {
     pub source: DataSource,
+    pub base_tuning: &'static [&'static str],
+    /// It overrides `base_tuning`.
     pub tuning: &'static [&'static str],
     pub warm_up: WarmUp,
+    pub mode: QueryMode,
     pub shares: &'static [MinShare],
     /// The sources that may answer what the path declines. All others, apart from those of `shares`, must be unused.
     pub fallbacks: &'static [Metric],
@@ -78,10 +105,23 @@ pub struct AnswerPath {
 /// counter. A fast path declines some questions by design, such as those with a filter.
 pub struct MinShare(pub Metric, pub &'static str, pub usize);
 
-/// Returns the expected verdict and the kind of target of a query step, such as "absent variant".
-fn classify_step(step: &Value) -> Option<String> {
+/// What is asked for one query step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    Queries,
+    Annotation,
+    StaleQueries,
+}
+
+/// Returns the expected verdict and the kind of target of a query step, such as "absent variant" or "present annotation".
+fn classify_step(step: &Value, question: Question) -> Option<String> {
     let target = ["variant", "region"].into_iter().find(|field| step["query"].get(field).is_some())?;
-    Some(format!("{} {target}", step["expected"]["verdict"].as_str()?))
+    let verdict = step["expected"]["verdict"].as_str()?;
+    match question {
+        Question::Queries => Some(format!("{verdict} {target}")),
+        Question::Annotation => (target == "variant").then(|| format!("{verdict} annotation")),
+        Question::StaleQueries => Some(format!("stale {verdict} {target}")),
+    }
 }
 
 /// The metrics of the coordinator and of all workers at one time.
@@ -95,8 +135,10 @@ impl MetricValues {
     }
 
     pub fn sum_metric(&self, metric: Metric) -> u64 {
-        let (name, label) = metric.split_once('{').unwrap_or((metric, ""));
-        let lines = self.0.lines().filter(|line| line.starts_with(name) && line.contains(label));
+        let series = metric.split('|').map(|metric| metric.split_once('{').unwrap_or((metric, "")));
+        let lines = series.flat_map(|(name, label)| {
+            self.0.lines().filter(move |line| line.starts_with(name) && line.contains(label))
+        });
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }
 }
@@ -114,8 +156,8 @@ impl PathUsage {
     }
 
     /// Returns the index and the counter of each share that applies to `step`.
-    pub fn select_shares(&self, step: &Value) -> Vec<(usize, Metric)> {
-        let (step_kind, shares) = (classify_step(step), self.path.shares.iter().enumerate());
+    pub fn select_shares(&self, step: &Value, question: Question) -> Vec<(usize, Metric)> {
+        let (step_kind, shares) = (classify_step(step, question), self.path.shares.iter().enumerate());
         let shares = shares.filter(|(_, MinShare(_, kind, _))| step_kind.as_deref() == Some(kind));
         shares.map(|(index, &MinShare(counter, ..))| (index, counter)).collect()
     }

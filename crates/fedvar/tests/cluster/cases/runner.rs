@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fedvar_api::admin::{Resident, SiteRequest, SiteUpdate};
 use fedvar_cluster::ClusterOptions;
-use fedvar_site::Behavior;
+use fedvar_site::{Behavior, FaultKind, Site};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -14,7 +14,7 @@ use super::annotations::check_annotation_step;
 use super::answers::{check_alternatives, check_beacon_step, check_query_step, check_rejection, find_difference};
 use super::inputs::{prepare_dataset_body, write_case_files};
 use super::lists::check_list_step;
-use super::paths::{AnswerPath, BASE_TUNING, DataSource, MetricValues, PathUsage, WarmUp};
+use super::paths::{AnswerPath, DataSource, MetricValues, PathUsage, QueryMode, Question, WarmUp};
 use super::sums::check_sums_step;
 use super::{Case, SELECTION_VARIABLE};
 use crate::harness::{TestCluster, TestSite};
@@ -23,11 +23,16 @@ use crate::harness::{TestCluster, TestSite};
 const MAX_ATTEMPT_COUNT: usize = 2;
 /// It expires if a registration replaces keys by others of the same size.
 const KEYS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The `cache_ttl_s` of [`QueryMode::WithOutage`].
+const SHORT_CACHE_TTL: Duration = Duration::from_millis(20);
+/// The `timeout_s` during an outage, which a query with an uncached read waits for.
+const OUTAGE_TIMEOUT_S: f64 = 0.5;
 
 pub struct Runner {
     pub cluster: TestCluster,
     /// Every site serves its directory.
     pub site: TestSite,
+    second_server: Site,
     pub path: &'static AnswerPath,
     usage: PathUsage,
 }
@@ -50,15 +55,6 @@ fn is_applicable(case: &Case, path_name: &str, path: &AnswerPath) -> bool {
 
 pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static AnswerPath) {
     let mut runner = Runner::start(path).await;
-    let second_server = fedvar_site::Site::serve_directory(runner.get_directory(), Behavior::default()).await.unwrap();
-    let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
-    runner.cluster.client.put_site("s2", &request).await.unwrap();
-    if path.warm_up == WarmUp::WaitForCounts {
-        for site_id in ["s1", "s2"] {
-            let update = SiteUpdate { resident: Some(Some(Resident::Counts)), ..SiteUpdate::default() };
-            runner.cluster.client.update_site(site_id, &update).await.unwrap();
-        }
-    }
     let mut failures = Vec::new();
     for case in cases.iter().filter(|case| is_applicable(case, path_name, path)) {
         let case_failures = runner.run_case(case).await;
@@ -79,10 +75,24 @@ pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static Answe
 
 impl Runner {
     async fn start(path: &'static AnswerPath) -> Self {
-        let tuning = BASE_TUNING.iter().chain(path.tuning).map(|&assignment| assignment.into()).collect();
+        let tuning = path.base_tuning.iter().chain(path.tuning).map(|&assignment| assignment.into()).collect();
         let options = ClusterOptions { coordinators: Some(1), workers: Some(2), tuning, ..ClusterOptions::default() };
         let cluster = TestCluster::start_with_options(options).await;
-        Self { site: cluster.add_site("s1", Behavior::default()).await, cluster, path, usage: PathUsage::new(path) }
+        let site = cluster.add_site("s1", Behavior::default()).await;
+        let second_server = Site::serve_directory(&site.directory, Behavior::default()).await.unwrap();
+        let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
+        cluster.client.put_site("s2", &request).await.unwrap();
+        let has_outages = path.mode == QueryMode::WithOutage;
+        let update = SiteUpdate {
+            resident: (path.warm_up == WarmUp::WaitForCounts).then_some(Some(Resident::Counts)),
+            cache_ttl_s: has_outages.then_some(Some(SHORT_CACHE_TTL.as_secs_f64())),
+            stale_if_error_s: has_outages.then_some(Some(3600.0)),
+            ..SiteUpdate::default()
+        };
+        for site_id in ["s1", "s2"] {
+            cluster.client.update_site(site_id, &update).await.unwrap();
+        }
+        Self { site, second_server, cluster, path, usage: PathUsage::new(path) }
     }
 
     /// Returns a description of each step that fails.
@@ -94,9 +104,9 @@ impl Runner {
             (Err(_), Some(_)) => return Vec::new(),
             (Err(error), None) => return vec![error],
         }
-        let mut failures = Vec::new();
-        for (step_index, step) in case.definition["steps"].as_array().unwrap().iter().enumerate() {
-            let assembly = &case.definition["assembly"];
+        let (mut failures, steps) = (Vec::new(), case.definition["steps"].as_array().unwrap());
+        let (assembly, mut cached_steps) = (&case.definition["assembly"], Vec::new());
+        for (step_index, step) in steps.iter().enumerate() {
             let outcome = if step.get("dataset").is_some() {
                 match self.register_dataset(case, step).await {
                     Err(_) if case.definition["dataset_rejection"] == "permitted" => break,
@@ -106,30 +116,63 @@ impl Runner {
                     }),
                 }
             } else if step.get("query").is_some() {
-                let outcome = self.check_query_on_path(assembly, step).await;
-                outcome.and(check_annotation_step(&self.cluster, assembly, step).await)
+                cached_steps.push((step_index, step));
+                let outcome = self.check_on_path(assembly, step, Question::Queries).await;
+                outcome.and(self.check_on_path(assembly, step, Question::Annotation).await)
             } else if step.get("list").is_some() {
                 check_list_step(self, case, step).await
             } else {
                 check_beacon_step(&self.cluster, assembly, step).await
             };
             failures.extend(outcome.err().map(|failure| format!("step {step_index}: {failure}")));
+            let ends_catalog = steps.get(step_index + 1).is_none_or(|step| step.get("dataset").is_some());
+            if self.path.mode == QueryMode::WithOutage && ends_catalog && !cached_steps.is_empty() {
+                failures.extend(self.check_during_outage(assembly, std::mem::take(&mut cached_steps)).await);
+            }
         }
         failures
     }
 
-    /// Checks a query `step`, and records which sources have answered it.
-    async fn check_query_on_path(&mut self, assembly: &Value, step: &Value) -> Result<(), String> {
-        let shares = self.usage.select_shares(step);
+    /// Returns a description of each of `steps`, which have their indexes, that fails while every site refuses connections.
+    async fn check_during_outage(&mut self, assembly: &Value, steps: Vec<(usize, &Value)>) -> Vec<String> {
+        self.set_site_fault(Some(FaultKind::RefuseConnections)).await;
+        sleep(2 * SHORT_CACHE_TTL).await;
+        let mut failures = Vec::new();
+        for (step_index, step) in steps {
+            let outcome = self.check_on_path(assembly, step, Question::StaleQueries).await;
+            failures.extend(outcome.err().map(|failure| format!("step {step_index} in an outage: {failure}")));
+        }
+        self.set_site_fault(None).await;
+        failures
+    }
+
+    async fn set_site_fault(&self, kind: Option<FaultKind>) {
+        join_all([&self.site.server, &self.second_server].map(|server| server.set_fault(kind.map(Into::into)))).await;
+    }
+
+    async fn check_question(&self, assembly: &Value, step: &Value, question: Question) -> Result<(), String> {
+        let (cluster, mut step) = (&self.cluster, step.clone());
+        match (question, self.path.mode) {
+            // The first pass of this mode only fills the caches.
+            (Question::Annotation, QueryMode::WithOutage) => return Ok(()),
+            (Question::Annotation, _) => return check_annotation_step(cluster, assembly, &step).await,
+            (Question::StaleQueries, _) => step["query"]["timeout_s"] = json!(OUTAGE_TIMEOUT_S),
+            (Question::Queries, QueryMode::Waiting) => step["query"]["wait_for_sites"] = json!(true),
+            (Question::Queries, _) => {}
+        }
+        check_query_step(cluster, assembly, &step, question == Question::StaleQueries).await?;
+        if self.path.mode == QueryMode::WithSums { check_sums_step(cluster, assembly, &step).await } else { Ok(()) }
+    }
+
+    /// Checks `question` for a query `step`, and records which sources have answered it.
+    async fn check_on_path(&mut self, assembly: &Value, step: &Value, question: Question) -> Result<(), String> {
+        let shares = self.usage.select_shares(step, question);
         if shares.is_empty() {
-            return check_query_step(&self.cluster, assembly, step).await;
+            return self.check_question(assembly, step, question).await;
         }
         let (earlier_values, mut outcomes) = (MetricValues::fetch(&self.cluster).await, Vec::new());
         for _ in 0..MAX_ATTEMPT_COUNT {
-            check_query_step(&self.cluster, assembly, step).await?;
-            if self.path.tuning.contains(&"query.probes_datasets=true") {
-                check_sums_step(&self.cluster, assembly, step).await?;
-            }
+            self.check_question(assembly, step, question).await?;
             let values = MetricValues::fetch(&self.cluster).await;
             let has_grown = |counter| values.sum_metric(counter) > earlier_values.sum_metric(counter);
             outcomes = shares.iter().map(|&(index, counter)| (index, has_grown(counter))).collect();
