@@ -35,7 +35,9 @@ def list_runs():
     """Returns the seed, the spelling and the layout of each test."""
     if SEEDS:
         return list(product(SEEDS, SPELLINGS, LAYOUTS))
-    return [(seed, SPELLINGS[seed % len(SPELLINGS)], layout) for seed, layout in enumerate(LAYOUTS)]
+    runs = [(seed, SPELLINGS[seed % len(SPELLINGS)], layout) for seed, layout in enumerate(LAYOUTS)]
+    # Seed 218 has a haplotype that `minimap2_right` divides into five edits, and the other aligners into two.
+    return [*runs, (218, "bwa", "plain"), (218, "haplotype", "joint")]
 
 
 @pytest.fixture(scope="module")

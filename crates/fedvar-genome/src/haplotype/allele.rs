@@ -2,13 +2,18 @@
 
 use std::ops::Range;
 
-use super::distance::{compute_distance, trim_sequences};
+use super::distance::{COST_MODELS, CostModel, compute_distance, trim_sequences};
 use crate::interval::Interval;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
 use crate::variant::Variant;
 
-/// An allele of a higher cost is compared only without gaps. Each allele of under 50 bases costs less.
-const MAX_ALIGNED_COST: usize = 128;
+/// An allele that costs more than this many bases of a gap is compared only without gaps. Each allele of under 50
+/// bases costs less.
+const MAX_ALIGNED_GAP_LENGTH: usize = 128;
+
+fn compute_max_aligned_cost(model: CostModel) -> usize {
+    MAX_ALIGNED_GAP_LENGTH * model.gap_extension
+}
 
 /// Replaces the bases at the positions from `start` to before `end`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,8 +28,8 @@ pub struct Allele {
     pub(super) variant: Variant,
     /// Its leftmost placement and, for an indel in a repeat, its rightmost.
     pub(super) placements: Vec<Edit>,
-    /// Its distance from the reference, or one more than [`MAX_ALIGNED_COST`].
-    pub(super) cost: usize,
+    /// Its distance from the reference in each of [`COST_MODELS`], or one more than [`compute_max_aligned_cost`].
+    pub(super) costs: [usize; COST_MODELS.len()],
 }
 
 impl Allele {
@@ -54,12 +59,15 @@ impl Allele {
                 bases: bases.collect(),
             }));
         }
-        let cost = compute_distance(deleted, inserted, MAX_ALIGNED_COST).unwrap_or(MAX_ALIGNED_COST + 1);
-        Some(Self { variant: variant.clone(), placements, cost })
+        let costs = COST_MODELS.map(|model| {
+            let max_cost = compute_max_aligned_cost(model);
+            compute_distance(deleted, inserted, model, max_cost).unwrap_or(max_cost + 1)
+        });
+        Some(Self { variant: variant.clone(), placements, costs })
     }
 
     pub fn can_be_aligned(&self) -> bool {
-        self.cost <= MAX_ALIGNED_COST
+        self.costs.iter().zip(COST_MODELS).all(|(&cost, model)| cost <= compute_max_aligned_cost(model))
     }
 
     /// Returns whether it is an MNV or a complex allele.

@@ -1,7 +1,7 @@
 //! Rules out all composites of many alleles at once, by one alignment of the query to their variation graph.
 
 use super::allele::{Allele, Window};
-use super::distance::{COST_TOLERANCE, Column, WILDCARD};
+use super::distance::{COST_MODELS, Column, CostModel, WILDCARD};
 use crate::normalize::ContigSequence;
 
 /// Returns false only if `query` is related to no composite of any of `alleles`.
@@ -16,7 +16,11 @@ pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: 
         return true;
     };
     let mut target = window.apply_edits(&[&query.placements[0]]);
-    if align_to_graph(&target, &window, alleles, |allele| allele.cost) + query.cost as i32 <= COST_TOLERANCE as i32 {
+    let may_be_aligned = |(index, model): (usize, CostModel)| {
+        let cost = align_to_graph(&target, &window, alleles, model, |allele| allele.costs[index]);
+        cost + query.costs[index] as i32 <= model.tolerance as i32
+    };
+    if COST_MODELS.into_iter().enumerate().any(may_be_aligned) {
         return true;
     }
     if !query.keeps_length() {
@@ -28,19 +32,25 @@ pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: 
         .zip(&window.bases)
         .filter(|(base, reference)| base == reference)
         .for_each(|(base, _)| *base = WILDCARD);
-    align_to_graph(&target, &window, alleles, |_| 0) == 0
+    align_to_graph(&target, &window, alleles, COST_MODELS[0], |_| 0) == 0
 }
 
 /// Returns the least distance of `target` from `window` after any disjoint placements of `alleles`, each of which
 /// subtracts the result of `get_discount`.
-fn align_to_graph(target: &[u8], window: &Window, alleles: &[&Allele], get_discount: fn(&Allele) -> usize) -> i32 {
+fn align_to_graph(
+    target: &[u8],
+    window: &Window,
+    alleles: &[&Allele],
+    model: CostModel,
+    get_discount: impl Fn(&Allele) -> usize,
+) -> i32 {
     let mut edits = Vec::new();
     for allele in alleles {
         edits.extend(allele.placements.iter().map(|edit| (edit, get_discount(allele))));
     }
     edits.sort();
     // Each branch is the column after an edit, with the position at which it rejoins the reference.
-    let (mut edits, mut column, mut branches) = (edits.into_iter().peekable(), Column::new(target), Vec::new());
+    let (mut edits, mut column, mut branches) = (edits.into_iter().peekable(), Column::new(target, model), Vec::new());
     for (position, base) in (window.start..).zip(window.bases.iter().map(Some).chain([None])) {
         for (_, branch) in branches.extract_if(.., |(end, _)| *end == position) {
             column.merge(&branch);

@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::MAX_CLUSTER_GAP;
 use super::allele::{Allele, Edit, Window};
-use super::distance::{COST_TOLERANCE, compute_distance};
+use super::distance::{COST_MODELS, compute_distance};
 use crate::normalize::ContigSequence;
 
 /// The haplotype of a phased call with one copy.
@@ -60,12 +60,13 @@ impl<'a> Composite<'a> {
         })
     }
 
-    /// Returns an upper bound of its distance from the reference.
-    pub fn sum_costs(&self) -> usize {
-        self.alleles.iter().map(|allele| allele.cost).sum()
+    /// Returns an upper bound of its distance from the reference, in the cost model at `model_index`.
+    pub fn sum_costs(&self, model_index: usize) -> usize {
+        self.alleles.iter().map(|allele| allele.costs[model_index]).sum()
     }
 
-    /// Returns whether `query` is a part of its ungapped alignment to the reference, or of a nearly optimal one.
+    /// Returns whether `query` is a part of its ungapped alignment to the reference, or of one that is nearly
+    /// optimal in any cost model.
     pub fn contains_allele(&self, query: &Allele, sequence: Option<&dyn ContigSequence>) -> bool {
         let alleles = self.alleles.iter().copied().chain([query]);
         let Some(window) = Window::enclose_alleles(alleles.clone(), sequence) else { return false };
@@ -78,9 +79,16 @@ impl<'a> Composite<'a> {
         if !alleles.clone().all(Allele::can_be_aligned) {
             return false;
         }
-        let cost = compute_distance(&window.bases, &haplotype, self.sum_costs()).unwrap_or(self.sum_costs());
-        let remaining_cost = (cost + COST_TOLERANCE).checked_sub(query.cost);
-        remaining_cost.and_then(|max_cost| compute_distance(&query_bases, &haplotype, max_cost)).is_some()
+        COST_MODELS.into_iter().enumerate().any(|(index, model)| {
+            let compute_excess_cost = || {
+                let (max_cost, query_cost) = (self.sum_costs(index), query.costs[index]);
+                let max_remaining_cost = (max_cost + model.tolerance).checked_sub(query_cost)?;
+                let remaining_cost = compute_distance(&query_bases, &haplotype, model, max_remaining_cost)?;
+                let least_cost = compute_distance(&window.bases, &haplotype, model, max_cost).unwrap_or(max_cost);
+                Some((query_cost + remaining_cost).saturating_sub(least_cost))
+            };
+            compute_excess_cost().is_some_and(|cost| cost <= model.tolerance)
+        })
     }
 }
 

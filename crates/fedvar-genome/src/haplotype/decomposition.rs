@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::allele::Window;
 use super::composite::Composite;
-use super::distance::{COST_TOLERANCE, GAP_OPENING_COST, MISMATCH_COST, PrefixCosts, compute_distance};
+use super::distance::{COST_MODELS, CostModel, PrefixCosts, compute_distance};
 use super::{MAX_CLUSTER_GAP, include_repeats};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, SpanFields, normalize_allele};
@@ -14,17 +14,17 @@ use crate::variant_type::MIN_STRUCTURAL_LENGTH;
 
 /// The time and the memory grow with the square of the window's length.
 const MAX_WINDOW_LENGTH: usize = 400;
-/// Finding a higher cost takes longer than a band saves.
-const MAX_BANDED_COST: usize = 60;
+/// Finding the cost of more mismatches takes longer than a band saves.
+const MAX_BANDED_MISMATCH_COUNT: usize = 20;
 
 pub(super) struct Decomposition {
     /// The whole composite, unless it has an unknown base or changes nothing.
     pub whole: Option<Variant>,
-    /// The SNVs and indels of its ungapped alignment, and of all nearly optimal ones.
+    /// The SNVs and indels of its ungapped alignment, and of all that are nearly optimal in any cost model.
     pub parts: Vec<Variant>,
     /// The composite's interval, if it is too long to align with gaps.
     pub unaligned_interval: Option<Interval>,
-    /// The cells of the alignment tables.
+    /// The cells of the alignment tables of one cost model.
     pub cell_count: usize,
 }
 
@@ -57,7 +57,7 @@ pub(super) fn decompose_composite(
     }
     // A repeat has many equivalent edits, and each normalization reads the whole repeat.
     let mut visited_edits = HashSet::new();
-    visit_aligned_edits(&window.bases, &haplotype, |start, end, bases| {
+    let mut add_part = |start, end, bases: &[u8]| {
         let mut edit = (start..end, bases.to_vec());
         if sequence.is_some() {
             shift_edit_left(&window.bases, &mut edit);
@@ -65,7 +65,10 @@ pub(super) fn decompose_composite(
         if visited_edits.insert(edit) {
             parts.extend(create_variant(start, end, bases));
         }
-    });
+    };
+    for model in COST_MODELS {
+        visit_aligned_edits(&window.bases, &haplotype, model, &mut add_part);
+    }
     Some(Decomposition { whole, parts, unaligned_interval: None, cell_count: 2 * haplotype.len() * window.bases.len() })
 }
 
@@ -102,14 +105,20 @@ fn create_variant(
 }
 
 /// Visits each mismatch and gap of a nearly optimal alignment, as its offsets in `reference` and its new bases.
-fn visit_aligned_edits(reference: &[u8], haplotype: &[u8], mut visit: impl FnMut(usize, usize, &[u8])) {
+fn visit_aligned_edits(
+    reference: &[u8],
+    haplotype: &[u8],
+    model: CostModel,
+    mut visit: impl FnMut(usize, usize, &[u8]),
+) {
     let reverse_bases = |bases: &[u8]| Vec::from_iter(bases.iter().rev().copied());
-    let cost_bound = compute_distance(reference, haplotype, MAX_BANDED_COST).map(|cost| cost + COST_TOLERANCE);
-    let prefix_costs = PrefixCosts::new(reference, haplotype, cost_bound);
-    let suffix_costs = PrefixCosts::new(&reverse_bases(reference), &reverse_bases(haplotype), cost_bound);
+    let least_cost = compute_distance(reference, haplotype, model, MAX_BANDED_MISMATCH_COUNT * model.mismatch);
+    let cost_bound = least_cost.map(|cost| cost + model.tolerance);
+    let prefix_costs = PrefixCosts::new(reference, haplotype, model, cost_bound);
+    let suffix_costs = PrefixCosts::new(&reverse_bases(reference), &reverse_bases(haplotype), model, cost_bound);
     let get_suffix_cost =
         |row: usize, column: usize| suffix_costs.get_cost(reference.len() - row, haplotype.len() - column);
-    let max_cost = get_suffix_cost(0, 0) + COST_TOLERANCE as i32;
+    let max_cost = get_suffix_cost(0, 0) + model.tolerance as i32;
     for row in 0..=reference.len() {
         for column in prefix_costs.get_columns(row) {
             let prefix_cost = prefix_costs.get_cost(row, column);
@@ -117,13 +126,14 @@ fn visit_aligned_edits(reference: &[u8], haplotype: &[u8], mut visit: impl FnMut
                 continue;
             }
             let is_mismatch = reference.get(row).zip(haplotype.get(column)).is_some_and(|(left, right)| left != right);
-            let max_length = (max_cost - prefix_cost) as usize;
+            let max_length =
+                ((max_cost - prefix_cost) as usize).saturating_sub(model.gap_opening) / model.gap_extension;
             let deletions =
-                (1..=max_length.min(reference.len() - row)).map(|length| (length, 0, GAP_OPENING_COST + length));
-            let insertions =
-                (1..=max_length.min(haplotype.len() - column)).map(|length| (0, length, GAP_OPENING_COST + length));
+                (1..=max_length.min(reference.len() - row)).map(|length| (length, 0, model.compute_gap_cost(length)));
+            let insertions = (1..=max_length.min(haplotype.len() - column))
+                .map(|length| (0, length, model.compute_gap_cost(length)));
             for (deleted_count, inserted_count, cost) in
-                deletions.chain(insertions).chain(is_mismatch.then_some((1, 1, MISMATCH_COST)))
+                deletions.chain(insertions).chain(is_mismatch.then_some((1, 1, model.mismatch)))
             {
                 let (end_row, end_column) = (row + deleted_count, column + inserted_count);
                 if prefix_cost + cost as i32 + get_suffix_cost(end_row, end_column) <= max_cost {

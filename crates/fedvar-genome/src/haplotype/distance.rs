@@ -2,12 +2,36 @@
 
 use std::ops::Range;
 
-pub(super) const MISMATCH_COST: usize = 3;
-/// A gap costs this much, plus its length.
-pub(super) const GAP_OPENING_COST: usize = 3;
-/// The extra cost of a nearly optimal alignment. It is below that of opening a gap, so that a part of an indel is not
-/// related to the indel.
-pub(super) const COST_TOLERANCE: usize = 2;
+/// The costs by which an aligner chooses among the alignments of a haplotype.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CostModel {
+    pub mismatch: usize,
+    pub gap_opening: usize,
+    /// The cost of each base of a gap, including the first.
+    pub gap_extension: usize,
+    /// The extra cost of a nearly optimal alignment. It is below `gap_opening`, so that a part of an indel is not
+    /// related to the indel.
+    pub tolerance: usize,
+}
+
+/// In units of a mismatch, aligners open a gap for 2/3 to 3/2, and extend it for 3/10 to 1/2. Their differences add up
+/// over the edits of a haplotype, so no tolerance makes one model enough. These are at the corners of that range.
+pub(super) const COST_MODELS: [CostModel; 4] = [
+    CostModel { mismatch: 3, gap_opening: 3, gap_extension: 1, tolerance: 2 },
+    CostModel { mismatch: 3, gap_opening: 2, gap_extension: 1, tolerance: 1 },
+    CostModel { mismatch: 6, gap_opening: 4, gap_extension: 3, tolerance: 3 },
+    CostModel { mismatch: 2, gap_opening: 3, gap_extension: 1, tolerance: 1 },
+];
+
+impl CostModel {
+    pub const fn compute_gap_cost(self, length: usize) -> usize {
+        if length == 0 { 0 } else { self.gap_opening + length * self.gap_extension }
+    }
+
+    fn get_signed_costs(self) -> [i32; 3] {
+        [self.mismatch as i32, self.gap_opening as i32, self.gap_extension as i32]
+    }
+}
 
 /// Returns the length of the common prefix, and both sequences without it and without their common suffix.
 pub(super) fn trim_sequences<'a>(first: &'a [u8], second: &'a [u8]) -> (usize, &'a [u8], &'a [u8]) {
@@ -30,39 +54,46 @@ const UNREACHED: i32 = i32::MIN / 2;
 
 /// Returns `None` if the cost exceeds `max_cost`. This is the wavefront algorithm (Marco-Sola et al., 2021), whose time
 /// grows with the square of the cost, and not of the lengths.
-pub(super) fn compute_distance(first: &[u8], second: &[u8], max_cost: usize) -> Option<usize> {
+pub(super) fn compute_distance(first: &[u8], second: &[u8], model: CostModel, max_cost: usize) -> Option<usize> {
     let (_, first, second) = trim_sequences(first, second);
     let cost = match (first.len(), second.len()) {
-        (0, 0) => 0,
-        (1, 1) => MISMATCH_COST,
-        (0, length) | (length, 0) => GAP_OPENING_COST + length,
-        _ => return search_wavefronts(first, second, max_cost as i32),
+        (1, 1) => model.mismatch,
+        (0, length) | (length, 0) => model.compute_gap_cost(length),
+        _ if model.compute_gap_cost(first.len().abs_diff(second.len())) > max_cost => return None,
+        _ => return search_wavefronts(first, second, model, max_cost),
     };
     (cost <= max_cost).then_some(cost)
 }
 
-fn search_wavefronts(first: &[u8], second: &[u8], max_cost: i32) -> Option<usize> {
+fn search_wavefronts(first: &[u8], second: &[u8], model: CostModel, max_cost: usize) -> Option<usize> {
     let (first_length, second_length) = (first.len() as i32, second.len() as i32);
-    // The wavefront of a cost has the diagonals from -cost to cost.
-    let mut wavefronts: Vec<Offsets> = Vec::new();
+    // For each cost, the index of its main diagonal in `wavefronts`, and the length of its longest gap.
+    let (mut wavefronts, mut extents) = (Vec::<Offsets>::with_capacity(64), Vec::<(i32, i32)>::with_capacity(32));
     for cost in 0..=max_cost {
-        for diagonal in -cost..=cost {
-            let get_earlier = |step_cost: usize, diagonal: i32| match cost - step_cost as i32 {
-                cost if diagonal.abs() <= cost => wavefronts[(cost * cost + cost + diagonal) as usize],
-                _ => Offsets { any: UNREACHED, insertion: UNREACHED, deletion: UNREACHED },
+        let radius = (cost.saturating_sub(model.gap_opening) / model.gap_extension) as i32;
+        let get_extent = |step_cost: usize| cost.checked_sub(step_cost).map_or((0, -1), |cost| extents[cost]);
+        let [before_mismatch, before_opening, before_extension] =
+            [model.mismatch, model.compute_gap_cost(1), model.gap_extension].map(get_extent);
+        extents.push((wavefronts.len() as i32 + radius, radius));
+        for diagonal in -radius..=radius {
+            let get_earlier = |(main_index, radius): (i32, i32), diagonal: i32| match diagonal.abs() <= radius {
+                true => wavefronts[(main_index + diagonal) as usize],
+                false => Offsets { any: UNREACHED, insertion: UNREACHED, deletion: UNREACHED },
             };
             let max_offset = first_length.min(second_length - diagonal);
             let check_offset = |offset| if (0..=max_offset).contains(&offset) { offset } else { UNREACHED };
-            let open_gap = |diagonal| get_earlier(GAP_OPENING_COST + 1, diagonal).any;
-            let insertion = check_offset(open_gap(diagonal - 1).max(get_earlier(1, diagonal - 1).insertion));
-            let deletion = check_offset(open_gap(diagonal + 1).max(get_earlier(1, diagonal + 1).deletion) + 1);
-            let mismatch = check_offset(get_earlier(MISMATCH_COST, diagonal).any + 1);
+            let open_gap = |diagonal| get_earlier(before_opening, diagonal).any;
+            let insertion =
+                check_offset(open_gap(diagonal - 1).max(get_earlier(before_extension, diagonal - 1).insertion));
+            let deletion =
+                check_offset(open_gap(diagonal + 1).max(get_earlier(before_extension, diagonal + 1).deletion) + 1);
+            let mismatch = check_offset(get_earlier(before_mismatch, diagonal).any + 1);
             let mut any = if cost == 0 { 0 } else { mismatch.max(insertion).max(deletion) };
             while (0..max_offset).contains(&any) && first[any as usize] == second[(any + diagonal) as usize] {
                 any += 1;
             }
             if (any, any + diagonal) == (first_length, second_length) {
-                return Some(cost as usize);
+                return Some(cost);
             }
             wavefronts.push(Offsets { any, insertion, deletion });
         }
@@ -73,6 +104,7 @@ fn search_wavefronts(first: &[u8], second: &[u8], max_cost: i32) -> Option<usize
 /// A column of Gotoh's table: the costs of aligning some bases to each prefix of a target.
 #[derive(Clone)]
 pub(super) struct Column {
+    model: CostModel,
     pub costs: Vec<i32>,
     /// Those of the alignments whose last base is in a gap.
     gap_costs: Vec<i32>,
@@ -86,21 +118,21 @@ const OUT_OF_BAND_COST: i32 = i32::MAX / 4;
 
 impl Column {
     /// Returns the column before the first base.
-    pub fn new(target: &[u8]) -> Self {
-        let gap_costs = (1..=target.len()).map(|length| (GAP_OPENING_COST + length) as i32);
-        Self { costs: [0].into_iter().chain(gap_costs).collect(), gap_costs: vec![INFINITE_COST; target.len() + 1] }
+    pub fn new(target: &[u8], model: CostModel) -> Self {
+        let costs = (0..=target.len()).map(|length| model.compute_gap_cost(length) as i32).collect();
+        Self { model, costs, gap_costs: vec![INFINITE_COST; target.len() + 1] }
     }
 
     pub fn push_base(&mut self, base: u8, target: &[u8]) {
         let (mut pair_cost, mut target_gap_cost) = (INFINITE_COST, INFINITE_COST);
+        let [mismatch, opening, extension] = self.model.get_signed_costs();
         let next_bases = target.iter().chain(&[WILDCARD]);
         for ((cost, gap_cost), &next_base) in self.costs.iter_mut().zip(&mut self.gap_costs).zip(next_bases) {
             let earlier_cost = *cost;
-            *gap_cost = (*gap_cost).min(earlier_cost + GAP_OPENING_COST as i32) + 1;
+            *gap_cost = (*gap_cost).min(earlier_cost + opening) + extension;
             *cost = pair_cost.min(*gap_cost).min(target_gap_cost);
-            target_gap_cost = target_gap_cost.min(*cost + GAP_OPENING_COST as i32) + 1;
-            pair_cost =
-                earlier_cost + if next_base == base || next_base == WILDCARD { 0 } else { MISMATCH_COST as i32 };
+            target_gap_cost = target_gap_cost.min(*cost + opening) + extension;
+            pair_cost = earlier_cost + if next_base == base || next_base == WILDCARD { 0 } else { mismatch };
         }
     }
 
@@ -127,10 +159,13 @@ pub(super) struct PrefixCosts {
 
 impl PrefixCosts {
     /// The costs are exact on each whole alignment of at most `max_cost`, and too high elsewhere.
-    pub fn new(bases: &[u8], target: &[u8], max_cost: Option<usize>) -> Self {
+    pub fn new(bases: &[u8], target: &[u8], model: CostModel, max_cost: Option<usize>) -> Self {
+        let [mismatch, opening, extension] = model.get_signed_costs();
         let length_difference = bases.len().abs_diff(target.len());
         // An alignment needs two gaps to leave the diagonals between its ends.
-        let compute_margin = |cost: usize| cost.saturating_sub(length_difference + 2 * GAP_OPENING_COST) / 2;
+        let compute_margin = |cost: usize| {
+            (cost.saturating_sub(2 * model.gap_opening) / model.gap_extension).saturating_sub(length_difference) / 2
+        };
         let margin = max_cost.map_or(bases.len().min(target.len()), compute_margin);
         let (left_width, width) =
             (margin + bases.len().saturating_sub(target.len()), 2 * margin + length_difference + 1);
@@ -142,17 +177,16 @@ impl PrefixCosts {
             for column in table.get_columns(row) {
                 let mut cost = if row + column == 0 { 0 } else { target_gap_cost };
                 if row > 0 {
-                    let opening_cost = table.get_cost(row - 1, column) + GAP_OPENING_COST as i32;
-                    gap_costs[column] = gap_costs[column].min(opening_cost) + 1;
+                    let opening_cost = table.get_cost(row - 1, column) + opening;
+                    gap_costs[column] = gap_costs[column].min(opening_cost) + extension;
                     cost = cost.min(gap_costs[column]);
                 }
                 if row > 0 && column > 0 {
                     let is_match = target[column - 1] == bases[row - 1] || target[column - 1] == WILDCARD;
-                    cost =
-                        cost.min(table.get_cost(row - 1, column - 1) + if is_match { 0 } else { MISMATCH_COST as i32 });
+                    cost = cost.min(table.get_cost(row - 1, column - 1) + if is_match { 0 } else { mismatch });
                 }
                 table.costs[row * width + column + left_width - row] = cost;
-                target_gap_cost = target_gap_cost.min(cost + GAP_OPENING_COST as i32) + 1;
+                target_gap_cost = target_gap_cost.min(cost + opening) + extension;
             }
         }
         table
@@ -171,6 +205,8 @@ impl PrefixCosts {
 
 #[cfg(test)]
 mod tests {
+    use itertools::iproduct;
+
     use super::*;
 
     #[test]
@@ -178,11 +214,11 @@ mod tests {
         let decode_sequence =
             |code: u32| Vec::from_iter((0..code.ilog2()).map(|bit| b"AC"[(code >> bit & 1) as usize]));
         let sequences = Vec::from_iter((1..8192).step_by(47).map(decode_sequence));
-        let list_cells = |first: &[u8], second: &[u8], max_cost: usize, bound: Option<usize>| {
+        let list_cells = |first: &[u8], second: &[u8], model: CostModel, max_cost: usize, bound: Option<usize>| {
             let reverse_bases = |bases: &[u8]| Vec::from_iter(bases.iter().rev().copied());
-            let prefixes = PrefixCosts::new(first, second, bound);
-            let suffixes = PrefixCosts::new(&reverse_bases(first), &reverse_bases(second), bound);
-            assert_eq!(prefixes.get_cost(first.len(), second.len()) as usize + COST_TOLERANCE, max_cost);
+            let prefixes = PrefixCosts::new(first, second, model, bound);
+            let suffixes = PrefixCosts::new(&reverse_bases(first), &reverse_bases(second), model, bound);
+            assert_eq!(prefixes.get_cost(first.len(), second.len()) as usize + model.tolerance, max_cost);
             let cells = (0..=first.len()).flat_map(|row| (0..=second.len()).map(move |column| (row, column)));
             let get_costs = |(row, column)| {
                 let costs =
@@ -191,10 +227,11 @@ mod tests {
             };
             Vec::from_iter(cells.map(get_costs))
         };
-        for first in &sequences {
+        for (model, first) in iproduct!(COST_MODELS, &sequences) {
             for second in &sequences {
-                let max_cost = compute_distance(first, second, 99).unwrap() + COST_TOLERANCE;
-                let [actual, expected] = [Some(max_cost), None].map(|bound| list_cells(first, second, max_cost, bound));
+                let max_cost = compute_distance(first, second, model, 99).unwrap() + model.tolerance;
+                let [actual, expected] =
+                    [Some(max_cost), None].map(|bound| list_cells(first, second, model, max_cost, bound));
                 assert_eq!(actual, expected, "{first:?} {second:?}");
             }
         }
@@ -205,15 +242,15 @@ mod tests {
         let decode_sequence =
             |code: u32| Vec::from_iter((0..code.ilog2()).map(|bit| b"AC"[(code >> bit & 1) as usize]));
         let sequences = Vec::from_iter((1..256).map(decode_sequence));
-        for first in &sequences {
+        for (model, first) in iproduct!(COST_MODELS, &sequences) {
             for second in &sequences {
-                let mut column = Column::new(second);
+                let mut column = Column::new(second, model);
                 first.iter().for_each(|&base| column.push_base(base, second));
                 let expected = column.costs[second.len()] as usize;
-                assert_eq!(compute_distance(first, second, expected), Some(expected), "{first:?} {second:?}");
-                assert!(expected == 0 || compute_distance(first, second, expected - 1).is_none());
+                assert_eq!(compute_distance(first, second, model, expected), Some(expected), "{first:?} {second:?}");
+                assert!(expected == 0 || compute_distance(first, second, model, expected - 1).is_none());
             }
         }
-        assert_eq!(compute_distance(b"ACGT", b"CGTA", 20), Some(8));
+        assert_eq!(compute_distance(b"ACGT", b"CGTA", COST_MODELS[0], 20), Some(8));
     }
 }

@@ -1,7 +1,8 @@
 //! Compares haplotypes, because aligners and callers divide one haplotype into variants in different ways.
 //!
 //! A *composite* is the haplotype of an MNV, of a complex allele, or of several nearby variants of one person. A query
-//! is related to it if some alignment of the composite to the reference, of nearly the least cost, contains the query.
+//! is related to it if some alignment of the composite to the reference, of nearly the least cost in some cost
+//! model, contains the query.
 
 mod allele;
 mod bound;
@@ -14,7 +15,6 @@ mod tests;
 
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
-use self::distance::{COST_TOLERANCE, GAP_OPENING_COST, MISMATCH_COST};
 pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, is_base};
@@ -48,9 +48,6 @@ pub fn compute_row_interval(neighborhood: Interval, sequence: Option<&dyn Contig
 /// Two mismatches cost as much as the query and one further edit only if both are gaps of one base. Between those the
 /// haplotype is the shifted reference, whose first mismatch is at an end of the query's repeat.
 pub fn find_related_pair_positions(query: &Variant, affected_bases: Interval) -> Option<Interval> {
-    const MAX_COST: usize = 2 * MISMATCH_COST + COST_TOLERANCE;
-    const _: () = assert!(3 * MISMATCH_COST > MAX_COST && 2 * (GAP_OPENING_COST + 2) > MAX_COST);
-    const _: () = assert!(MISMATCH_COST + 2 * (GAP_OPENING_COST + 1) > MAX_COST);
     /// Without a reference, the repeat can continue in the alleles of the SNVs.
     const MARGIN: u64 = 2;
     (query.reference.len().abs_diff(query.alternate.len()) == 1)

@@ -8,7 +8,7 @@ use super::allele::Allele;
 use super::bound::may_contain_allele;
 use super::composite::{CarriedAllele, Composite, split_clusters};
 use super::decomposition::decompose_composite;
-use super::distance::COST_TOLERANCE;
+use super::distance::COST_MODELS;
 use crate::ambiguity::compute_certain_interval;
 use crate::filter::VariantFilter;
 use crate::interval::Interval;
@@ -17,7 +17,7 @@ use crate::variant::{Variant, VariantAttributes};
 
 /// The most alleles of one composite.
 const MAX_COMPOSITE_SIZE: usize = 6;
-/// After about this many cells of alignment tables, or a second, each further composite of a search counts as related.
+/// After about this many cells of alignment tables in one cost model, each further composite of a search counts as related.
 const MAX_CELL_COUNT: usize = 200_000_000;
 
 #[derive(Clone, Copy)]
@@ -179,9 +179,14 @@ impl<'a> CompositeSearch<'a> {
         }
         // The query can consist of more alleles than a composite has.
         members.retain(|member| measure_gap(member) == 0);
-        let total_cost: usize = self.select_alleles(&members).iter().map(|allele| allele.cost).sum();
+        let has_enough_changes = || {
+            COST_MODELS.iter().enumerate().any(|(index, model)| {
+                let total_cost: usize = members.iter().map(|member| alleles[member.allele_index].costs[index]).sum();
+                total_cost + model.tolerance >= query.costs[index]
+            })
+        };
         let is_crowded = query.is_composite() && members.len() > MAX_COMPOSITE_SIZE;
-        let is_related = is_crowded && total_cost + COST_TOLERANCE >= query.cost && self.may_be_related(&members);
+        let is_related = is_crowded && has_enough_changes() && self.may_be_related(&members);
         members.iter().filter(|_| is_related).map(|member| member.allele_index).collect()
     }
 
@@ -216,7 +221,7 @@ impl<'a> CompositeSearch<'a> {
         let region = match self.target {
             _ if self.cell_count > MAX_CELL_COUNT => return true,
             Target::Variant(query) => {
-                self.cell_count += 2 * composite.sum_costs().pow(2) + query.variant.reference.len();
+                self.cell_count += 2 * composite.sum_costs(0).pow(2) + query.variant.reference.len();
                 return composite.contains_allele(query, self.sequence);
             }
             Target::Region(region) => region,

@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 use super::bound::may_contain_allele;
 use super::composite::Composite;
 use super::decomposition::decompose_composite;
+use super::distance::COST_MODELS;
 use super::*;
 use crate::normalize::{SpanFields, normalize_allele};
 
@@ -41,6 +42,24 @@ fn variant_is_related_to_the_smallest_composite_that_contains_it() {
     assert_eq!(relate_variant("34 A G", &["30 CA C", "35 A G"], &[]), [0, 1]);
     assert!(relate_variant("12 A G", &["11 TA T", "15 T TA"], &[]).is_empty());
     assert!(relate_variant("11 TA T", &["11 TACG T", "20 T A"], &[]).is_empty());
+}
+
+#[test]
+fn variant_is_related_if_another_cost_model_aligns_it() {
+    let sequence = b"TAGCTCACTCGATCCCGAAGGAGGAGGAGGAGTACTAAGTTAAC".to_vec();
+    let edits = ["14 C G", "15 C A", "16 C A", "17 G GG", "21 G GG"];
+    for texts in [&["13 TCCC T", "19 A AGGAAG"][..], &["14 CCCGAA GAAGGAAG"]] {
+        let alleles = Vec::from_iter(texts.iter().map(|text| parse_allele(text, &sequence)));
+        let alleles = Vec::from_iter(&alleles);
+        let composite = Composite::list_placements(&alleles).next().unwrap();
+        let parts = decompose_composite(&composite, Some(&sequence)).unwrap().parts;
+        for edit in edits {
+            let query = parse_allele(edit, &sequence);
+            assert!(composite.contains_allele(&query, Some(&sequence)), "{edit} in {texts:?}");
+            assert!(may_contain_allele(&alleles, &query, Some(&sequence)), "{edit} in {texts:?}");
+            assert!(parts.contains(&query.variant), "{edit} in {texts:?}");
+        }
+    }
 }
 
 #[test]
@@ -124,6 +143,16 @@ fn decomposition_has_only_related_variants_and_every_related_snv() {
                 }
             }
         }
+    }
+}
+
+/// [`find_related_pair_positions`] and the shortcut for three SNVs rely on this.
+#[test]
+fn only_two_gaps_of_one_base_can_replace_two_mismatches() {
+    for model in COST_MODELS {
+        let other_costs =
+            [3 * model.mismatch, 2 * model.compute_gap_cost(2), model.mismatch + 2 * model.compute_gap_cost(1)];
+        assert!(other_costs.iter().all(|&cost| cost > 2 * model.mismatch + model.tolerance), "{model:?}");
     }
 }
 

@@ -89,18 +89,24 @@ pub fn apply_edits(contig: &impl Reference, start: u64, end: u64, edits: &[&Edit
     bases
 }
 
-/// A mismatch costs 3, and a gap 3 plus its length.
-fn compute_distance(first: &[u8], second: &[u8]) -> usize {
-    let get_gap_cost = |length| if length == 0 { 0 } else { 3 + length };
+/// The costs of a mismatch, of opening a gap and of each of its bases, and the tolerance.
+const COST_MODELS: [[usize; 4]; 4] = [[3, 3, 1, 2], [3, 2, 1, 1], [6, 4, 3, 3], [2, 3, 1, 1]];
+
+fn compute_gap_cost(length: usize, [_, opening, extension, _]: [usize; 4]) -> usize {
+    if length == 0 { 0 } else { opening + length * extension }
+}
+
+fn compute_distance(first: &[u8], second: &[u8], model @ [mismatch, opening, extension, _]: [usize; 4]) -> usize {
+    let get_gap_cost = |length| compute_gap_cost(length, model);
     let mut costs = (0..=second.len()).map(get_gap_cost).collect_vec();
     let mut deletion_costs = vec![usize::MAX / 2; costs.len()];
     for (row, first_base) in first.iter().enumerate() {
         let (mut diagonal_cost, mut insertion_cost) =
             (std::mem::replace(&mut costs[0], get_gap_cost(row + 1)), usize::MAX / 2);
         for (column, second_base) in (1..).zip(second) {
-            insertion_cost = 1 + insertion_cost.min(costs[column - 1] + 3);
-            deletion_costs[column] = 1 + deletion_costs[column].min(costs[column] + 3);
-            let pair_cost = diagonal_cost + if first_base == second_base { 0 } else { 3 };
+            insertion_cost = extension + insertion_cost.min(costs[column - 1] + opening);
+            deletion_costs[column] = extension + deletion_costs[column].min(costs[column] + opening);
+            let pair_cost = diagonal_cost + if first_base == second_base { 0 } else { mismatch };
             diagonal_cost =
                 std::mem::replace(&mut costs[column], pair_cost.min(insertion_cost).min(deletion_costs[column]));
         }
@@ -111,22 +117,31 @@ fn compute_distance(first: &[u8], second: &[u8]) -> usize {
 /// Returns whether `query` is related to the composite of the ascending and disjoint `edits`.
 pub fn is_related(contig: &impl Reference, query: &Edit, edits: &[&Edit]) -> bool {
     // The gaps that the lengths need can alone cost too much.
-    let get_gap_cost = |length: i64| if length == 0 { 0 } else { 3 + length.abs() };
-    let get_growth = |edit: &Edit| edit.bases.len() as i64 - edit.deleted_count as i64;
-    let growths = edits.iter().map(|edit| get_growth(edit));
-    let min_cost = get_gap_cost(get_growth(query)) + get_gap_cost(growths.clone().sum::<i64>() - get_growth(query));
-    if min_cost > growths.map(|growth| 3 + growth.abs()).sum::<i64>() + 2 {
+    let get_growth = |edit: &Edit| edit.bases.len() as isize - edit.deleted_count as isize;
+    let is_possible = |model @ [mismatch, .., tolerance]: [usize; 4]| {
+        let get_gap_cost = |growth: isize| compute_gap_cost(growth.unsigned_abs(), model);
+        let growths = edits.iter().map(|edit| get_growth(edit));
+        let min_cost =
+            get_gap_cost(get_growth(query)) + get_gap_cost(growths.clone().sum::<isize>() - get_growth(query));
+        min_cost
+            <= growths.map(|growth| if growth == 0 { mismatch } else { get_gap_cost(growth) }).sum::<usize>()
+                + tolerance
+    };
+    if !COST_MODELS.into_iter().any(is_possible) {
         return false;
     }
     let (start, end) = (query.position.min(edits[0].position), query.get_end().max(edits[edits.len() - 1].get_end()));
     let [reference, query, haplotype] = [&[][..], &[query], edits].map(|edits| apply_edits(contig, start, end, edits));
-    let compute_detour = |measure: fn(&[u8], &[u8]) -> usize| {
+    let compute_detour = |measure: &dyn Fn(&[u8], &[u8]) -> usize| {
         (measure(&reference, &query) + measure(&query, &haplotype)).saturating_sub(measure(&reference, &haplotype))
     };
     let count_mismatches =
         |first: &[u8], second: &[u8]| first.iter().zip(second).filter(|(left, right)| left != right).count();
     let has_equal_lengths = reference.len() == query.len() && query.len() == haplotype.len();
-    (has_equal_lengths && compute_detour(count_mismatches) == 0) || compute_detour(compute_distance) <= 2
+    (has_equal_lengths && compute_detour(&count_mismatches) == 0)
+        || COST_MODELS.into_iter().any(|model @ [.., tolerance]| {
+            is_possible(model) && compute_detour(&|first, second| compute_distance(first, second, model)) <= tolerance
+        })
 }
 
 /// Returns the SNVs and indels that start at `position`, and can be related to the composite of `edits`.
