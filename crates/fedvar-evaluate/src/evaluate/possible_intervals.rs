@@ -19,7 +19,7 @@ use crate::{EvaluateError, Reason, SitesOnlyEvidence};
 /// A part of an operation whose answer depends on long intervals.
 pub enum OpenTarget<'a> {
     Region(Selection),
-    /// A structural variant without a hit, after the index of its lookup.
+    /// A structural variant without a hit or in a combination, after the index of its lookup.
     Variant(usize, Box<VariantMatcher<'a>>),
 }
 
@@ -45,7 +45,8 @@ impl<'a> Evaluator<'a> {
                     let (variant, other_reading) = (&lookup.variant, lookup.other_reading.as_deref());
                     let is_small =
                         VariantClass::classify_for_coverage(&variant.reference, &variant.alternate).is_small();
-                    if !is_small && !result.counts.exists() {
+                    // In a combination, the further carriers of an entry with a hit can carry the other entries.
+                    if !is_small && (!result.counts.exists() || self.options.returns_carriers) {
                         let matcher = VariantMatcher::new(self.contig, variant, other_reading, self.sequence);
                         targets.push(OpenTarget::Variant(index, matcher.into()));
                     }
