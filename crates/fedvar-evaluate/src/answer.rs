@@ -171,6 +171,9 @@ pub struct RegionAnswer {
     pub dosages: Option<Box<RegionDosages>>,
     /// The carriers whom only unknown values keep out of the query's people. `None` if they keep nobody out.
     pub unknown_value_carriers: Option<SampleSet>,
+    /// The reasons against "absent" of all people whom only unknown values keep out. A part with a carrier among them
+    /// lacks its reasons, so they apply only if no part has one.
+    pub undecided_reasons: Reasons,
     /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
     pub possible_intervals: Vec<(PossibleInterval, u32)>,
 }
@@ -191,6 +194,9 @@ impl RegionAnswer {
             let allele_count = self.unknown_value_carriers.as_mut().map(|people| dosages.retain_carriers(people));
             self.evidence.add_reason_if(allele_count > Some(0), Reason::UnknownValues);
         }
+        if !self.evidence.reasons.contains(Reason::UnknownValues) {
+            self.evidence.reasons |= self.undecided_reasons;
+        }
         self.evidence.witnesses.has_witness &= !self.lacks_required_witness;
         self.groups.iter_mut().for_each(|totals| totals.count_people(is_existence_test));
     }
@@ -207,6 +213,7 @@ impl RegionAnswer {
         if let Some(carriers) = &other.unknown_value_carriers {
             self.unknown_value_carriers.get_or_insert_default().insert_all(carriers);
         }
+        self.undecided_reasons |= other.undecided_reasons;
         self.evidence.merge(&other.evidence);
         let mut other_groups = other.groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {

@@ -101,11 +101,8 @@ impl Merger<'_> {
             && !list_totals().any(|totals| totals.has_unknown_carriers);
         let mut evidence = self.merge_entries(variants);
         evidence.witnesses.has_witness = has_witness;
-        let is_absent_at_complete_sites = |variant: &VariantAnswer| {
-            !variant.has_hit() && (variant.decision.get_reasons() - Reason::IncompleteSites).is_empty()
-        };
         let is_filtered = evidence.reasons.contains(Reason::Filtered);
-        if has_witness && !is_filtered && variants.iter().any(is_absent_at_complete_sites) {
+        if has_witness && !is_filtered && variants.iter().any(|variant| variant.decision == Decision::Absent) {
             return Evidence::from_iter([Decision::Absent]);
         }
         // An entry with a hit can have further carriers, who may carry the other entries too.

@@ -45,11 +45,11 @@ fn add_to_lookup(mut result: LookupResult, undecided: LookupResult) -> LookupRes
     result
 }
 
-fn add_to_region(answer: &mut RegionAnswer, undecided: RegionAnswer) {
+fn add_to_region(answer: &mut RegionAnswer, mut undecided: RegionAnswer) {
     let counts = undecided.evidence.counts;
     answer.evidence.add_reason_if(counts.has_carrier, Reason::UnknownValues);
-    answer.evidence.add_reason_if(counts.has_uncounted_evidence && !answer.has_hit(), Reason::RelatedVariants);
-    answer.evidence.reasons |= undecided.evidence.reasons;
+    undecided.evidence.add_reason_if(counts.has_uncounted_evidence && !answer.has_hit(), Reason::RelatedVariants);
+    answer.undecided_reasons = undecided.evidence.reasons;
     answer.add_dosages(undecided.dosages);
     answer.unknown_value_carriers = Some(undecided.groups.into_iter().next().unwrap_or_default().carriers);
 }
