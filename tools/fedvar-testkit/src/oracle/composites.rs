@@ -15,7 +15,7 @@ use crate::model::cohort::Dataset;
 use crate::model::loci::Locus;
 
 const MAX_CLUSTER_GAP: u64 = 10;
-const MAX_COMPOSITE_SIZE: usize = 6;
+pub const MAX_COMPOSITE_SIZE: usize = 6;
 /// Variants that are further from the target are ignored.
 const MAX_DISTANCE: u64 = 30;
 /// No repeat of the model, with a small deletion, is longer.

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::variant::Variant;
 use fedvar_testkit::oracle::alignment::{Edit, Reference, is_related, list_candidate_edits};
-use fedvar_testkit::oracle::composites::{NearbyVariant, has_placement, list_subsets};
+use fedvar_testkit::oracle::composites::{MAX_COMPOSITE_SIZE, NearbyVariant, has_placement, list_subsets};
 use itertools::Itertools;
 
 use super::people_model::{Model, Predicate, is_structural};
@@ -14,7 +14,7 @@ use super::people_model::{Model, Predicate, is_structural};
 /// No composite here changes a base that is further from its variants.
 const MAX_REACH: u64 = 12;
 
-struct RepeatReference;
+pub struct RepeatReference;
 
 impl Reference for RepeatReference {
     fn get_base(&self, position: u64) -> u8 {
@@ -52,6 +52,11 @@ fn has_composite(
             let indexes = variants.iter().positions(|nearby| is_carried(&nearby.variant)).collect_vec();
             index_lists.extend([indexes.iter().merge(&uncounted_indexes).copied().dedup().collect(), indexes]);
         }
+    }
+    if query.is_none() {
+        // A region has no nearest variants, so each run of consecutive ones is searched.
+        let runs = index_lists.iter().flat_map(|indexes| indexes.windows(indexes.len().clamp(1, MAX_COMPOSITE_SIZE)));
+        index_lists = runs.map(<[_]>::to_vec).collect();
     }
     let list_compatible = |indexes: Vec<usize>| {
         list_subsets(

@@ -31,9 +31,8 @@ impl Evidence {
         !self.has_hit && (self.is_uncalled || self.has_related_variants || self.is_filtered || self.has_unknown_values)
     }
 
-    /// Adds what the people without a status show, who may be among the selected ones.
-    pub fn add_undecided(&mut self, undecided: Self) {
-        self.has_unknown_values = undecided.has_carrier;
+    /// Adds the related variants of people without a status, who may be among the selected ones.
+    pub fn add_undecided_related(&mut self, undecided: Self) {
         self.has_related_variants |=
             undecided.has_related_variants || undecided.has_uncounted_evidence && !self.has_hit;
     }

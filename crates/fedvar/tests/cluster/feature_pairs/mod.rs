@@ -6,6 +6,7 @@ mod composites;
 mod federation;
 mod fields;
 mod filter;
+mod flanks;
 mod oracle;
 #[path = "../../../../fedvar-formats/tests/formats/people_model/mod.rs"]
 #[allow(dead_code, reason = "shared with the evaluator's tests")]
@@ -27,8 +28,14 @@ use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
-/// They run by default too. In 224, a dataset of only structural types has an uncalled segment over a called block.
-const REGRESSION_SEEDS: [u64; 1] = [224];
+/// They run by default too, and each has a rare case.
+const REGRESSION_SEEDS: [u64; 5] = [
+    211, // A region's composite is in a run of over six variants.
+    224, // A dataset of only structural types has an uncalled segment over a called block.
+    242, // A partial `all` has an entry without a witness.
+    248, // People with an unknown value are carriers, and also have related variants and filtered calls.
+    259, // A region has only the flank of a symbolic allele.
+];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
 const QUESTIONS_PER_SEED: usize = 150;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::Combine;
 use fedvar_evaluate::VariantCounts;
-use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
 use serde_json::{Value, json};
@@ -13,6 +13,7 @@ use super::composites::{has_region_composite, has_variant_composite};
 use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
+use super::flanks::Flank;
 use super::people_model::{Predicate, is_structural};
 use super::question::{Question, Target};
 
@@ -120,6 +121,7 @@ pub struct Oracle<'a> {
     /// The consulted datasets, with those at the incomplete site.
     consulted_datasets: Vec<&'a Dataset>,
     common_variants: BTreeSet<Variant>,
+    common_flanks: Vec<Flank>,
 }
 
 impl<'a> Oracle<'a> {
@@ -146,7 +148,20 @@ impl<'a> Oracle<'a> {
             undecided_people: Vec::new(),
         }));
         let is_complete = cohorts.len() == consulted_datasets.len();
-        let mut oracle = Self { question, cohorts, is_complete, consulted_datasets, common_variants: BTreeSet::new() };
+        let mut oracle = Self {
+            question,
+            cohorts,
+            is_complete,
+            consulted_datasets,
+            common_variants: BTreeSet::new(),
+            common_flanks: Vec::new(),
+        };
+        if let Some(max_frequency) = question.max_carrier_frequency.filter(|_| !is_lookup) {
+            let variants = oracle.list_unlifted_variants();
+            let flanks = variants.iter().filter_map(Flank::from_variant);
+            oracle.common_flanks =
+                flanks.filter(|flank| oracle.compute_flank_frequency(flank) > max_frequency).collect();
+        }
         for (variant, locus) in question
             .max_carrier_frequency
             .iter()
@@ -186,15 +201,18 @@ impl<'a> Oracle<'a> {
         oracle
     }
 
-    /// Returns what the people without a status show about `target`, if the question leaves out any for that reason.
-    fn evaluate_undecided(&self, target: &Target) -> Evidence {
+    /// Returns what the people without a status show about `target` in each dataset that leaves out any for that reason.
+    fn evaluate_undecided(&self, target: &Target) -> Vec<Evidence> {
         let mut oracle = self.clone();
         oracle.cohorts.retain(|cohort| !cohort.undecided_people.is_empty());
         for cohort in &mut oracle.cohorts {
             cohort.people = std::mem::take(&mut cohort.undecided_people);
             cohort.lookup_people.iter_mut().for_each(|people| people.clone_from(&cohort.people));
         }
-        if oracle.cohorts.is_empty() { Evidence::default() } else { oracle.evaluate_target(target).0 }
+        let evaluate_cohort = |cohort: &Cohort| {
+            oracle.select_datasets(|dataset| dataset.id == cohort.dataset.id).evaluate_target(target).0
+        };
+        oracle.cohorts.iter().map(evaluate_cohort).collect()
     }
 
     /// Returns whether a file of a counted person, or a sites-only file, covers a part of `target`.
@@ -248,6 +266,27 @@ impl<'a> Oracle<'a> {
         let mut counts = VariantCounts::default();
         self.list_counted_cohorts(kind).for_each(|cohort| counts += cohort.look_up_variant(variant, is_match).counts);
         counts
+    }
+
+    fn compute_flank_frequency(&self, flank: &Flank) -> f64 {
+        let count_carriers = |cohort: &Cohort| flank.list_carriers(&cohort.dataset.model, &cohort.people).len();
+        let person_count: usize = self.cohorts.iter().map(|cohort| cohort.people.len()).sum();
+        self.cohorts.iter().map(count_carriers).sum::<usize>() as f64 / person_count as f64
+    }
+
+    /// Returns whether one of the people may carry a symbolic allele that passes the filter, and that is in `regions`
+    /// in another placement.
+    fn has_flank_in(&self, regions: &[Interval]) -> bool {
+        let passes_filter = |variant: &&Variant| {
+            self.question
+                .filter
+                .is_none_or(|filter| filter.keeps_variant(variant) || filter.keeps_other_reading(variant))
+        };
+        self.list_unlifted_variants().iter().filter(passes_filter).filter_map(Flank::from_variant).any(|flank| {
+            overlaps_any(regions, flank.interval)
+                && !self.common_flanks.contains(&flank)
+                && self.cohorts.iter().any(|cohort| flank.has_possible_carrier(&cohort.dataset.model, &cohort.people))
+        })
     }
 
     fn list_unlifted_variants(&self) -> BTreeSet<Variant> {
@@ -374,9 +413,11 @@ impl<'a> Oracle<'a> {
                 || unfiltered_lookups.iter().any(|lookup| lookup.has_withdrawn_evidence),
             ..Evidence::default()
         };
-        let undecided = self.evaluate_undecided(&Target::Variant(query.clone()));
-        evidence.add_undecided(undecided);
-        evidence.is_filtered |= !has_hit && undecided.is_filtered;
+        for undecided in self.evaluate_undecided(&Target::Variant(query.clone())) {
+            evidence.has_unknown_values |= undecided.has_carrier;
+            evidence.add_undecided_related(undecided);
+            evidence.is_filtered |= !has_hit && undecided.is_filtered;
+        }
         if evidence.is_filtered {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
         }
@@ -469,13 +510,13 @@ impl<'a> Oracle<'a> {
         evidence.has_carrier = carrier_count > 0;
         if required_count > 1 {
             evidence.has_hit = carrier_count > 0;
-            evidence.has_unknown_values =
-                self.evaluate_undecided(&Target::List(queries.to_vec(), Some(combine))).has_carrier;
+            let undecided = self.evaluate_undecided(&Target::List(queries.to_vec(), Some(combine)));
+            evidence.has_unknown_values = undecided.iter().any(|undecided| undecided.has_carrier);
             evidence.lacks_genotypes |= has_unknown_carriers;
             match () {
                 _ if evidence.has_hit || evidence.is_filtered => {}
                 _ if !is_genotyped => evidence.lacks_genotypes = true,
-                _ if entries.iter().any(Evidence::is_absent) => evidence = Evidence::default(),
+                _ if self.is_complete && entries.iter().any(Evidence::is_absent) => evidence = Evidence::default(),
                 _ => {}
             }
         }
@@ -525,6 +566,7 @@ impl<'a> Oracle<'a> {
             )
         };
         let has_hit = kept_lookups.iter().flatten().any(|lookup| lookup.counts.exists());
+        evidence.has_related_variants |= !has_hit && self.has_flank_in(regions);
         if !has_hit && !evidence.has_related_variants && types.contains(&false) {
             evidence.has_related_variants = self.cohorts.iter().any(has_composite);
         }
@@ -532,7 +574,12 @@ impl<'a> Oracle<'a> {
         evidence.has_hit = has_hit;
         evidence.has_carrier = list_counts().any(|counts| counts.carrier_count > 0);
         evidence.has_uncounted_evidence = list_counts().any(|counts| counts.has_uncounted_evidence());
-        evidence.add_undecided(self.evaluate_undecided(&Target::Regions(regions.to_vec())));
+        for undecided in self.evaluate_undecided(&Target::Regions(regions.to_vec())) {
+            match undecided.has_carrier {
+                true => evidence.has_unknown_values = true,
+                false => evidence.add_undecided_related(undecided),
+            }
+        }
         if evidence.has_related_variants {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
         }

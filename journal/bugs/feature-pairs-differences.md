@@ -1,0 +1,27 @@
+# The differences of `feature_pairs` on further seeds
+
+Eight of the seeds 201 to 260 [differed from the model](absent-71-to-73.md#further-seeds). In none was the service's verdict "absent" where the model's was not.
+The guess was that the model's lack of flanks caused six. It caused two.
+
+| Seeds | Cause | Fixed in |
+| --- | --- | --- |
+| 255, 259 | The model had no flanks of symbolic alleles. | The model |
+| 211 | For a region, the model searched only the first six variants of a longer run. The manual did not say which six. | The model and the manual |
+| 211, 214, 215, 233, 248 | For a region, people with an unknown value had both a carrier and a related variant. The search for related variants ends at a carrier, so the reasons depended on the division into tasks. | The service, the model and the manual |
+| 248 | For a variant, such people had a carrier in one dataset and a filtered call in another. The service judges each dataset, and the manual did not say. | The model and the manual |
+| 242 | A partial `all` dropped the reasons of its entries if one was absent at the complete sites. The service also took an entry without a witness for that. The manual has no such rule. | The service and the model |
+
+## Reasons beside `unknown_values`
+
+| Option | Outcome |
+| --- | --- |
+| Let the model accept both lists | Rejected. One query would have other reasons from files than from a summary. |
+| Search for related variants beside a carrier | Rejected. Composites inside a region are never searched without a filter, because their variants are hits. It would add that search to change no verdict. |
+| Drop those people's other reasons in a dataset with such a carrier | Chosen for regions. |
+| The same for variants | Rejected. `all` does not take `unknown_values` from its entries, so it would become "absent" although a person has one entry and a related variant of the other. |
+
+## A wrong "absent" of `all`
+
+**Found by** reading the code for seed 242; the model has no long possible interval. Those were loaded only for a structural variant without a hit. If one person carried
+a deletion, and another an SNV and a breakend whose mate is at that deletion, both entries together were "absent". A combination now loads them beside a hit too, as it
+already used the short ones.
