@@ -420,7 +420,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 self.fail_unfinished_sites();
             }
             if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
-                permit.record_lateness(now >= late_time);
+                permit.record_progress();
             }
             if now >= self.next_search_time || self.merger.is_finished() {
                 self.next_search_time = now + EARLY_ROW_SEARCH_INTERVAL;

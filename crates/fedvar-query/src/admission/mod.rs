@@ -1,15 +1,14 @@
 //! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
 //!
-//! A query takes a slot of the window before it is planned; memory is checked with its plan, and site
-//! reads before its first task. Every coordinator observes the same queues, so a user who floods several of them is limited at each.
+//! A query takes a slot of the CPU's window before it is planned, memory with its plan, and a slot of the read window
+//! before its first task. Every coordinator observes the same queues, so a user who floods several of them is limited at each.
 
-mod backlog;
 mod delay;
-mod limit;
 mod load;
 mod pacing;
 mod planning;
 mod retry;
+mod rounds;
 mod window;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,18 +21,17 @@ use fedvar_protocol::task::WorkClass;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::delay::StandingDelay;
-use self::limit::AdaptiveLimit;
-use self::load::{LATENESS_INTERVAL, ReadLoad};
+use self::load::ReadLoad;
 use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::PlanningQueues;
 pub(crate) use self::window::Slot;
 use self::window::{Delays, Window};
 use crate::QueryError;
-use crate::dispatch::ReaderDirectory;
+use crate::dispatch::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory};
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
@@ -51,12 +49,18 @@ const MERGE_UNITS: u32 = 2048;
 /// Each query has these without a reservation.
 const FREE_RESULT_UNITS: u64 = 16;
 
-/// An interactive query is late if half of its datasets have not ended after this time. A slow or
-/// hung site does not make queries late, whereas a queue at the workers does.
+/// A paced query is late at the latest if half of its datasets have not ended after this time.
 pub(crate) const LATENESS_THRESHOLD: Duration = Duration::from_secs(2);
 
-/// The lateness of a user with more uncached queries is due to that user's own queue.
+/// The further queries of a user yield to those of other users.
 const MAX_LIGHT_QUERY_COUNT: u64 = 16;
+/// The wait for a thread to which the CPU's window converges in an overload.
+const TARGET_THREAD_DELAY: Duration = Duration::from_millis(8);
+/// The same for the read window and [`ReaderDirectory::get_read_delay`].
+const TARGET_READ_DELAY: Duration = Duration::from_millis(200);
+/// A query that is expected to be cached starts until the read window holds this many times its size. It needs a
+/// limit, because the expectation is often wrong in a cold start.
+const CACHED_SIZE_FACTOR: u64 = 2;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
 
@@ -65,8 +69,6 @@ struct UserUsage {
     unit_counts: [u64; 3],
     /// The interactive queries that are expected to read from the sites.
     uncached_count: u64,
-    /// Follows the lateness of the user's queries while the user is heavy.
-    uncached_limit: AdaptiveLimit,
     /// Half of the row buffers.
     row_buffers: Arc<Semaphore>,
     result_memory: Arc<Semaphore>,
@@ -77,7 +79,6 @@ impl UserUsage {
         Self {
             unit_counts: [0; 3],
             uncached_count: 0,
-            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, LATENESS_INTERVAL),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS / 2)),
             result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
         }
@@ -112,13 +113,16 @@ impl Usage {
 
 pub(crate) struct Admission {
     usage: Mutex<Usage>,
-    window: Window,
+    cpu_window: Arc<Window>,
+    /// Holds only the interactive queries that send tasks, so that it refuses none that a probe or a hot block answers.
+    read_window: Arc<Window>,
     commit_delay: Mutex<StandingDelay>,
     pacer: Arc<Pacer>,
     row_buffers: Arc<Semaphore>,
     result_memory: Semaphore,
     merge_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
+    read_delay_gauge: Gauge<f64, AtomicU64>,
 }
 
 /// Returns its units on drop.
@@ -130,9 +134,10 @@ pub(crate) struct AdmissionPermit {
     user: Name,
     unit_count: u64,
     /// Set once the query counts among those that read from the sites.
-    is_light: OnceLock<bool>,
+    is_reading: AtomicBool,
     is_uncached: bool,
-    is_in_backlog: AtomicBool,
+    /// Locked while the query waits for it.
+    read_slot: AsyncMutex<Option<Slot>>,
     user_row_buffers: Arc<Semaphore>,
     user_result_memory: Arc<Semaphore>,
     is_paced: bool,
@@ -200,12 +205,19 @@ impl Admission {
         let help = "Time that the queues for threads, links and disks added to a query, at the last submission";
         registry.register("query_queue_delay_seconds", help, delay_gauge.clone());
         registry.register("query_window_size", "Queries that can start without a wait", window_gauge.clone());
+        let (read_delay_gauge, read_window_gauge) = (Gauge::default(), Gauge::<i64>::default());
+        let help = "Time that queues added to the reads of the median site, at the last query that read";
+        registry.register("query_read_delay_seconds", help, read_delay_gauge.clone());
+        let help = "Queries that can read from the sites without a wait";
+        registry.register("query_read_window_size", help, read_window_gauge.clone());
         Arc::new(Self {
             usage: Mutex::new(Usage { unit_counts: [0; 3], reads: ReadLoad::new(), users: Default::default() }),
-            window: Window::new(core_count, window_gauge),
+            cpu_window: Window::new(core_count, window_gauge),
+            read_window: Window::new(core_count, read_window_gauge),
             commit_delay: Mutex::new(StandingDelay::new()),
             pacer: Pacer::new(),
             delay_gauge,
+            read_delay_gauge,
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS)),
             result_memory: Semaphore::new(RESULT_UNITS),
             merge_memory: Semaphore::new(MERGE_UNITS as usize),
@@ -216,19 +228,32 @@ impl Admission {
         let thread = directory.get_queue_delay();
         let total = self.commit_delay.lock().get_delay() + QUEUES_PER_QUERY * thread + directory.get_link_delay();
         self.delay_gauge.set(total.as_secs_f64());
-        Delays { thread, total }
+        Delays { target_ratio: thread.div_duration_f64(TARGET_THREAD_DELAY), total, is_own_load: false }
+    }
+
+    fn measure_read_delays(&self, directory: &ReaderDirectory) -> Delays {
+        let total = directory.get_read_delay();
+        self.read_delay_gauge.set(total.as_secs_f64());
+        Delays {
+            target_ratio: total.div_duration_f64(TARGET_READ_DELAY),
+            total,
+            is_own_load: total > MAX_SLOW_SITE_READ_DELAY,
+        }
     }
 
     /// Delays or refuses a query of `user` before it has cost anything.
-    pub async fn acquire_slot(&self, user: &Name, directory: &ReaderDirectory) -> Result<Slot<'_>, QueryError> {
+    pub async fn acquire_slot(&self, user: &Name, directory: &ReaderDirectory) -> Result<Slot, QueryError> {
         let delays = self.measure_delays(directory);
         self.pacer.check_user(user, delays.total).map_err(create_busy_error)?;
-        self.window.acquire_slot(user, delays).await
+        self.cpu_window.acquire_slot(user, delays, 1).await
     }
 
     /// Never returns.
     pub async fn serve_waiters(&self, directory: &ReaderDirectory) {
-        self.window.serve_waiters(|| self.measure_delays(directory)).await;
+        tokio::join!(
+            self.cpu_window.serve_waiters(|| self.measure_delays(directory)),
+            self.read_window.serve_waiters(|| self.measure_read_delays(directory))
+        );
     }
 
     /// A `commit` passes the threads, links and disks of a majority, so its duration shows a queue at any of them.
@@ -262,9 +287,9 @@ impl Admission {
             task_class: if is_demoted { WorkClass::Batch } else { class },
             user: user.clone(),
             unit_count,
-            is_light: OnceLock::new(),
+            is_reading: AtomicBool::new(false),
             is_uncached,
-            is_in_backlog: AtomicBool::new(false),
+            read_slot: AsyncMutex::new(None),
             user_row_buffers: own.row_buffers.clone(),
             user_result_memory: own.result_memory.clone(),
             is_paced: ticket.is_some(),
@@ -282,26 +307,32 @@ impl AdmissionPermit {
 
     /// Counts the query among those that read from the sites, unless it is counted or its data is likely to be cached.
     pub fn admit_reads(&self, plan: &Plan, directory: &ReaderDirectory) -> Result<(), QueryError> {
-        if !self.is_uncached || self.is_light.get().is_some() {
+        if !self.is_uncached || self.is_reading.load(Relaxed) {
             return Ok(());
         }
         let congested_site = directory.find_congested_site(plan);
         let Usage { reads, users, .. } = &mut *self.admission.usage.lock();
         let own = users.get_mut(&self.user).expect("a user with a permit has a usage");
-        if own.uncached_count >= own.uncached_limit.update_value(own.uncached_count) {
-            return Err(create_busy_error(format!(
-                "user {} runs {} queries at this coordinator, which is the user's share of the reads; retry later",
-                self.user, own.uncached_count
-            )));
-        }
-        reads.check_query(own.uncached_count, congested_site)?;
+        congested_site.map_or(Ok(()), |site| reads.check_query(own.uncached_count, site))?;
         reads.add_query(&mut own.uncached_count);
-        self.is_light.get_or_init(|| own.uncached_count <= MAX_LIGHT_QUERY_COUNT);
-        if !self.is_paced {
-            reads.backlog.add_query();
-            self.is_in_backlog.store(true, Relaxed);
+        self.is_reading.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Delays or refuses an interactive query, unless it has a slot of the read window.
+    pub async fn acquire_read_slot(&self, directory: &ReaderDirectory) -> Result<(), QueryError> {
+        let (admission, mut slot) = (&self.admission, self.read_slot.lock().await);
+        if self.class == WorkClass::Interactive && slot.is_none() {
+            let delays = admission.measure_read_delays(directory);
+            let size_factor = if self.is_uncached { 1 } else { CACHED_SIZE_FACTOR };
+            *slot = Some(admission.read_window.acquire_slot(&self.user, delays, size_factor).await?);
         }
         Ok(())
+    }
+
+    /// Returns once no call of [`Self::acquire_read_slot`] is waiting.
+    pub async fn wait_for_read_admission(&self) {
+        drop(self.read_slot.lock().await);
     }
 
     /// Returns at once, unless the query is one of a heavy user while a light one is active.
@@ -329,17 +360,9 @@ impl AdmissionPermit {
     }
 
     /// Call it once, when half of the query's datasets have ended or the query becomes late.
-    pub fn record_lateness(&self, is_late: bool) {
-        if let Some(&is_light) = self.is_light.get() {
-            if let Some(turn_time) = self.turn_time.get() {
-                self.admission.pacer.record_duration(turn_time.elapsed());
-            }
-            let Usage { reads, users, .. } = &mut *self.admission.usage.lock();
-            if !is_late && self.is_in_backlog.swap(false, Relaxed) {
-                reads.backlog.complete_query();
-            }
-            let own_limit = users.get_mut(&self.user).filter(|_| !is_light).map(|own| &mut own.uncached_limit);
-            own_limit.unwrap_or(&mut reads.limit).record_sample(is_late);
+    pub fn record_progress(&self) {
+        if let Some(turn_time) = self.turn_time.get().filter(|_| self.is_reading.load(Relaxed)) {
+            self.admission.pacer.record_duration(turn_time.elapsed());
         }
     }
 }
@@ -349,12 +372,9 @@ impl Drop for AdmissionPermit {
         self.admission.pacer.record_finished_query(&self.user);
         let Usage { unit_counts, reads, users, .. } = &mut *self.admission.usage.lock();
         unit_counts[self.class as usize] -= self.unit_count;
-        if *self.is_in_backlog.get_mut() {
-            reads.backlog.complete_query();
-        }
         let Some(own) = users.get_mut(&self.user) else { return };
         own.unit_counts[self.class as usize] -= self.unit_count;
-        if self.is_light.get().is_some() {
+        if *self.is_reading.get_mut() {
             reads.remove_query(&mut own.uncached_count);
         }
         if own.unit_counts == [0; 3] {

@@ -1,4 +1,4 @@
-//! Bounds the queries that compete for the CPU, so that each one that ends lets another start.
+//! Bounds the queries that compete for one resource, so that each one that ends lets another start.
 //!
 //! A limit that begins high and follows a delay has admitted seconds of work before it learns of a surge. This one
 //! begins at a size that the cores finish quickly. Further queries wait, which serves a burst, and are refused only once
@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -15,8 +16,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
-use super::limit::RoundCounts;
 use super::retry::RetrySchedule;
+use super::rounds::RoundCounts;
 use super::{MAX_LIGHT_QUERY_COUNT, create_busy_error};
 use crate::QueryError;
 
@@ -29,9 +30,7 @@ const SLOT_DURATIONS: RangeInclusive<Duration> = Duration::from_millis(500)..=Du
 const QUEUE_PASS_COUNT: u32 = 8;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
-/// The window shrinks while one wait for a thread takes longer.
-const MAX_THREAD_DELAY: Duration = Duration::from_millis(8);
-/// It also shrinks while all queues add more to a query. A slow disk looks the same, so that ends at a larger size.
+/// The window also shrinks while all queues add more to a query. A slow disk looks the same, so that ends at a larger size.
 const MAX_TOTAL_DELAY: (Duration, f64) = (Duration::from_millis(200), 256.0);
 const HALVING_TIME: Duration = Duration::from_millis(300);
 /// Without and with an overload, in which the window is near the right size.
@@ -44,6 +43,10 @@ const MAX_WAITER_COUNT: usize = 4096;
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// An overload begins when this many queries of light users wait, and they would need this long to start.
 const MIN_OVERLOAD_BACKLOG: (usize, Duration) = (192, Duration::from_millis(500));
+/// As in CoDel, it also begins when one of them has waited this long, because a small excess fills the backlog slowly.
+const MAX_STANDING_WAIT: Duration = Duration::from_secs(1);
+/// Both need this [`Delays::target_ratio`]. It is below 1, because a full window approaches its target from below.
+const MIN_OVERLOAD_RATIO: f64 = 0.75;
 /// It ends this long after the last refusal of a light user.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(40);
@@ -51,9 +54,11 @@ const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(40);
 /// The waits that queues now add to a query.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Delays {
-    /// One wait for a thread.
-    pub thread: Duration,
+    /// The wait for the window's own resource, divided by its target.
+    pub target_ratio: f64,
     pub total: Duration,
+    /// The service's own queries are known to cause the delay.
+    pub is_own_load: bool,
 }
 
 /// The waiters start in ascending order. Among light users the latest is first, because the others can still be refused.
@@ -99,9 +104,9 @@ impl WindowState {
         now < self.overload_end
     }
 
-    fn has_free_slot(&self, user: &Name) -> bool {
+    fn has_free_slot(&self, user: &Name, size_factor: u64) -> bool {
         let own_count = self.users.get(user).map_or(0, |own| own.running_count);
-        self.rounds.count_preceding_queries(own_count) < self.size as u64
+        self.rounds.count_preceding_queries(own_count) < size_factor * self.size as u64
     }
 
     fn start_query(&mut self, key: SlotKey, user: Name, now: Instant) {
@@ -133,7 +138,7 @@ impl WindowState {
 
     fn start_waiters(&mut self, now: Instant) {
         while let Some((&key, _)) =
-            self.waiters.first_key_value().filter(|(_, waiter)| self.has_free_slot(&waiter.user))
+            self.waiters.first_key_value().filter(|(_, waiter)| self.has_free_slot(&waiter.user, 1))
         {
             let Waiter { user, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
             self.start_query(key, user, now);
@@ -170,10 +175,12 @@ impl WindowState {
         for number in expired_slots.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.end_query(number);
         }
-        let has_queue = delays.thread > MAX_THREAD_DELAY || delays.total > MAX_TOTAL_DELAY.0;
+        let has_queue = delays.target_ratio > MIN_OVERLOAD_RATIO || delays.total > MAX_TOTAL_DELAY.0;
         let (min_count, min_duration) = MIN_OVERLOAD_BACKLOG;
         let servable_count = (self.retries.get_completion_rate() * min_duration.as_secs_f64()).max(self.size) as usize;
-        if has_queue && self.light_waiter_count > servable_count.max(min_count) {
+        let oldest_light_waiter = self.waiters.range(..=SlotKey { excess_count: 0, number: Reverse(0) }).next_back();
+        let is_standing = oldest_light_waiter.is_some_and(|(_, waiter)| now - waiter.arrival_time >= MAX_STANDING_WAIT);
+        if has_queue && (is_standing || self.light_waiter_count > servable_count.max(min_count)) {
             self.overload_end = now + OVERLOAD_DURATION;
         }
         self.refuse_late_waiters(now);
@@ -182,15 +189,19 @@ impl WindowState {
 
     fn update_size(&mut self, delays: Delays, elapsed: Duration, now: Instant) {
         let is_overloaded = self.is_overloaded(now);
-        // Other processes can cause a delay too, so only an overload takes the window below its initial size.
-        let growth_factor = elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)]).exp2();
+        // Other processes can cause a delay too, and a smaller window would then only lower the throughput.
         let regained_size = self.initial_size.min(self.size * elapsed.div_duration_f64(REGAINING_TIME).exp2());
-        let min_size = if is_overloaded { self.min_size } else { regained_size };
-        let reduced_size = self.size.min(self.running.len() as f64) / elapsed.div_duration_f64(HALVING_TIME).exp2();
-        let size = if delays.thread > MAX_THREAD_DELAY {
-            reduced_size
+        let min_size = if is_overloaded || delays.is_own_load { self.min_size } else { regained_size };
+        // As in LEDBAT (RFC 6817), the size changes in proportion to the distance from the target, so it does not oscillate.
+        let gain = (1.0 - delays.target_ratio).max(-1.0);
+        let growth_factor = (gain * elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)])).exp2();
+        let reduce_size = |gain: f64| {
+            self.size.min(self.running.len() as f64) * (gain * elapsed.div_duration_f64(HALVING_TIME)).exp2()
+        };
+        let size = if gain < 0.0 {
+            reduce_size(gain)
         } else if delays.total > MAX_TOTAL_DELAY.0 && self.size >= MAX_TOTAL_DELAY.1 {
-            reduced_size.max(MAX_TOTAL_DELAY.1)
+            reduce_size(-1.0).max(MAX_TOTAL_DELAY.1)
         } else {
             // A size that is not used is not known to be safe.
             (self.size * growth_factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
@@ -224,12 +235,12 @@ pub(super) struct Window {
 }
 
 /// Counts a query as running or waiting until it is dropped.
-pub(crate) struct Slot<'a> {
-    window: &'a Window,
+pub(crate) struct Slot {
+    window: Arc<Window>,
     key: SlotKey,
 }
 
-impl Drop for Slot<'_> {
+impl Drop for Slot {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
         if state.remove_waiter(self.key).is_none() {
@@ -240,7 +251,7 @@ impl Drop for Slot<'_> {
 }
 
 impl Window {
-    pub fn new(core_count: usize, size_gauge: Gauge) -> Self {
+    pub fn new(core_count: usize, size_gauge: Gauge) -> Arc<Self> {
         let [min_size, initial_size] =
             [MIN_SIZE_PER_CORE, INITIAL_SIZE_PER_CORE].map(|size| (size * core_count).max(MIN_SIZE) as f64);
         let state = WindowState {
@@ -259,11 +270,18 @@ impl Window {
             retries: RetrySchedule::new(),
             size_gauge,
         };
-        Self { state: Mutex::new(state), new_waiter: Notify::new() }
+        Arc::new(Self { state: Mutex::new(state), new_waiter: Notify::new() })
     }
 
+    /// The query starts at once while fewer than `size_factor` times the size precede it.
+    ///
     /// Cancel safe. A query waits only while [`Self::serve_waiters`] runs.
-    pub async fn acquire_slot(&self, user: &Name, delays: Delays) -> Result<Slot<'_>, QueryError> {
+    pub async fn acquire_slot(
+        self: &Arc<Self>,
+        user: &Name,
+        delays: Delays,
+        size_factor: u64,
+    ) -> Result<Slot, QueryError> {
         let (key, receiver) = {
             let (state, now) = (&mut *self.state.lock(), Instant::now());
             state.update_window(delays, now);
@@ -271,9 +289,9 @@ impl Window {
             let own = state.users.get(user).copied().unwrap_or_default();
             let excess_count = (own.running_count + own.waiting_count).saturating_sub(MAX_LIGHT_QUERY_COUNT);
             let key = SlotKey { excess_count, number: Reverse(state.slot_count) };
-            if state.has_free_slot(user) {
+            if state.has_free_slot(user, size_factor) {
                 state.start_query(key, user.clone(), now);
-                return Ok(Slot { window: self, key });
+                return Ok(Slot { window: self.clone(), key });
             }
             if !state.can_wait(key, own, now) {
                 return Err(state.refuse_query(key, user, now));
@@ -284,7 +302,7 @@ impl Window {
             state.light_waiter_count += usize::from(excess_count == 0);
             (key, receiver)
         };
-        let slot = Slot { window: self, key };
+        let slot = Slot { window: self.clone(), key };
         self.new_waiter.notify_one();
         receiver.await.expect("a waiter is removed only with a reply, or by its own slot").map(|()| slot)
     }

@@ -36,7 +36,7 @@ use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::probe::{probe_sites, send_probes};
 use self::readers::ReaderTable;
-pub(crate) use self::readers::{ReaderDirectory, UnreachableSites};
+pub(crate) use self::readers::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory, UnreachableSites};
 use self::site_health::MIN_CONFIRMING_READER_COUNT;
 pub(crate) use self::site_health::SiteHealth;
 use self::site_load::SiteLoad;

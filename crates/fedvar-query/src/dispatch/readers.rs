@@ -34,6 +34,8 @@ use crate::plan::Plan;
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
 /// The time in which the pings of a new reader show that it is loading the site's resident data.
 const JOINING_DURATION: Duration = Duration::from_secs(1);
+/// The read delay of a site that is itself slow counts up to this, so a longer one is due to the service's load.
+pub(crate) const MAX_SLOW_SITE_READ_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct ReaderGroup {
@@ -109,6 +111,18 @@ impl ReaderTable {
         self.groups.values().any(|group| group.health.has_failing_reader())
     }
 
+    /// Returns the lower median over the sites with recent reads, which a slow site or its queue does not raise.
+    fn update_read_delay(&self) -> Duration {
+        let update_group = |group: &ReaderGroup| Some((group.load.update_read_delay()?, group.health.is_degraded()));
+        let mut delays = Vec::from_iter(self.groups.values().filter_map(update_group));
+        delays.sort_unstable();
+        match delays.get(delays.len().saturating_sub(1) / 2) {
+            Some(&(delay, false)) => delay,
+            Some(&(delay, true)) if delays.len() > 1 => delay.min(MAX_SLOW_SITE_READ_DELAY),
+            _ => Duration::ZERO,
+        }
+    }
+
     pub fn count_workers(&self) -> usize {
         self.workers.len()
     }
@@ -126,6 +140,7 @@ pub(crate) struct ReaderDirectory {
     /// Of the median worker.
     queue_delay_us: AtomicU32,
     link_delay_us: AtomicU32,
+    read_delay_us: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
     has_congested_site: AtomicBool,
@@ -151,6 +166,7 @@ impl ReaderDirectory {
             silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
             queue_delay_us: AtomicU32::new(0),
             link_delay_us: AtomicU32::new(0),
+            read_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
             has_congested_site: AtomicBool::new(false),
             cached_windows: CachedWindows::default(),
@@ -234,6 +250,13 @@ impl ReaderDirectory {
         Duration::from_micros(self.link_delay_us.load(Relaxed).into())
     }
 
+    /// Returns by how much the interactive tasks that read the median site exceed their base latency.
+    ///
+    /// It is measured here, so it includes each queue that they pass: for threads, memory, permits, links and decoding.
+    pub fn get_read_delay(&self) -> Duration {
+        Duration::from_micros(self.read_delay_us.load(Relaxed).into())
+    }
+
     pub fn get_site_health(&self, site: &str) -> Option<Arc<SiteHealth>> {
         Some(self.get_table().get_group(site)?.health.clone())
     }
@@ -299,6 +322,7 @@ impl ReaderDirectory {
             self.has_congested_site.store(table.groups.values().any(|group| group.load.is_congested()), Relaxed);
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
+            self.read_delay_us.store(table.update_read_delay().as_micros() as u32, Relaxed);
             mark_overloaded_workers(table.workers.values());
             let thread_count: Option<u32> = table.workers.values().map(|worker| worker.get_decode_thread_count()).sum();
             self.decode_thread_count.store(thread_count.unwrap_or(0), Relaxed);

@@ -17,15 +17,23 @@ const QUERIES_PER_PERMIT: u64 = 2;
 /// A congested site gets the queries that it answers in this time, which one that is merely slow never exceeds.
 const MAX_BACKLOG_S: u32 = 3;
 
+/// The base latency follows a site that has become slower by 120 ms a minute.
+const BASE_RISE_PER_UPDATE_US: u32 = 100;
+/// A long overload raises the base latency too, so this bounds the queue that it can hide.
+const MAX_BASE_LATENCY_US: u32 = 1_000_000;
+
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
 /// while a site that is slow for every reader gets at most 3% more tasks.
 pub(super) struct SiteLoad {
     /// A moving mean over the tasks that read the site.
     mean_latency_us: AtomicU32,
+    /// A slowly rising minimum of `mean_latency_us`.
+    base_latency_us: AtomicU32,
     credit: AtomicI32,
     remaining_congestion_s: AtomicU32,
     /// The tasks that have read the site in this second.
     read_count: AtomicU32,
+    had_reads: AtomicBool,
     /// Those of the previous second, or the maximum unless the site was congested throughout it.
     congested_read_rate: AtomicU32,
     was_congested: AtomicBool,
@@ -36,9 +44,11 @@ impl Default for SiteLoad {
     fn default() -> Self {
         Self {
             mean_latency_us: AtomicU32::new(0),
+            base_latency_us: AtomicU32::new(MAX_BASE_LATENCY_US),
             credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4),
             remaining_congestion_s: AtomicU32::new(0),
             read_count: AtomicU32::new(0),
+            had_reads: AtomicBool::new(false),
             congested_read_rate: AtomicU32::new(u32::MAX),
             was_congested: AtomicBool::new(false),
             shares: ReaderShares::default(),
@@ -57,6 +67,20 @@ impl SiteLoad {
         }
         self.read_count.fetch_add(1, Relaxed);
         self.add_credit(1);
+    }
+
+    /// Returns by how much the mean latency exceeds its base, if a task has read the site in this second or the previous.
+    ///
+    /// Call it every 50 ms.
+    pub fn update_read_delay(&self) -> Option<Duration> {
+        if self.read_count.load(Relaxed) == 0 && !self.had_reads.load(Relaxed) {
+            return None;
+        }
+        let mean_us = self.mean_latency_us.load(Relaxed);
+        let base_us =
+            mean_us.min(self.base_latency_us.load(Relaxed) + BASE_RISE_PER_UPDATE_US).min(MAX_BASE_LATENCY_US);
+        self.base_latency_us.store(base_us, Relaxed);
+        Some(Duration::from_micros((mean_us - base_us).into()))
     }
 
     /// A site that hangs completes no read, so it is not congested, and queries end as partial.
@@ -85,6 +109,7 @@ impl SiteLoad {
         let _ = self.remaining_congestion_s.fetch_update(Relaxed, Relaxed, |seconds| seconds.checked_sub(1));
         let (read_count, was_congested) =
             (self.read_count.swap(0, Relaxed), self.was_congested.swap(self.is_congested(), Relaxed));
+        self.had_reads.store(read_count > 0, Relaxed);
         self.congested_read_rate.store(if was_congested { read_count } else { u32::MAX }, Relaxed);
     }
 

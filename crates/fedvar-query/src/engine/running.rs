@@ -115,11 +115,15 @@ impl ChunkSink for ResultSink<'_> {
     }
 
     async fn record_reads(&mut self) -> Result<(), QueryError> {
+        let (engine, query) = (self.engine, self.query);
         // A query that has an ID is not refused.
-        if let Err(error) = self.engine.admit_reads(self.query)
-            && !self.engine.0.running_queries.lock().contains_key(&self.query.id)
-        {
-            return Err(error);
+        let can_refuse = || !engine.0.running_queries.lock().contains_key(&query.id);
+        let mut admission = engine.admit_reads(query);
+        if admission.is_ok() && can_refuse() {
+            admission = Box::pin(query.permit.acquire_read_slot(&engine.0.directory)).await;
+        }
+        if admission.is_err() && can_refuse() {
+            return admission;
         }
         match self.query.has_early_record() {
             true => Ok(()),

@@ -60,10 +60,10 @@ struct UncommittedQuery {
     is_committed: bool,
 }
 
-enum Admitted<'a> {
+enum Admitted {
     /// An earlier query with the submission's key, or a query that waits for its sites.
     Stored(QueryRecord),
-    New(UncommittedQuery, Option<Slot<'a>>),
+    New(UncommittedQuery, Option<Slot>),
 }
 
 impl UncommittedQuery {
@@ -191,7 +191,7 @@ impl QueryEngine {
         submission: Box<QuerySubmission>,
         mut idempotency_key: Option<IdempotencyKey>,
         run: &Arc<SubmissionRun>,
-    ) -> Result<Admitted<'_>, QueryError> {
+    ) -> Result<Admitted, QueryError> {
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, check) = (&self.0.results, &run.check);
         // The ID holds this replica's ledger time, by which the owner's queries are listed.
@@ -254,6 +254,7 @@ impl QueryEngine {
         let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
         if wait < MIN_REFUSAL_WAIT {
             self.admit_reads(&query)?;
+            query.permit.acquire_read_slot(&self.0.directory).await?;
         }
         let slot = query.permit.needs_slot().then_some(slot);
         self.0.variant_budget.charge_amount(&user, locus_count);
@@ -274,10 +275,15 @@ impl QueryEngine {
     ) -> Result<QueryRecord, QueryError> {
         let (results, query) = (&self.0.results, uncommitted.query.clone());
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
+        let wait_for_deadline = async {
+            sleep_until(wait_deadline.min(Instant::now() + MAX_UNCOMMITTED_DURATION)).await;
+            // With an ID, a query that waits for the read window could no longer be refused.
+            query.permit.wait_for_read_admission().await;
+        };
         let early_outcome = tokio::select! {
             biased;
             outcome = &mut outcome => Some(outcome?),
-            () = sleep_until(wait_deadline.min(Instant::now() + MAX_UNCOMMITTED_DURATION)) => None,
+            () = wait_for_deadline => None,
             () = self.0.draining.cancelled() => None,
             () = self.wait_until_isolated() => None,
         };

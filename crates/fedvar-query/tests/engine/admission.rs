@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryState};
 use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
 use futures::future::join_all;
@@ -14,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::answers::create_datasets;
-use crate::cluster::{ANSWER, Cluster, Reaction, create_user};
+use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction, WORKERS, create_user};
 use crate::failures::create_many_datasets;
 
 pub async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
@@ -125,6 +126,103 @@ async fn surge_that_exhausts_the_cpu_does_not_delay_the_admitted_queries() {
     }
 }
 
+const CACHED_POSITION: u64 = 200;
+
+/// The workers serve `capacity` reading queries a second in arrival order, from a queue that no ping reports, such as
+/// that for decoding or for read memory. Without the queue, a read takes 50 ms.
+async fn start_with_unreported_queue(capacity: u32) -> Arc<Cluster> {
+    let (cluster, mut idle_time) = (Cluster::start(create_datasets()).await, Instant::now());
+    cluster.set_reaction(move |_, _, task| match &task.operation {
+        Operation::Lookup(lookups) if lookups[0].variant.position == CACHED_POSITION => {
+            Reaction::AnswerAfter(Duration::ZERO)
+        }
+        _ => {
+            idle_time = idle_time.max(Instant::now()) + Duration::from_secs(1) / capacity;
+            Reaction::AnswerAfter(idle_time - Instant::now() + Duration::from_millis(50))
+        }
+    });
+    Arc::new(cluster)
+}
+
+#[track_caller]
+fn assert_admitted(results: &[Result<Duration, QueryError>], min_count: usize, max_duration_ms: u128) {
+    let (count, duration) = (results.iter().flatten().count(), results.iter().flatten().max().unwrap());
+    assert!(count >= min_count && duration.as_millis() <= max_duration_ms, "{count} admitted, up to {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreported_queue_is_bounded_at_every_rate_and_ends_with_the_load() {
+    for rate in [600, 1500, 5000] {
+        let cluster = start_with_unreported_queue(500).await;
+        let results = offer_load(&cluster, "user", [2000, rate, 4]).await;
+        assert_admitted(&results, 1900, 1000);
+        assert_admitted(&results[2 * rate as usize..], 950, 350);
+        assert_admitted(&offer_load(&cluster, "user", [2000, 450, 2]).await, 900, 100);
+    }
+}
+
+/// The cached queries make their 64 kb window count as cached, as absent variants do in a cold start.
+#[tokio::test(start_paused = true)]
+async fn queries_that_are_wrongly_expected_to_be_cached_are_bounded() {
+    for (capacity, max_duration_ms) in [(200, 500), (40, 2000)] {
+        let cluster = start_with_unreported_queue(capacity).await;
+        let cached_request = json!({"kind": "count", "variant": format!("chr2:{CACHED_POSITION}:A:G")});
+        let (_, results) = tokio::join!(
+            offer_requests(&cluster, "other", [2000, 1000, 12], cached_request, LONG_WAIT),
+            offer_load(&cluster, "user", [2000, capacity * 3 / 2, 12])
+        );
+        assert_admitted(&results[results.len() * 3 / 4..], 2 * capacity as usize, max_duration_ms);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreported_queue_refuses_no_cached_query_after_its_onset() {
+    let cluster = start_with_unreported_queue(200).await;
+    let cached_request = json!({"kind": "count", "variant": format!("chr1:{CACHED_POSITION}:A:G")});
+    let (cached, uncached) = tokio::join!(
+        offer_requests(&cluster, "other", [2000, 200, 4], cached_request, LONG_WAIT),
+        offer_load(&cluster, "user", [2000, 1000, 4])
+    );
+    assert_admitted(&cached[400..], 400, 20);
+    assert_admitted(&uncached[2000..], 380, 350);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_one_user_waits_for_the_read_window() {
+    let cluster = start_with_unreported_queue(200).await;
+    let results = join_all((0..500).map(|_| submit_as(&cluster, "bob", build_variant_request()))).await;
+    assert!(results.into_iter().all(|result| result.unwrap().state == QueryState::Complete));
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_wait_does_not_bypass_the_read_window() {
+    for wait in [Duration::ZERO, Duration::from_secs(1)] {
+        let cluster = start_with_unreported_queue(200).await;
+        let results = offer_requests(&cluster, "user", [1, 500, 6], build_variant_request(), wait).await;
+        let admitted_count = results.iter().flatten().count();
+        assert!((1200..2500).contains(&admitted_count), "{admitted_count} admitted with wait {wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_or_distant_sites_cause_no_busy_response() {
+    for (slow_sites, latency_ms) in [(&["s0"][..], 3000), (&["s0", "s1", "s2"], 800)] {
+        let cluster = Arc::new(Cluster::start(create_many_datasets()[..3].to_vec()).await);
+        let condition = SiteCondition { is_slow: true, ..SiteCondition::default() };
+        if latency_ms >= 1000 {
+            cluster.workers.lock().site_conditions = WORKERS.map(|id| (id, [("s0".into(), condition)].into())).into();
+        }
+        cluster.set_reaction(move |_, site, _| match slow_sites.contains(&site) {
+            true => Reaction::AnswerAfter(Duration::from_millis(latency_ms)),
+            false => ANSWER,
+        });
+        let request = json!({"kind": "count", "variant": "1:100:A:G"});
+        let results = offer_requests(&cluster, "user", [2000, 400, 6], request, LONG_WAIT).await;
+        assert_admitted(&results, 2400, u128::from(latency_ms) + 1000);
+        assert_admitted(&results[1200..], 1200, u128::from(latency_ms) + 50);
+    }
+}
+
 /// The smallest window, of 32 queries, takes 0.8 s here.
 #[tokio::test(start_paused = true)]
 async fn queries_that_a_queue_delays_stay_in_the_window() {
@@ -210,18 +308,31 @@ async fn congested_site_causes_busy_responses_for_uncached_queries_only() {
 }
 
 /// Sends `rate` uncached queries a second from `user_count` users, and returns each one's duration or error.
-async fn offer_load(
+async fn offer_load(cluster: &Arc<Cluster>, user_prefix: &str, load: [u32; 3]) -> Vec<Result<Duration, QueryError>> {
+    offer_requests(cluster, user_prefix, load, build_variant_request(), LONG_WAIT).await
+}
+
+/// Asserts that each admitted query becomes complete.
+async fn offer_requests(
     cluster: &Arc<Cluster>,
     user_prefix: &str,
     [user_count, rate, duration_s]: [u32; 3],
+    request: Value,
+    wait: Duration,
 ) -> Vec<Result<Duration, QueryError>> {
     let (start_time, mut queries) = (Instant::now(), Vec::new());
     for index in 0..rate * duration_s {
         sleep_until(start_time + Duration::from_secs(1) * index / rate).await;
-        let (cluster, user, send_time) =
-            (cluster.clone(), format!("{user_prefix}{}", index % user_count), Instant::now());
+        let (cluster, request, send_time) = (cluster.clone(), request.clone(), Instant::now());
+        let user = create_user(&format!("{user_prefix}{}", index % user_count));
         queries.push(tokio::spawn(async move {
-            assert_eq!(submit_as(&cluster, &user, build_variant_request()).await?.state, QueryState::Complete);
+            let submission =
+                QuerySubmission { principal: user.clone(), wait, ..cluster.build_submission(request).await };
+            let mut document = cluster.engine.submit_query(submission).await?;
+            if wait < LONG_WAIT {
+                document = cluster.engine.get_query(&document.id, &user, LONG_WAIT).await.unwrap();
+            }
+            assert_eq!(document.state, QueryState::Complete);
             Ok(send_time.elapsed())
         }));
     }
