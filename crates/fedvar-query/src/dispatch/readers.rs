@@ -250,7 +250,7 @@ impl ReaderDirectory {
         Duration::from_micros(self.link_delay_us.load(Relaxed).into())
     }
 
-    /// Returns by how much the interactive tasks that read the median site exceed their base latency.
+    /// Returns by how much the interactive tasks that read the median site exceed their usual latency.
     ///
     /// It is measured here, so it includes each queue that they pass: for threads, memory, permits, links and decoding.
     pub fn get_read_delay(&self) -> Duration {

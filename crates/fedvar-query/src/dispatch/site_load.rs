@@ -19,8 +19,8 @@ const MAX_BACKLOG_S: u32 = 3;
 
 /// The base latency follows a site that has become slower by 120 ms a minute.
 const BASE_RISE_PER_UPDATE_US: u32 = 100;
-/// A long overload raises the base latency too, so this bounds the queue that it can hide.
-const MAX_BASE_LATENCY_US: u32 = 1_000_000;
+/// It rises only up to this, because it also follows the queue of a long overload.
+const MAX_RAISED_BASE_US: u32 = 1_000_000;
 
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
 /// while a site that is slow for every reader gets at most 3% more tasks.
@@ -44,7 +44,7 @@ impl Default for SiteLoad {
     fn default() -> Self {
         Self {
             mean_latency_us: AtomicU32::new(0),
-            base_latency_us: AtomicU32::new(MAX_BASE_LATENCY_US),
+            base_latency_us: AtomicU32::new(u32::MAX),
             credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4),
             remaining_congestion_s: AtomicU32::new(0),
             read_count: AtomicU32::new(0),
@@ -69,18 +69,17 @@ impl SiteLoad {
         self.add_credit(1);
     }
 
-    /// Returns by how much the mean latency exceeds its base, if a task has read the site in this second or the previous.
+    /// Returns by how much the mean latency exceeds 1.5 times its base, because a longer latency also varies more.
     ///
-    /// Call it every 50 ms.
+    /// Call it every 50 ms. Returns `None` unless a task has read the site in this second or the previous one.
     pub fn update_read_delay(&self) -> Option<Duration> {
         if self.read_count.load(Relaxed) == 0 && !self.had_reads.load(Relaxed) {
             return None;
         }
-        let mean_us = self.mean_latency_us.load(Relaxed);
-        let base_us =
-            mean_us.min(self.base_latency_us.load(Relaxed) + BASE_RISE_PER_UPDATE_US).min(MAX_BASE_LATENCY_US);
+        let (mean_us, base_us) = (self.mean_latency_us.load(Relaxed), self.base_latency_us.load(Relaxed));
+        let base_us = mean_us.min(base_us + if base_us < MAX_RAISED_BASE_US { BASE_RISE_PER_UPDATE_US } else { 0 });
         self.base_latency_us.store(base_us, Relaxed);
-        Some(Duration::from_micros((mean_us - base_us).into()))
+        Some(Duration::from_micros((mean_us - base_us).saturating_sub(base_us / 2).into()))
     }
 
     /// A site that hangs completes no read, so it is not congested, and queries end as partial.
