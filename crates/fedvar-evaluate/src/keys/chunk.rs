@@ -303,3 +303,77 @@ fn read_indel<'a>(
     let (reference, alternate) = if is_deletion { (bases, &bases[..1]) } else { (&bases[..1], bases) };
     Some(Some(RowKey { span, reference, alternate, attributes }))
 }
+
+#[cfg(test)]
+mod tests {
+    use fedvar_genome::variant::Variant;
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Each has REF, ALT, the distance from its position to its end, and the length of its repeat after that.
+    const ALLELES: [(&str, &str, u64, u64); 9] = [
+        ("A", "C", 0, 0),
+        ("T", "G", 0, 0),
+        ("G", "A", 0, 0),
+        ("GTTA", "G", 3, 0),
+        ("GT", "G", 1, 70),
+        ("C", "CAG", 0, 4),
+        ("AN", "A", 1, 0),
+        ("AC", "GT", 1, 0),
+        ("A", "<DEL>", 9000, 0),
+    ];
+
+    fn draw_keys(random: &mut StdRng) -> Vec<(Variant, VariantAttributes, KeyBits, bool)> {
+        let (max_distance, allele_count) =
+            (1 << random.random_range(1..40), *[3, ALLELES.len()].choose(random).unwrap());
+        let (key_count, mut position) = (random.random_range(1..100), 1);
+        let draw_key = |_| {
+            position += if random.random_bool(0.02) { 1 << 33 } else { random.random_range(0..max_distance) };
+            let (reference, alternate, length, repeat_length) = *ALLELES[..allele_count].choose(random).unwrap();
+            let variant =
+                Variant { position, reference: reference.into(), alternate: alternate.into(), end: position + length };
+            let bits = if random.random_bool(0.8) {
+                *KeyBits::FREQUENT.choose(random).unwrap()
+            } else {
+                KeyBits(random.random())
+            };
+            (variant, VariantAttributes::from_repeat_extension(repeat_length), bits, random.random())
+        };
+        (0..key_count).map(draw_key).collect()
+    }
+
+    #[test]
+    fn chunk_holds_every_key_that_overlaps_an_interval() {
+        for seed in 0..1000 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let entries = draw_keys(random);
+            let keys = Vec::from_iter(entries.iter().map(|&(ref variant, attributes, bits, may_have_tracks)| Key {
+                key: RowKey::new(variant, attributes),
+                bits,
+                may_have_tracks,
+            }));
+            // The first keys can start before the chunk.
+            let interval = Interval::new(entries[0].0.end, entries[entries.len() - 1].0.position + 9000);
+            let (runs, mut bytes) = (&[(0, RunState::default())], Vec::new());
+            ChunkContent { interval, first_index: 7, keys: &keys, pairs: &[], clusters: &[], runs }.encode(&mut bytes);
+            let chunk = Chunk::parse((interval, &bytes)).unwrap();
+            for (variant, ..) in &entries {
+                let start = variant.end + random.random_range(0..3);
+                let selection = Selection::overlapping(Interval::new(start, start + start % 2 * 9000));
+                let mut actual = Vec::new();
+                let push_key = |Key { key, bits, may_have_tracks }: Key<'_>, index| {
+                    actual.push((index, (key.to_variant(), key.attributes, bits, may_have_tracks)));
+                    Some(())
+                };
+                chunk.visit_keys(selection, push_key).unwrap();
+                let mut expected = Vec::from_iter((7..).zip(entries.iter().cloned()));
+                expected
+                    .retain(|(_, (variant, attributes, ..))| selection.selects(attributes.extend_span(variant.span())));
+                assert_eq!(actual, expected, "seed {seed}, {selection:?}");
+            }
+        }
+    }
+}
