@@ -21,8 +21,8 @@ use crate::harness::{TestCluster, TestSite};
 
 /// A step is repeated until the path has answered it, because its first queries can be those that fill a cache.
 const MAX_ATTEMPT_COUNT: usize = 2;
-/// It expires if a registration replaces keys by others of the same size.
-const KEYS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A load takes about 10 ms. It expires if a registration adds nothing, or replaces keys by others of the same size.
+const KEYS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The `cache_ttl_s` of [`QueryMode::WithOutage`].
 const SHORT_CACHE_TTL: Duration = Duration::from_millis(20);
 /// The `timeout_s` during an outage, which a query with an uncached read waits for.

@@ -1,5 +1,6 @@
 //! Compares the document that a probe's sums give with the one that names every dataset.
 
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::harness::TestCluster;
@@ -21,20 +22,18 @@ fn extract_totals(document: &Value) -> Value {
 
 /// Does nothing for a step whose query is a list, sets `site_detail` or is refused.
 pub async fn check_sums_step(cluster: &TestCluster, assembly: &Value, step: &Value) -> Result<(), String> {
-    let mut body = step["query"].clone();
-    if body.get("variants").is_some() || body.get("site_detail").is_some() {
+    if step["query"].get("variants").is_some() || step["query"].get("site_detail").is_some() {
         return Ok(());
     }
-    for kind in ["exists", "count"] {
+    let check_kind = async |kind| {
+        let mut body = step["query"].clone();
         (body["kind"], body["assembly"], body["site_detail"]) = (json!(kind), assembly.clone(), json!("all"));
         // The tasks of this query leave the sums of a region.
-        let Ok(expected) = cluster.run_query(body.clone()).await else { continue };
+        let Ok(expected) = cluster.run_query(body.clone()).await else { return Ok(()) };
         body["site_detail"] = json!("hits");
         let actual = cluster.run_query(body.clone()).await.map_err(|error| format!("{error} for {body}"))?;
         let [actual, expected] = [actual, expected].map(|document| extract_totals(&json!(document)));
-        if actual != expected {
-            return Err(format!("{body} gives {actual}, expected {expected}"));
-        }
-    }
-    Ok(())
+        if actual == expected { Ok(()) } else { Err(format!("{body} gives {actual}, expected {expected}")) }
+    };
+    try_join_all(["exists", "count"].map(check_kind)).await.map(drop)
 }
