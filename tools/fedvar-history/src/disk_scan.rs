@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use crate::record::prepare_federation;
-use crate::scenario::{Scenario, generate_queries};
+use crate::scenario::{ANNOTATION_MARKER, Scenario, generate_queries};
 
 const FRAGMENT_SIZE: usize = 24;
 /// Fragments with fewer distinct bytes, such as runs of zeros or of bases, occur anywhere.
@@ -34,8 +34,14 @@ const MAX_DECODED_SIZE: u64 = 1 << 20;
 const CARRIER_QUERY_COUNT: usize = 3000;
 const MAX_FRAME_SIZE: u64 = 256 << 20;
 const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
-const PATTERNS: [(&[u8], &str); 4] =
-    [(b"PERSON0", "a sample name"), (b"0/0\t0/0", "genotypes"), (b"0|0\t0|0", "genotypes"), (b"\t0/0:", "genotypes")];
+const PATTERNS: [(&[u8], &str); 5] = [
+    (b"PERSON0", "a sample name"),
+    (b"0/0\t0/0", "genotypes"),
+    (b"0|0\t0|0", "genotypes"),
+    (b"\t0/0:", "genotypes"),
+    // Left-alignment can move the last bases to the start.
+    (ANNOTATION_MARKER.as_bytes().split_at(FRAGMENT_SIZE).0, "an annotated variant"),
+];
 
 #[derive(Debug, Default)]
 pub struct DiskScan {

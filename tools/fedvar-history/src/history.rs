@@ -9,13 +9,17 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use fedvar_api::admin::DatasetState;
-use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
+use fedvar_api::annotation::AnnotationStatus;
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row, Verdict};
+use fedvar_api::watch::WatchEvent;
 use fedvar_client::ClientError;
 use fedvar_site::{Counters, Fault};
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::Scenario;
+
 pub const HISTORY_FILE_NAME: &str = "history.jsonl.zst";
-const HISTORY_VERSION: u32 = 1;
+const HISTORY_VERSION: u32 = 2;
 
 /// An event that took place between two times, in microseconds since the start of the run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,9 +39,7 @@ pub enum Event {
         /// Set if queries can expire during the run.
         #[serde(default)]
         retention_s: Option<u64>,
-        /// The run has [`crate::Scenario::StaleData`].
-        #[serde(default)]
-        has_stale_data: bool,
+        scenarios: Vec<Scenario>,
     },
     /// Precedes every request for this query. All of its submissions carry the same idempotency key.
     Query {
@@ -61,6 +63,11 @@ pub enum Event {
     },
     Cancel {
         query_index: usize,
+    },
+    /// A submission of another body under the idempotency key of an acknowledged query.
+    ReuseKey {
+        query_index: usize,
+        outcome: Outcome<()>,
     },
     /// One attempt to release a query.
     Release {
@@ -133,6 +140,22 @@ pub enum Event {
         dataset: String,
         week: u32,
     },
+    Annotate {
+        batch_index: usize,
+        sites: Option<Vec<String>>,
+        outcome: Outcome<(AnnotationStatus, Vec<Result<AnnotationRecord, String>>)>,
+    },
+    Watch(WatchRecord),
+    /// A submission with a token whose creation, or else whose revocation, was acknowledged before it.
+    UseToken {
+        is_revoked: bool,
+        outcome: Outcome<()>,
+    },
+    /// The whole audit log, after the load.
+    ReadAuditLog {
+        records: Vec<AuditRecord>,
+        gap_count: usize,
+    },
     /// Unrecorded clients send more queries than the cluster can answer.
     Overload,
     /// A node exited by itself, or the cluster did not serve again after the faults.
@@ -141,6 +164,46 @@ pub enum Event {
     },
     /// The last entry.
     End,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WatchRecord {
+    /// The IDs that the acknowledged requests with one idempotency key returned.
+    Create { owner: String, ids: Vec<String> },
+    /// An acknowledged deletion.
+    Delete { id: String },
+    /// An acknowledged replacement of a dataset of the watched assembly by its other cohort.
+    SwitchCohort { dataset_index: usize },
+    /// The events after the last one of the owner's previous poll.
+    Poll { owner: String, events: Vec<WatchEvent> },
+    /// All watches and events of `owner` at one coordinator, after the load.
+    List { owner: String, ids: Vec<String>, events: Vec<WatchEvent> },
+    /// A site's answer to a watch's query, or to one entry of it, after the last change of the catalog.
+    Count { watch_id: String, variant: Option<String>, site: String, carrier_count: u64 },
+    /// A request that the webhook answered with 200.
+    Notify { event_id: String, owner: String },
+}
+
+/// The fields of one annotated variant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnotationRecord {
+    pub verdict: Verdict,
+    pub carrier_count: Option<u32>,
+    pub allele_count: Option<u32>,
+    pub allele_frequency: Option<f64>,
+    pub homozygous_count: u32,
+    pub sample_count: u32,
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditRecord {
+    pub query_id: String,
+    pub user: String,
+    pub sites: Vec<String>,
+    pub variant_digest: Option<String>,
+    pub has_variants: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,7 +286,7 @@ pub(crate) struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    pub(crate) fn create(path: &Path, seed: u64, retention_s: Option<u64>, has_stale_data: bool) -> Result<Self> {
+    pub(crate) fn create(path: &Path, seed: u64, retention_s: Option<u64>, scenarios: Vec<Scenario>) -> Result<Self> {
         let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
         let (sender, receiver) = mpsc::channel::<Entry>();
         let thread = std::thread::spawn(move || {
@@ -234,7 +297,7 @@ impl HistoryWriter {
             Ok(encoder.finish()?.sync_all()?)
         });
         let writer = Self { start_time: Instant::now(), sender, thread };
-        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed, retention_s, has_stale_data });
+        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed, retention_s, scenarios });
         Ok(writer)
     }
 

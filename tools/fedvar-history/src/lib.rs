@@ -11,9 +11,13 @@ mod history;
 mod record;
 mod scenario;
 mod updates;
+mod watched_datasets;
 
 pub use check::{Promise, Report, Violation, check_history};
 pub use disk_scan::{DiskScan, scan_disks};
-pub use history::{Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome, Registration};
+pub use history::{
+    AnnotationRecord, AuditRecord, Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome,
+    Registration, WatchRecord,
+};
 pub use record::{ExternalCluster, RecordOptions, prepare_federation, record_external_history, record_local_history};
 pub use scenario::Scenario;

@@ -3,8 +3,9 @@
 //! A cohort is one site of the generated federation. Every recorded site serves the files of all
 //! cohorts, so a dataset can be replaced by other people, and can move between sites.
 
+use fedvar_api::admin::Resident;
 use fedvar_api::query::QueryKind;
-use fedvar_testkit::bench::workload::{Query, Workload};
+use fedvar_testkit::bench::workload::{Query, Target, VariantTarget, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,25 @@ pub enum Scenario {
     DiskLosses,
     /// Coordinators are killed, and lose their unsynced writes. Needs cc and a dynamically linked fedvar.
     PowerLosses,
+    /// A third of the queries consult only sites with caches, of which one is paused at times. Stale data is resident.
+    CachedAnswers,
+    /// Sites have `resident: keys` in place of `counts`.
+    ResidentKeys,
+    /// Users create and delete watches, and read their events. A webhook fails at times.
+    Watches,
+    /// Users annotate the same few batches repeatedly.
+    Annotations,
+    /// Tokens are revoked, and datasets are limited to a group that no user has.
+    Revocations,
+    /// The audit log is read after the load.
+    Audit,
+}
+
+pub(crate) const USER_COUNT: usize = 40;
+
+/// Returns the name of the user who sends the query with `query_index`.
+pub(crate) fn format_user_name(query_index: usize) -> String {
+    format!("user{}", query_index % USER_COUNT)
 }
 
 pub(crate) const COHORT_COUNT: usize = 18;
@@ -62,18 +82,24 @@ impl SitePlan {
     }
 }
 
+/// A site with a lower `cache_ttl_s` has no resident data.
+const MIN_RESIDENT_TTL_S: f64 = 6.0;
+
 #[derive(Clone, Copy)]
 pub(crate) struct CacheSettings {
     pub cache_ttl_s: f64,
     pub stale_if_error_s: f64,
+    pub resident: Resident,
 }
 
 impl CacheSettings {
-    pub fn new(site_index: usize, has_stale_data: bool) -> Self {
-        match has_stale_data && STALE_SITE_INDEXES.contains(&site_index) {
-            true => Self { cache_ttl_s: 2.0, stale_if_error_s: 24.0 },
-            false => Self { cache_ttl_s: SITES[site_index].cache_ttl_s, stale_if_error_s: 0.0 },
+    pub fn new(site_index: usize, scenarios: &[Scenario]) -> Self {
+        let resident = if scenarios.contains(&Scenario::ResidentKeys) { Resident::Keys } else { Resident::Counts };
+        if !scenarios.contains(&Scenario::StaleData) || !STALE_SITE_INDEXES.contains(&site_index) {
+            return Self { cache_ttl_s: SITES[site_index].cache_ttl_s, stale_if_error_s: 0.0, resident };
         }
+        let cache_ttl_s = if scenarios.contains(&Scenario::CachedAnswers) { MIN_RESIDENT_TTL_S } else { 2.0 };
+        Self { cache_ttl_s, stale_if_error_s: 24.0, resident }
     }
 }
 
@@ -106,6 +132,8 @@ pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 7] = [
     (Some(&[3, 4]), 15),
     (Some(&[4, 6]), 15),
 ];
+/// With [`Scenario::CachedAnswers`]. Each of [`SITE_SELECTIONS`] has a site without a cache, so it always needs a worker.
+pub(crate) const CACHED_SITE_SELECTIONS: [&[usize]; 3] = [&[5], &[5, 6], &[1]];
 
 pub(crate) struct DatasetPlan {
     pub id: &'static str,
@@ -149,4 +177,29 @@ pub(crate) fn generate_queries(model: &Model) -> impl Iterator<Item = Query> {
         95 => workload.draw_panel(if index % 1000 == 95 { 600 } else { 30 }),
         _ => workload.draw_interactive_query(0.5),
     })
+}
+
+/// An insertion of these bases ends each annotated batch, and is in no query.
+pub(crate) const ANNOTATION_MARKER: &str = "GATTACAGGCTTAACCGTAGCATCGGATCCTTAGACGT";
+
+/// Returns the batches of [`Scenario::Annotations`]. Common variants are among them, whose totals workers cache.
+pub(crate) fn generate_annotated_batches(model: &Model) -> Vec<Vec<VariantTarget>> {
+    let mut workload = Workload::new(model, !model.options.seed);
+    let mut draw_variant = |index: usize| {
+        let target = match index % 2 {
+            0 => workload.draw_exonic_variant(false),
+            _ => workload.draw_variant_count().target,
+        };
+        let Target::Variant(variant) = target else { unreachable!("both targets are variants") };
+        variant
+    };
+    [20, 100, 100, 400].map(|length| (0..length).map(&mut draw_variant).collect()).into()
+}
+
+/// Returns the body of the request that annotates `batch`.
+pub(crate) fn format_annotated_batch(model: &Model, batch: &[VariantTarget]) -> String {
+    let (contig, position) = (&model.contigs[0], model.contigs[0].length / 2);
+    let base: String = contig.iter_bases(position, 1).collect();
+    let lines: String = batch.iter().map(|target| format!("{}\n", target.text)).collect();
+    format!("{lines}{}:{position}:{base}:{base}{ANNOTATION_MARKER}\n", contig.name)
 }

@@ -22,13 +22,13 @@ use crate::updates::{WEEK_COUNT, Weeks, iter_excluded_people};
 /// For each dataset at a complete site: that site, and the cohorts that the dataset may hold.
 type Candidates<'a> = Vec<(&'a SiteResult, Vec<Content>)>;
 /// A cohort, and its week if it is a hospital.
-type Content = (usize, Option<Weeks>);
+pub(super) type Content = (usize, Option<Weeks>);
 /// The site index and the week of each included cohort.
 type OracleKey = ([Option<usize>; COHORT_COUNT], [Option<Weeks>; COHORT_COUNT]);
 
 pub(super) struct AnswerChecker<'a> {
-    model: &'a Model,
-    catalog: CatalogHistory<'a>,
+    pub model: &'a Model,
+    pub catalog: CatalogHistory<'a>,
     version_times: VersionTimes,
     oracles: Mutex<HashMap<OracleKey, Arc<Oracle<'a>>>>,
 }
@@ -42,11 +42,19 @@ impl<'a> AnswerChecker<'a> {
         for (end_us, document) in history.iter_documents().filter(|(_, document)| document.state != QueryState::Failed)
         {
             // A waiting query must discard a part once its catalog has a later registration.
-            let period = self.version_times.find_start_us(document.catalog_version).min(end_us)..=end_us;
+            let version_start_us = self.version_times.find_start_us(document.catalog_version);
+            // A site that was paused at the query's start has answered under a catalog that follows that pause.
+            let answered_sites =
+                document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0);
+            let pause_ends_us =
+                answered_sites.filter_map(|site| self.catalog.find_pause_end_us(&site.id, history.start_us));
+            let period = pause_ends_us.fold(version_start_us, u64::max).min(end_us)..=end_us;
             self.check_completeness(document).map_err(|error| Promise::Finality.create_violation(error))?;
             let candidates = self.list_candidates(history, document, &period);
             let candidates = candidates.map_err(|error| Promise::Registration.create_violation(error))?;
-            if document.state == QueryState::Running {
+            // An interim result has no rows.
+            if document.state == QueryState::Running && (document.interim.is_none() || query.kind == QueryKind::Records)
+            {
                 continue;
             }
             let Err(error) = self.match_candidates(query, history, document, &candidates) else { continue };
@@ -65,7 +73,7 @@ impl<'a> AnswerChecker<'a> {
 
     fn check_completeness(&self, document: &QueryDocument) -> Result<()> {
         let state = document.state;
-        let results = document.result.iter().flat_map(|result| {
+        let results = document.result.iter().chain(&document.interim).flat_map(|result| {
             result.variants.iter().flatten().filter_map(|entry| entry.result.as_ref()).chain([result])
         });
         let has_absent = { results }.any(|result| result.exists == Some(false));
@@ -80,6 +88,11 @@ impl<'a> AnswerChecker<'a> {
                 && named_sites.is_empty() == (state == QueryState::Complete),
             "state is {state:?} and incomplete_sites is {named_sites:?}, but the sites are {:?}",
             document.sites
+        );
+        ensure!(
+            document.incomplete_reasons.keys().eq(named_sites.iter().copied()),
+            "incomplete_reasons is {:?}, but incomplete_sites is {named_sites:?}",
+            document.incomplete_reasons
         );
         for site in unfinished_sites() {
             let is_explicit =
@@ -140,14 +153,15 @@ impl<'a> AnswerChecker<'a> {
         document: &QueryDocument,
         choice: &[(&SiteResult, Content)],
     ) -> Result<()> {
-        let oracle = self.get_oracle(choice);
-        let result = document.result.as_ref().context("result is missing")?;
+        let oracle = self.get_oracle(&choice.iter().map(|&(site, content)| (site.id.as_str(), content)).collect_vec());
+        let result = document.interim.as_ref().or(document.result.as_ref()).context("result is missing")?;
         let carriers = check_result(&oracle, query, result, document.state == QueryState::Complete)?;
         if let (Target::Region { contig_index, interval }, QueryKind::Records) = (&query.target, query.kind) {
             let expected_rows = oracle.list_rows(*contig_index, *interval);
             history.iter_row_lists().try_for_each(|rows| check_rows(&oracle, *contig_index, rows, &expected_rows))?;
         }
-        let Some(carriers) = carriers else { return Ok(()) };
+        // The sites of a running document have no counts.
+        let Some(carriers) = carriers.filter(|_| document.state != QueryState::Running) else { return Ok(()) };
         let counts = oracle.count_carriers_by_site(&carriers);
         let absence_support = list_absence_support(&oracle, query, &carriers);
         for site in document.sites.iter().filter(|site| site.state == SiteState::Complete) {
@@ -160,11 +174,12 @@ impl<'a> AnswerChecker<'a> {
         Ok(())
     }
 
-    fn get_oracle(&self, choice: &[(&SiteResult, Content)]) -> Arc<Oracle<'a>> {
+    /// `choice` has the ID of each included cohort's site.
+    pub(super) fn get_oracle(&self, choice: &[(&str, Content)]) -> Arc<Oracle<'a>> {
         let (mut site_indexes, mut weeks) = ([None; COHORT_COUNT], [None; COHORT_COUNT]);
         for &(site, (cohort, week)) in choice {
             weeks[cohort] = week;
-            site_indexes[cohort] = SITES.iter().position(|plan| plan.id == site.id);
+            site_indexes[cohort] = SITES.iter().position(|plan| plan.id == site);
         }
         let create_oracle = || {
             let oracle = Oracle::new(self.model, &site_indexes.iter().positions(Option::is_none).collect_vec());

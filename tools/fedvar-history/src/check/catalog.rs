@@ -20,13 +20,18 @@ pub(super) struct CatalogHistory<'a> {
     changes: BTreeMap<&'a str, Vec<Change<'a>>>,
     /// The start and the week of each [`Event::RefusedUpdate`].
     refused_updates: BTreeMap<&'a str, Vec<(u64, u32)>>,
+    pauses: Vec<(&'a str, RangeInclusive<u64>)>,
 }
 
 impl<'a> CatalogHistory<'a> {
     pub(super) fn new(entries: &'a [Entry]) -> Self {
         let mut datasets: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut refused_updates: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut pauses = Vec::new();
         for entry in entries {
+            if let Event::SitePause { site } = &entry.event {
+                pauses.push((site.as_str(), entry.start_us..=entry.end_us));
+            }
             if let Event::RefusedUpdate { dataset, week } = &entry.event {
                 refused_updates.entry(dataset.as_str()).or_default().push((entry.start_us, *week));
             }
@@ -37,7 +42,12 @@ impl<'a> CatalogHistory<'a> {
                 datasets.entry(dataset.as_str()).or_default().push(change);
             }
         }
-        Self { changes: datasets, refused_updates }
+        Self { changes: datasets, refused_updates, pauses }
+    }
+
+    /// Returns the end of the pause that `site` has at `time_us`, if it has one.
+    pub(super) fn find_pause_end_us(&self, site: &str, time_us: u64) -> Option<u64> {
+        self.pauses.iter().find(|(id, pause)| *id == site && pause.contains(&time_us)).map(|(_, pause)| *pause.end())
     }
 
     pub(super) fn iter_dataset_ids(&self) -> impl Iterator<Item = &'a str> {

@@ -6,13 +6,13 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
-use fedvar_api::query::{QueryDocument, QueryState, SiteResult, SiteState};
+use fedvar_api::query::{QueryState, SiteState, StaleSite};
 use fedvar_site::FaultKind;
 
 use super::queries::QueryHistory;
 use super::{Promise, Report};
-use crate::history::{Entry, Event};
-use crate::scenario::{CacheSettings, SITES, SitePlan};
+use crate::history::{Entry, Event, Outcome};
+use crate::scenario::{CacheSettings, DELETED_SITE_INDEX, SITES, SitePlan};
 
 /// The time after a 401, 403 or 404 in which stale data can still answer.
 const DENIAL_DELAY_US: u64 = 3_000_000;
@@ -73,7 +73,7 @@ impl SiteLimits {
         if self.pauses.iter().any(|pause| contains_period(pause, period)) {
             return Some("during its pause");
         }
-        let (outage, CacheSettings { cache_ttl_s, stale_if_error_s }) = (self.find_outage(period)?, self.settings);
+        let (outage, CacheSettings { cache_ttl_s, stale_if_error_s, .. }) = (self.find_outage(period)?, self.settings);
         let (age_us, earlier_times) = (period.start() - outage.start(), *outage.start()..=*period.start());
         let is_denied = |time_us: &u64| earlier_times.contains(time_us) && time_us + DENIAL_DELAY_US <= *period.start();
         if self.pauses.iter().any(|pause| earlier_times.contains(pause.end())) {
@@ -91,28 +91,37 @@ impl SiteLimits {
         self.outages.iter().filter(|outage| contains_period(outage, period)).min_by_key(|outage| outage.start())
     }
 
-    fn check_site(
-        &self,
-        query: &QueryHistory,
-        document: &QueryDocument,
-        site: &SiteResult,
-        period: &Period,
-    ) -> Result<()> {
+    /// Checks an answer in which the site is complete.
+    fn check_site(&self, stale_sites: &[StaleSite], is_waiting: bool, period: &Period) -> Result<()> {
+        let site = self.plan;
         if let Some(prohibition) = self.find_prohibition(period) {
             bail!("site {} is complete {prohibition}", site.id);
         }
         let min_age_us = self.find_outage(period).map_or(0, |outage| period.start() - outage.start());
-        let Some(stale) = document.stale_sites.iter().find(|stale| stale.id == site.id) else {
+        let Some(stale) = stale_sites.iter().find(|stale| stale.id == site.id) else {
             ensure!(min_age_us <= convert_to_us(self.settings.cache_ttl_s), "site {} is not in stale_sites", site.id);
             return Ok(());
         };
         ensure!(self.settings.stale_if_error_s > 0.0, "site {} is stale, but has no stale_if_error_s", site.id);
         // The age of a stored part adds to that of its data.
-        let part_age_s =
-            if query.request.wait_for_sites { (period.end() - period.start()).div_ceil(1_000_000) } else { 0 };
+        let part_age_s = if is_waiting { (period.end() - period.start()).div_ceil(1_000_000) } else { 0 };
         let expected_ages_s = min_age_us / 1_000_000..=self.settings.stale_if_error_s as u64 + part_age_s;
         ensure!(expected_ages_s.contains(&stale.data_age_s), "{stale:?}, expected an age in {expected_ages_s:?}");
         Ok(())
+    }
+
+    fn check_annotations(&self, entries: &[Entry], report: &mut Report) {
+        for entry in entries {
+            let Event::Annotate { sites, outcome: Outcome::Success((status, _)), .. } = &entry.event else { continue };
+            let is_selected = sites.as_ref().is_none_or(|sites| sites.iter().any(|site| site == self.plan.id));
+            if is_selected
+                && !status.incomplete_reasons.contains_key(self.plan.id)
+                && let Err(error) = self.check_site(&status.stale_sites, false, &(entry.start_us..=entry.end_us))
+            {
+                let message = format!("annotation at {} us: {error}", entry.start_us);
+                report.violations.push(Promise::MemoryLimits.create_violation(message));
+            }
+        }
     }
 
     fn check_paused_reads(&self, entries: &[Entry], report: &mut Report) {
@@ -139,10 +148,14 @@ fn overlaps_node_fault(entries: &[Entry], denial: &Entry) -> bool {
 }
 
 pub(super) fn check_memory_limits(entries: &[Entry], queries: &[QueryHistory], report: &mut Report) {
-    let has_stale_data = matches!(entries[0].event, Event::Start { has_stale_data: true, .. });
+    let Event::Start { scenarios, .. } = &entries[0].event else { unreachable!("a history has its start") };
     for (site_index, plan) in SITES.iter().enumerate() {
-        let limits = SiteLimits::new(plan, CacheSettings::new(site_index, has_stale_data), entries);
+        let limits = SiteLimits::new(plan, CacheSettings::new(site_index, scenarios), entries);
         limits.check_paused_reads(entries, report);
+        // An annotation does not show whether that site had a dataset.
+        if site_index != DELETED_SITE_INDEX {
+            limits.check_annotations(entries, report);
+        }
         for query in queries {
             let Some((end_us, document)) = query.find_terminal_document() else { continue };
             let Some(site) = document.sites.iter().find(|site| site.id == plan.id) else { continue };
@@ -158,7 +171,7 @@ pub(super) fn check_memory_limits(entries: &[Entry], queries: &[QueryHistory], r
                 "stale sites",
                 document.stale_sites.iter().any(|stale| stale.id == site.id).into(),
             );
-            if let Err(error) = limits.check_site(query, document, site, &period) {
+            if let Err(error) = limits.check_site(&document.stale_sites, query.request.wait_for_sites, &period) {
                 report.violations.push(query.add_context(Promise::MemoryLimits.create_violation(error)));
             }
         }

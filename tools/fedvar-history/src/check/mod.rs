@@ -1,12 +1,15 @@
 //! Checks a history against the five promises.
 
+mod annotations;
 mod answers;
+mod audit;
 mod availability;
 mod catalog;
 mod memory_limits;
 mod queries;
 mod removals;
 mod report;
+mod watches;
 
 use anyhow::Result;
 use fedvar_api::admin::DatasetState;
@@ -38,6 +41,9 @@ pub fn check_history(history: &History) -> Result<Report> {
     report.violations.extend(check_version_order(&query_histories));
     availability::check_availability(&history.entries, &query_histories, &mut report);
     memory_limits::check_memory_limits(&history.entries, &query_histories, &mut report);
+    annotations::check_annotations(&checker, &history.entries, &mut report);
+    audit::check_audit_log(&model, &history.entries, &query_histories, &mut report);
+    watches::check_watches(&model, &history.entries, &mut report);
     for entry in &history.entries {
         let period = format!("from {:.3} s to {:.3} s", entry.start_us as f64 / 1e6, entry.end_us as f64 / 1e6);
         match &entry.event {
@@ -46,6 +52,11 @@ pub fn check_history(history: &History) -> Result<Report> {
             {
                 let message = format!("{period}, site {site} with cap {cap} counted {counters:?}");
                 report.violations.push(Promise::Cap.create_violation(message));
+            }
+            Event::UseToken { is_revoked: true, outcome: outcome @ Outcome::Success(()) }
+            | Event::UseToken { is_revoked: false, outcome: outcome @ Outcome::Error { status: 401 | 403, .. } } => {
+                let message = format!("{period}, a submission with a new or revoked token gave {outcome:?}");
+                report.violations.push(Promise::Revocations.create_violation(message));
             }
             Event::RecoveryFailure { message } => {
                 report.violations.push(Promise::Recovery.create_violation(format!("{period}: {message}")));

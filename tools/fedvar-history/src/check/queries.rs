@@ -41,6 +41,7 @@ pub(super) fn group_by_query(entries: &[Entry]) -> Result<Vec<QueryHistory<'_>>>
             | Event::Read { query_index, .. }
             | Event::ReadRows { query_index, .. }
             | Event::Release { query_index, .. }
+            | Event::ReuseKey { query_index, .. }
             | Event::Cancel { query_index } => {
                 let query = queries.get_mut(*query_index).with_context(|| format!("unknown query {query_index}"))?;
                 let may_have_expired = entry.end_us - query.start_us + EXPIRY_TOLERANCE_US >= retention_us;
@@ -107,6 +108,11 @@ impl<'a> QueryHistory<'a> {
         let Some((_, first)) = self.iter_observations().next() else { return Ok(()) };
         for entry in self.entries.iter().filter(|entry| !removal.explains_error(entry)) {
             removal.check_response(entry)?;
+            ensure!(
+                !matches!(entry.event, Event::ReuseKey { outcome: Outcome::Success(()), .. }),
+                "its idempotency key was accepted with another body at {} us",
+                entry.start_us
+            );
             if let Event::Read { outcome: Outcome::Error { status, message, .. }, .. }
             | Event::ReadRows { outcome: Outcome::Error { status, message, .. }, .. } = &entry.event
             {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
+use fedvar_api::query::QueryState;
 use itertools::Itertools;
 
 use super::queries::QueryHistory;
@@ -20,10 +21,14 @@ pub enum Promise {
     Recovery,
     Availability,
     MemoryLimits,
+    Annotations,
+    Watches,
+    Revocations,
+    Audit,
 }
 
 impl Promise {
-    const DESCRIPTIONS: [(Self, &str); 8] = [
+    const DESCRIPTIONS: [(Self, &str); 12] = [
         (Self::Finality, "1. An answer is final only if every site was read"),
         (Self::Exactness, "2. Counts and rows are exact"),
         (Self::Cap, "3. No site gets more reads than its cap"),
@@ -32,6 +37,10 @@ impl Promise {
         (Self::Recovery, "The cluster recovers from the faults"),
         (Self::Availability, "A site is complete while a healthy path to it exists"),
         (Self::MemoryLimits, "Data in memory answers only within its limits, and a paused site is not read"),
+        (Self::Annotations, "An annotation equals its variant's count"),
+        (Self::Watches, "Each rise gives one event, and no watch or event is lost"),
+        (Self::Revocations, "A token works from its creation until its revocation"),
+        (Self::Audit, "The audit log has each acknowledged query and annotation"),
     ];
 
     pub(super) fn create_violation(self, message: impl Display) -> Violation {
@@ -73,6 +82,11 @@ impl Report {
             }
             report.add_count("Queries", state, 1);
             report.add_count("Checked", "rows", query.iter_row_lists().map(|rows| rows.len() as u64).sum());
+            for (_, document) in query.iter_documents() {
+                let is_cached = document.state == QueryState::Complete && !document.has_read_site;
+                report.add_count("Checked", "answers from memory", is_cached.into());
+                report.add_count("Checked", "interim results", document.interim.is_some().into());
+            }
             report.add_count("Checked", "expiries", query.has_expired.into());
             report.add_count("Checked", "documents", query.iter_observations().count() as u64);
         }
@@ -105,6 +119,11 @@ impl Report {
             Event::SupersededRegistration { outcome, .. } => self.count_outcome("Superseded registrations", outcome),
             Event::ReadErrors { count } => self.add_count("Disk faults", "read errors", *count),
             Event::LostWrites { count } => self.add_count("Disk faults", "lost writes", *count),
+            Event::ReuseKey { outcome, .. } => self.count_outcome("Reused keys", outcome),
+            Event::Annotate { outcome, .. } => self.count_outcome("Annotations", outcome),
+            Event::UseToken { is_revoked: true, outcome } => self.count_outcome("Revoked tokens", outcome),
+            Event::UseToken { is_revoked: false, outcome } => self.count_outcome("New tokens", outcome),
+            Event::ReadAuditLog { records, .. } => self.add_count("Checked", "audit records", records.len() as u64),
             Event::SitePause { .. } => self.add_count("Changes", "pauses", 1),
             Event::SiteFault { fault, .. } => {
                 let name = fault.as_ref().map_or("HighLatency".into(), |fault| format!("{:?}", fault.kind));
@@ -121,6 +140,7 @@ impl Report {
             | Event::RecoveryFailure { .. }
             | Event::SiteOutage { .. }
             | Event::SiteDenial { .. }
+            | Event::Watch(_)
             | Event::Overload
             | Event::End => {}
         }

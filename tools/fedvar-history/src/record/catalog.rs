@@ -21,10 +21,12 @@ use tokio_util::sync::CancellationToken;
 use super::sites::RecordedSite;
 use super::{RECOVERY_TIMEOUT, Recorder};
 use crate::history::{Event, Outcome, Registration};
-use crate::scenario::{AMPLE_SITE_INDEXES, DATASETS, DELETED_SITE_INDEX, DatasetPlan, SITES, Scenario, SitePlan};
+use crate::scenario::{
+    AMPLE_SITE_INDEXES, DATASETS, DELETED_SITE_INDEX, DatasetPlan, SITES, Scenario, SitePlan, USER_COUNT,
+    format_user_name,
+};
 use crate::updates::{WEEK_COUNT, select_week};
 
-const USER_COUNT: usize = 40;
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const VALIDATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -42,7 +44,7 @@ pub(super) enum ChangeResult {
 }
 
 /// A repeated deletion finds nothing to delete.
-fn ignore_missing(result: Result<(), ClientError>) -> Result<(), ClientError> {
+pub(super) fn ignore_missing(result: Result<(), ClientError>) -> Result<(), ClientError> {
     result.or_else(|error| if error.get_status() == Some(404) { Ok(()) } else { Err(error) })
 }
 
@@ -60,11 +62,16 @@ impl Recorder {
         ensure!(!results.await.contains(&ChangeResult::Refused), "a first registration was refused");
         let mut users = Vec::new();
         for index in 0..USER_COUNT {
-            let token =
-                client.create_token(&TokenRequest { user: format!("user{index}"), ..Default::default() }).await?;
-            users.push(self.client.with_token(&token.token));
+            users.push(self.create_user(format_user_name(index)).await?);
         }
         Ok(users)
+    }
+
+    /// Returns the client of a new researcher.
+    pub(super) async fn create_user(&self, user: String) -> Result<Client> {
+        let request = TokenRequest { user, ..Default::default() };
+        let token = self.client.with_retry_timeout(RECOVERY_TIMEOUT).create_token(&request).await?;
+        Ok(self.client.with_token(&token.token))
     }
 
     pub(super) async fn repeat_change(&self, change: impl AsyncFn(Client) -> Result<(), ClientError>) -> ChangeResult {
@@ -91,7 +98,7 @@ impl Recorder {
         }
     }
 
-    fn build_registration(&self, site_id: &str, cohort: usize, week: Option<u32>) -> DatasetRequest {
+    pub(super) fn build_registration(&self, site_id: &str, cohort: usize, week: Option<u32>) -> DatasetRequest {
         let source = &self.federation.sites[cohort];
         let mut files = source.datasets[0].clone();
         if let Some(week) = week {
@@ -111,7 +118,15 @@ impl Recorder {
     /// Registers `placement`, or deletes the dataset.
     async fn change_dataset(&self, dataset: &DatasetPlan, placement: Option<(usize, usize)>) -> ChangeResult {
         let week = dataset.has_weekly_updates().then(|| rand::random_range(0..WEEK_COUNT));
-        let request = placement.map(|(site_index, cohort)| self.build_registration(SITES[site_index].id, cohort, week));
+        // To the users, a dataset of a group that they lack is like a deleted one.
+        let can_close = self.options.has_scenario(Scenario::Revocations)
+            && week.is_none()
+            && dataset.placements[0].0 != DELETED_SITE_INDEX;
+        let closed_placement = (can_close && rand::random_bool(0.6)).then_some(dataset.placements[0]);
+        let request = placement.or(closed_placement).map(|(site_index, cohort)| DatasetRequest {
+            groups: Some(placement.is_none().then(|| vec!["closed".into()])),
+            ..self.build_registration(SITES[site_index].id, cohort, week)
+        });
         let start_us = self.history.get_time_us();
         let change = async |client: Client| match &request {
             Some(request) => client.register_dataset(dataset.id, request, |_| {}).await.map(drop),
@@ -146,7 +161,7 @@ impl Recorder {
     ) -> Result<(ChangeResult, bool)> {
         let start_us = self.history.get_time_us();
         let site_id = format!("{}-{start_us}", dataset.id);
-        let site = RecordedSite::start(AMPLE_SITE_INDEXES[0], false, &self.federation_directory, None).await?;
+        let site = RecordedSite::start(AMPLE_SITE_INDEXES[0], &[], &self.federation_directory, None).await?;
         let add_site =
             async |client: Client| client.put_site(&site_id, &site.build_request(site.get_cap())).await.map(drop);
         ensure!(self.repeat_change(add_site).await != ChangeResult::Refused, "site {site_id} was refused");

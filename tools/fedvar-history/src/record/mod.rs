@@ -1,5 +1,7 @@
 //! Runs the load and the faults, and records the history.
 
+mod access;
+mod annotations;
 mod bit_flips;
 mod catalog;
 mod disturbances;
@@ -11,12 +13,13 @@ mod queries;
 mod read_errors;
 mod site_outages;
 mod sites;
+mod watches;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use fedvar_client::Client;
+use fedvar_client::{Client, ClientError};
 use fedvar_cluster::federation::Federation;
 use fedvar_cluster::{Cluster, ClusterOptions, Role};
 use fedvar_reference::Reference;
@@ -32,12 +35,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::sites::RecordedSite;
-use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
+use self::watches::Webhook;
+use crate::history::{Event, HISTORY_FILE_NAME, HistoryWriter};
 use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, SUMMARIZED_COHORTS, Scenario, build_model_options};
 use crate::updates::write_weeks;
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecordOptions {
@@ -124,6 +129,27 @@ impl Recorder {
         self.load_end.run_until_cancelled(sleep(duration)).await.is_some()
     }
 
+    /// Repeats `request` at random coordinators while it can be retried. Records any other error as a failure.
+    async fn repeat_request<T>(
+        &self,
+        client: &Client,
+        description: &str,
+        request: impl AsyncFn(Client) -> Result<T, ClientError>,
+    ) -> Option<T> {
+        let start_us = self.history.get_time_us();
+        loop {
+            match request(self.select_coordinator(client).1).await {
+                Ok(value) => return Some(value),
+                Err(error) if error.is_retryable() && !self.recovery_end.is_cancelled() => sleep(RETRY_INTERVAL).await,
+                Err(error) => {
+                    let message = format!("cannot {description}: {error}");
+                    self.history.append_event(start_us, Event::RecoveryFailure { message });
+                    return None;
+                }
+            }
+        }
+    }
+
     /// Returns a random coordinator's index and client.
     fn select_coordinator(&self, client: &Client) -> (usize, Client) {
         let index = rand::random_range(0..self.client.get_coordinator_count());
@@ -175,6 +201,7 @@ pub async fn record_local_history(
     );
     // An open segment is rewritten only after 1 MiB of it is released, which a small one never holds.
     let segment_kib = if options.has_large_queries() { 64 << 10 } else { 256 };
+    let webhook = Webhook::bind_port().await?;
     let cluster_options = ClusterOptions {
         directory: options.directory.join("cluster"),
         workers: Some(4),
@@ -185,6 +212,7 @@ pub async fn record_local_history(
             .map(|seconds| format!("--retention-s={seconds}"))
             .into_iter()
             .chain(["--runtime-threads=2".into()])
+            .chain(options.has_scenario(Scenario::Watches).then(|| format!("--watch-webhook-url={}", webhook.url)))
             .collect(),
         // A short run then seals, archives and indexes many segments.
         tuning: vec![format!("results.segment_kib={segment_kib}"), "results.index_query_count=200".into()],
@@ -198,7 +226,7 @@ pub async fn record_local_history(
         sources => preload::build_wrapper(executable, &options.directory, sources)?,
     };
     let cluster = Cluster::start(&executable, &cluster_options, None, &ProgressBar::hidden()).await?;
-    record_history(options, cluster.get_client(), Some(&cluster), None, progress).await?;
+    record_history(options, cluster.get_client(), Some((&cluster, webhook)), None, progress).await?;
     let nodes = cluster.get_description().nodes.iter().filter(|node| node.role != Role::Site);
     let paths = nodes.flat_map(|node| [node.data_directory.clone(), node.log_path.clone()]).collect();
     cluster.stop().await;
@@ -219,19 +247,18 @@ pub async fn record_external_history(
 async fn record_history(
     options: &RecordOptions,
     client: &Client,
-    cluster: Option<&Cluster>,
+    local: Option<(&Cluster, Webhook)>,
     external: Option<&ExternalCluster>,
     progress: &ProgressBar,
 ) -> Result<()> {
     let (federation_directory, federation) = prepare_federation(&options.directory, options.seed)?;
-    let (history_path, has_stale_data) =
-        (options.directory.join(HISTORY_FILE_NAME), options.has_scenario(Scenario::StaleData));
-    let start_site = |index| RecordedSite::start(index, has_stale_data, &federation_directory, external);
+    let (history_path, (cluster, webhook)) = (options.directory.join(HISTORY_FILE_NAME), local.unzip());
+    let start_site = |index| RecordedSite::start(index, &options.scenarios, &federation_directory, external);
     let sites = join_all((0..SITES.len()).map(start_site));
     let (probe_sender, probe_receiver) = mpsc::unbounded_channel();
     let recorder = Recorder {
         options: options.clone(),
-        history: HistoryWriter::create(&history_path, options.seed, options.retention_s, has_stale_data)?,
+        history: HistoryWriter::create(&history_path, options.seed, options.retention_s, options.scenarios.clone())?,
         model: Model::from_federation(&federation)?,
         federation,
         federation_directory: federation_directory.clone(),
@@ -243,6 +270,10 @@ async fn record_history(
         recovery_end: CancellationToken::new(),
     };
     let users = recorder.prepare_catalog(&federation_directory).await.context("cannot prepare the catalog")?;
+    let watches = match webhook.filter(|_| options.has_scenario(Scenario::Watches)) {
+        Some(webhook) => Some(recorder.prepare_watches(webhook).await.context("cannot prepare the watches")?),
+        None => None,
+    };
 
     let run_clock = async {
         let start = Instant::now();
@@ -270,18 +301,30 @@ async fn record_history(
             join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),
             recorder.run_cap_changes(CHANGING_SITE_INDEX),
             recorder.run_site_scenarios(),
+            join_all(watches.iter().map(|watches| watches.run_load())),
+            join_all(options.has_scenario(Scenario::Annotations).then(|| recorder.run_annotations(&users))),
+            join_all(options.has_scenario(Scenario::Revocations).then(|| recorder.run_revocations())),
             join_all(cluster.map(|cluster| recorder.run_node_faults(cluster))),
         );
         if let Some(cluster) = cluster.filter(|_| options.scenarios != [Scenario::Faults]) {
             recorder.restart_coordinators(cluster).await;
         }
         recorder.wait_for_complete_answer().await;
-        tokio::join!(recorder.read_everywhere(&sessions), recorder.read_large_queries(&large_queries));
+        tokio::join!(
+            recorder.read_everywhere(&sessions),
+            recorder.read_large_queries(&large_queries),
+            join_all(watches.iter().map(|watches| watches.read_final_state())),
+            join_all(options.has_scenario(Scenario::Audit).then(|| recorder.read_audit_log())),
+        );
     };
     tokio::select! {
         () = run_clock => unreachable!("the clock never ends"),
+        _ = join_all(watches.iter().map(|watches| watches.record_notifications())), if watches.is_some() => {
+            unreachable!("the webhook never ends")
+        }
         () = run_load => {}
     }
+    drop(watches);
     recorder.record_site_counters();
     recorder.history.finish()
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Recorder;
 use crate::history::{Event, Observation, Outcome};
-use crate::scenario::{SITE_SELECTIONS, SITES, Scenario, generate_queries};
+use crate::scenario::{CACHED_SITE_SELECTIONS, SITE_SELECTIONS, SITES, Scenario, generate_queries};
 
 /// How long after its `wait` a request is given up. It is shorter than most pauses.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(3);
@@ -70,6 +70,21 @@ impl Recorder {
         sessions
     }
 
+    /// Returns the `sites` of a request.
+    pub(super) fn select_sites(&self) -> Option<Vec<String>> {
+        let mut random = rand::rng();
+        let site_indexes = match self.options.has_scenario(Scenario::CachedAnswers) && rand::random_ratio(1, 3) {
+            true => CACHED_SITE_SELECTIONS.choose(&mut random).copied(),
+            false => {
+                SITE_SELECTIONS
+                    .choose_weighted(&mut random, |selection| selection.1)
+                    .expect("the weights are positive")
+                    .0
+            }
+        };
+        site_indexes.map(|indexes| indexes.iter().map(|&index| SITES[index].id.into()).collect())
+    }
+
     /// Requires a complete answer over all sites, once the faults have ended.
     pub(super) async fn wait_for_complete_answer(&self) {
         let start_us = self.history.get_time_us();
@@ -115,9 +130,7 @@ impl Recorder {
 impl<'a> Session<'a> {
     fn start(recorder: &'a Recorder, client: &'a Client, query_index: usize, query: &Query) -> Self {
         let mut request = query.build_request(&recorder.model);
-        let selection = SITE_SELECTIONS.choose_weighted(&mut rand::rng(), |selection| selection.1);
-        let site_indexes = selection.expect("the weights are positive").0;
-        request.sites = site_indexes.map(|indexes| indexes.iter().map(|&index| SITES[index].id.into()).collect());
+        request.sites = recorder.select_sites();
         if !query.is_interactive() || rand::random_bool(0.2) {
             request.timeout_s = Some(40.0);
         }
@@ -148,6 +161,9 @@ impl<'a> Session<'a> {
         let submit_duplicate = async { if rand::random_bool(0.1) { self.submit_query(None).await } else { None } };
         let (document, duplicate) = tokio::join!(self.submit_query(first_coordinator_index), submit_duplicate);
         let Some(mut document) = document.or(duplicate) else { return };
+        if self.recorder.options.retention_s.is_none() && rand::random_bool(0.03) {
+            self.reuse_key().await;
+        }
         if rand::random_bool(0.03) {
             let start_us = self.recorder.history.get_time_us();
             self.recorder.history.append_event(start_us, Event::Cancel { query_index: self.query_index });
@@ -174,6 +190,15 @@ impl<'a> Session<'a> {
         } else if let Ok(document) = self.read_query(&id, None, Duration::ZERO).await {
             let _ = self.read_rows(&document, None).await;
         }
+    }
+
+    async fn reuse_key(&self) {
+        let other_query = QueryRequest { pass_only: true, ..self.request.clone() };
+        let request = Request::build_submission(&other_query, &self.idempotency_key, Duration::ZERO);
+        let start_us = self.recorder.history.get_time_us();
+        let result = self.select_client(None).1.fetch_bytes(&Request { timeout: RESPONSE_MARGIN, ..request }).await;
+        let outcome = result.as_ref().map_or_else(Outcome::from, |_| Outcome::Success(()));
+        self.recorder.history.append_event(start_us, Event::ReuseKey { query_index: self.query_index, outcome });
     }
 
     async fn release_query(&self, id: &str) {

@@ -14,11 +14,15 @@ use super::Recorder;
 use super::catalog::ChangeResult;
 use super::sites::RecordedSite;
 use crate::history::Event;
-use crate::scenario::{CONCURRENT_SITE_FAULT_COUNT, DELETED_SITE_INDEX, STALE_SITE_INDEXES, Scenario};
+use crate::scenario::{
+    CHANGING_SITE_INDEX, CONCURRENT_SITE_FAULT_COUNT, DELETED_SITE_INDEX, STALE_SITE_INDEXES, Scenario,
+};
 
 const SINGLE_FAULT_STREAM: u64 = 1;
 const FIRST_FAULT_STREAM: u64 = 200;
 const FIRST_OUTAGE_STREAM: u64 = 300;
+const PAUSE_STREAM: u64 = 400;
+const PAUSE_DURATION: Duration = Duration::from_secs(3);
 const DENIAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The faults during which `stale_if_error_s` applies.
 const OUTAGE_KINDS: [FaultKind; 6] = [
@@ -58,7 +62,11 @@ impl Recorder {
             join_all(has_scenario(Scenario::Faults).then(|| self.run_site_faults(SINGLE_FAULT_STREAM, 4.0))),
             join_all(has_scenario(Scenario::MixedSiteFaults).then(|| self.run_concurrent_site_faults())),
             join_all(has_scenario(Scenario::StaleData).then(|| self.run_site_outages())),
+            join_all(has_scenario(Scenario::CachedAnswers).then(|| self.run_pauses())),
         );
+        if has_scenario(Scenario::StaleData) {
+            join_all(STALE_SITE_INDEXES.map(|index| self.set_paused(&self.sites[index], false))).await;
+        }
         self.end_stalls();
     }
 
@@ -78,7 +86,14 @@ impl Recorder {
             }
         }))
         .await;
-        join_all(STALE_SITE_INDEXES.map(|index| self.set_paused(&self.sites[index], false))).await;
+    }
+
+    /// Pauses a site whose data is in the caches, with or without a fault.
+    async fn run_pauses(&self) {
+        let mut random = self.create_random(PAUSE_STREAM);
+        while self.wait_for_next_step(&mut random, 20.0).await {
+            self.pause_site(&self.sites[CHANGING_SITE_INDEX], PAUSE_DURATION).await;
+        }
     }
 
     async fn run_outage(&self, site_index: usize, interruption: Interruption, random: &mut StdRng) {
@@ -128,7 +143,7 @@ impl Recorder {
         self.history.append_event(start_us, Event::SiteDenial { site: site.plan.id.into() });
     }
 
-    /// If it is dropped, [`Self::run_site_outages`] ends the pause.
+    /// If it is dropped, [`Self::run_site_scenarios`] ends the pause.
     async fn pause_site(&self, site: &RecordedSite, duration: Duration) {
         let _settings_guard = site.settings_lock.lock().await;
         let result = self.set_paused(site, true).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
-use fedvar_api::admin::{Resident, SiteRequest};
+use fedvar_api::admin::SiteRequest;
 use fedvar_site::{Behavior, DirectorySource, Fault, FaultKind, Site, SiteConfig};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 
 use super::{ExternalCluster, Recorder};
 use crate::history::Event;
-use crate::scenario::{CacheSettings, SITES, SitePlan};
+use crate::scenario::{CacheSettings, SITES, Scenario, SitePlan};
 
 pub(super) struct RecordedSite {
     pub plan: &'static SitePlan,
@@ -31,7 +31,7 @@ pub(super) struct RecordedSite {
 impl RecordedSite {
     pub(super) async fn start(
         index: usize,
-        has_stale_data: bool,
+        scenarios: &[Scenario],
         directory: &Path,
         external: Option<&ExternalCluster>,
     ) -> Result<Self> {
@@ -58,7 +58,7 @@ impl RecordedSite {
         let server = Site::start(&config, Arc::new(DirectorySource::new(directory)?)).await?;
         Ok(Self {
             plan,
-            cache_settings: CacheSettings::new(index, has_stale_data),
+            cache_settings: CacheSettings::new(index, scenarios),
             fault_lock: Mutex::default(),
             settings_lock: Mutex::default(),
             url: url.unwrap_or_else(|| server.get_url()),
@@ -76,7 +76,7 @@ impl RecordedSite {
             cache_ttl_s: Some(Some(self.cache_settings.cache_ttl_s)),
             stale_if_error_s: Some(Some(self.cache_settings.stale_if_error_s)),
             ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
-            resident: Some(Some(Resident::Counts)),
+            resident: Some(Some(self.cache_settings.resident)),
             ..SiteRequest::default()
         }
     }
