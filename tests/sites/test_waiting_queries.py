@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import fedvar
 import pytest
+import urllib3
 from playwright.sync_api import expect
 from support.browser import search_target, sign_in
 from support.cluster import kill_node, restart_node
@@ -105,6 +106,18 @@ def test_paused_site_is_awaited_and_keeps_its_part(network):
     for site, is_paused in (("a", True), ("b", False)):
         network.service.administer("PATCH", f"/v1/sites/{site}", {"paused": is_paused})
     assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+
+
+def test_slow_site_does_not_delay_the_next_round_of_another(network):
+    latency_s, behavior_url = 8, f"{network.federation.control_urls['a']}/behavior"
+    latencies = {"latency_median_ms": latency_s * 1000, "latency_p99_ms": latency_s * 1000}
+    behavior = urllib3.request("GET", behavior_url).json() | latencies
+    assert urllib3.request("PUT", behavior_url, json=behavior).status < 300
+    network.service.administer("PATCH", "/v1/sites/b", {"paused": True})
+    query_id = network.submit_query()
+    network.wait_for_part(query_id, "a")
+    network.service.administer("PATCH", "/v1/sites/b", {"paused": False})
+    assert network.get_document(query_id, latency_s - 2)["state"] == "complete"
 
 
 def test_old_part_of_a_healthy_site_is_not_stale(network):

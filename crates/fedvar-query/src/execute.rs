@@ -571,6 +571,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn fail_site(&mut self, site_index: usize, reason: String) {
         if self.merger.get_failure(site_index).is_none() {
             self.merger.fail_site(site_index, reason);
+            self.pass.iter().for_each(Pass::record_failure);
             self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);

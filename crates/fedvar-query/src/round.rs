@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fedvar_protocol::{Digest, Name};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::merge::{Merger, compute_site_fingerprints};
 use crate::plan::Plan;
@@ -38,6 +39,7 @@ pub(crate) struct RoundState {
     /// The sites that were asked and gave no answer.
     pub failed_sites: BTreeSet<Name>,
     pub awaited_sites: BTreeSet<Name>,
+    pub last_failure_time: Option<Instant>,
 }
 
 pub(crate) struct Round {
@@ -96,6 +98,11 @@ impl Pass<'_> {
             false => "the site did not answer within timeout_s",
         };
         skipped_sites.map(|(index, planned)| (index, describe_site(planned.site.paused).into())).collect()
+    }
+
+    /// Call it when a site fails.
+    pub fn record_failure(&self) {
+        self.round.state.lock().last_failure_time = Some(Instant::now());
     }
 
     /// Call it if a restored site is read again.

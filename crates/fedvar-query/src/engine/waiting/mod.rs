@@ -70,6 +70,8 @@ struct AwaitedSites {
 struct RoundEnd {
     awaited_sites: BTreeSet<Name>,
     has_timed_out: bool,
+    /// The time that the last of those sites took to fail. A slow site that has answered does not add to it.
+    failure_duration: Duration,
 }
 
 impl QueryEngine {
@@ -196,12 +198,13 @@ impl QueryEngine {
         state.answered_sites.iter().for_each(|site| self.0.outages.record_answer(site));
         state.failed_sites.iter().for_each(|site| self.0.outages.record_failure(site));
         let has_timed_out = start_time.elapsed() >= timeout * 9 / 10;
+        let failure_duration = state.last_failure_time.map_or(Duration::ZERO, |time| time - start_time);
         let Some(error) = error else { return Ok(RoundEnd::default()) };
         if state.has_changed_parts {
             self.store_parts(&record.owner, record.id, state.parts).await?;
         }
         match error.code {
-            AWAITED_SITES_CODE => Ok(RoundEnd { awaited_sites: state.awaited_sites, has_timed_out }),
+            AWAITED_SITES_CODE => Ok(RoundEnd { awaited_sites: state.awaited_sites, has_timed_out, failure_duration }),
             _ => Err(error),
         }
     }

@@ -133,7 +133,7 @@ impl Queues {
         candidates.min().map(|(_, id)| *id)
     }
 
-    fn finish_round(&mut self, id: QueryId, owner: &Name, duration: Duration, result: Result<RoundEnd, QueryError>) {
+    fn finish_round(&mut self, id: QueryId, owner: &Name, result: Result<RoundEnd, QueryError>) {
         let round_count = self.round_counts.get_mut(owner).expect("the round was counted");
         *round_count -= 1;
         if *round_count == 0 {
@@ -144,7 +144,7 @@ impl Queues {
             .inspect_err(|error| tracing::debug!(query_id = %id, %error, "a round will be repeated"))
             .unwrap_or_default();
         // A site that fails late, as at a corrupt block, is busy with this query for at most half of the time.
-        let delay = self.min_round_interval.max(if end.awaited_sites.is_empty() { Duration::ZERO } else { duration });
+        let delay = self.min_round_interval.max(end.failure_duration);
         entry.timeout_factor = (entry.timeout_factor << u32::from(end.has_timed_out)).min(MAX_TIMEOUT_FACTOR);
         entry.awaited_sites = end.awaited_sites.into_iter().collect();
         self.dequeue_query(id);
@@ -196,8 +196,8 @@ impl QueryEngine {
             tokio::select! {
                 biased;
                 Some(result) = rounds.join_next() => {
-                    let (id, owner, duration, result) = result.expect("a round catches its panics");
-                    queues.finish_round(id, &owner, duration, result);
+                    let (id, owner, result) = result.expect("a round catches its panics");
+                    queues.finish_round(id, &owner, result);
                 }
                 Some(_) = removals.join_next() => {}
                 _ = timeout(CHECK_INTERVAL, self.0.schedule.submission.notified()) => {}
@@ -234,9 +234,8 @@ impl QueryEngine {
                 let awaited_sites = AwaitedSites { all: entry.awaited_sites.iter().cloned().collect(), blocked };
                 *queues.round_counts.entry(record.owner.clone()).or_default() += 1;
                 rounds.spawn(async move {
-                    let start_time = Instant::now();
                     let result = engine.run_round(&record, timeout_factor, awaited_sites).await;
-                    (id, record.owner, start_time.elapsed(), result)
+                    (id, record.owner, result)
                 });
             }
         }
