@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use fedvar_api::admin::DatasetState;
-use fedvar_api::query::{QueryDocument, QueryState, SiteState};
+use fedvar_api::query::{QueryDocument, QueryState, SiteState, Verdict};
+use fedvar_api::watch::WatchEvent;
 use fedvar_history::{
-    Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome, Promise, RecordOptions, Scenario,
-    check_history, prepare_federation, record_local_history, scan_disks,
+    AnnotationRecord, AuditRecord, Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome,
+    Promise, RecordOptions, Scenario, WatchRecord, check_history, prepare_federation, record_local_history, scan_disks,
 };
 use indicatif::ProgressBar;
 
@@ -321,6 +322,114 @@ const OUTAGE_ALTERATIONS: [(Promise, Alteration); 6] = [
     }),
 ];
 
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_with_watches_annotations_revocations_and_disk_losses() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = RecordOptions {
+        directory: directory.path().into(),
+        duration_s: 30,
+        retention_s: None,
+        rate: 10,
+        fault_interval_s: 5,
+        max_fault_duration_s: 4,
+        seed: 1,
+        scenarios: vec![
+            Scenario::CachedAnswers,
+            Scenario::Watches,
+            Scenario::Annotations,
+            Scenario::Revocations,
+            Scenario::Audit,
+            Scenario::DiskLosses,
+        ],
+    };
+    let paths = record_local_history(Path::new(EXECUTABLE), &options, &ProgressBar::hidden()).await.unwrap();
+    let history = History::read_file(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
+    let report = check_history(&history).unwrap();
+    println!("{report}");
+    assert!(report.violations.is_empty());
+    assert_eq!(scan_disks(directory.path(), options.seed, &options.scenarios, &paths).unwrap().findings, [""; 0]);
+
+    for (index, (promise, alter)) in CLIENT_ALTERATIONS.into_iter().enumerate() {
+        let mut altered_history = history.clone();
+        altered_history.entries.iter_mut().rev().any(alter);
+        assert!(is_violated(&altered_history, promise), "alteration {index}");
+    }
+}
+
+/// Applies `alter` to each poll and listing of events, so that they still agree.
+fn alter_each_event_list(entry: &mut Entry, alter: fn(&mut Vec<WatchEvent>)) -> bool {
+    if let Event::Watch(WatchRecord::Poll { events, .. } | WatchRecord::List { events, .. }) = &mut entry.event {
+        alter(events);
+    }
+    false
+}
+
+/// Applies `alter` to the first row of an annotation that has `verdict`.
+fn alter_annotation(entry: &mut Entry, verdict: Verdict, alter: fn(&mut AnnotationRecord)) -> bool {
+    let Event::Annotate { outcome: Outcome::Success((_, rows)), .. } = &mut entry.event else { return false };
+    // The last row is not checked.
+    rows.iter_mut().rev().skip(1).flatten().rfind(|row| row.verdict == verdict).map(alter).is_some()
+}
+
+fn alter_audit_log(entry: &mut Entry, alter: fn(&mut Vec<AuditRecord>)) -> bool {
+    let Event::ReadAuditLog { records, .. } = &mut entry.event else { return false };
+    alter(records);
+    true
+}
+
+const CLIENT_ALTERATIONS: [(Promise, Alteration); 16] = [
+    (Promise::Watches, |entry| alter_each_event_list(entry, Vec::clear)),
+    (Promise::Watches, |entry| {
+        alter_each_event_list(entry, |events| events.iter_mut().for_each(|event| event.carrier_count += 1))
+    }),
+    // As from a coordinator that has lost an event, or from an evaluation that was committed twice.
+    (Promise::Watches, |entry| {
+        let Event::Watch(WatchRecord::List { events, .. }) = &mut entry.event else { return false };
+        events.pop().is_some()
+    }),
+    (Promise::Watches, |entry| {
+        let Event::Watch(WatchRecord::List { events, .. }) = &mut entry.event else { return false };
+        events.last().cloned().map(|event| events.push(WatchEvent { id: "repeated".into(), ..event })).is_some()
+    }),
+    (Promise::Watches, |entry| {
+        let Event::Watch(WatchRecord::List { ids, .. }) = &mut entry.event else { return false };
+        ids.pop().is_some()
+    }),
+    (Promise::Watches, |entry| {
+        let Event::Watch(WatchRecord::Notify { event_id, .. }) = &mut entry.event else { return false };
+        event_id.clear();
+        false
+    }),
+    (Promise::Annotations, |entry| alter_annotation(entry, Verdict::Present, |row| row.verdict = Verdict::Absent)),
+    (Promise::Annotations, |entry| alter_annotation(entry, Verdict::Present, |row| row.carrier_count = Some(0))),
+    (Promise::Annotations, |entry| alter_annotation(entry, Verdict::Absent, |row| row.is_partial = true)),
+    (Promise::Revocations, |entry| {
+        let Event::UseToken { is_revoked, .. } = &mut entry.event else { return false };
+        *is_revoked = true;
+        false
+    }),
+    (Promise::Audit, |entry| alter_audit_log(entry, |records| records.retain(|record| record.user != "user7"))),
+    (Promise::Audit, |entry| {
+        alter_audit_log(entry, |records| records.iter_mut().for_each(|record| record.sites.clear()))
+    }),
+    (Promise::Audit, |entry| {
+        alter_audit_log(entry, |records| records.retain(|record| record.variant_digest.is_none()))
+    }),
+    (Promise::NoLostQuery, |entry| {
+        let Event::Read { query_index, .. } = entry.event else { return false };
+        entry.event = Event::ReuseKey { query_index, outcome: Outcome::Success(()) };
+        true
+    }),
+    (Promise::Finality, |entry| {
+        alter_each_document(entry, |document| {
+            document.interim.iter_mut().for_each(|result| result.exists = Some(false))
+        })
+    }),
+    (Promise::Exactness, |entry| {
+        alter_each_document(entry, |document| document.interim.iter_mut().for_each(|result| result.sample_count += 1))
+    }),
+];
+
 #[test]
 fn disk_scan_finds_each_kind_of_data() {
     let directory = tempfile::tempdir().unwrap();
@@ -334,11 +443,12 @@ fn disk_scan_finds_each_kind_of_data() {
         tail -c +33 "$0.tbi" | head -c 50 > index
         gzip -dc "$0" | grep -m 1 '^#CHROM' | cut -f 20 > name
         gzip -dc "$0" | grep -m 1 -v '^#' | cut -f 10-40 > genotypes
+        echo 'chr1:9:A:AGATTACAGGCTTAACCGTAGCATCGGATCCTTAGACGT' > annotation
         echo 'chr1:100:A:C has 12 carriers' > answer"#;
     run_script(&disk, script, data_path.to_str().unwrap());
     fs::write(disk.join("compressed"), zstd::encode_all(&fs::read(disk.join("genotypes")).unwrap()[..], 3).unwrap())
         .unwrap();
     let scan = scan_disks(directory.path(), 1, &[], &[disk]).unwrap();
-    assert_eq!((scan.file_count, scan.findings.len()), (6, 5), "{scan}");
+    assert_eq!((scan.file_count, scan.findings.len()), (7, 6), "{scan}");
     assert!(!scan.to_string().contains("answer"), "{scan}");
 }

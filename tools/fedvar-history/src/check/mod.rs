@@ -34,8 +34,10 @@ pub fn check_history(history: &History) -> Result<Report> {
 
     let mut report = Report::summarize_history(&history.entries, &query_histories);
     report.violations.par_extend(query_histories.par_iter().zip(&queries).flat_map_iter(|(query_history, query)| {
-        let violations =
-            [query_history.check_lifecycle(&erasures).err(), checker.check_answers(query, query_history).err()];
+        let violations = [
+            query_history.check_lifecycle(&erasures, &checker.catalog).err(),
+            checker.check_answers(query, query_history).err(),
+        ];
         violations.into_iter().flatten().map(|violation| query_history.add_context(violation))
     }));
     report.violations.extend(check_version_order(&query_histories));

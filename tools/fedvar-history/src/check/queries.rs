@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
 
+use super::catalog::CatalogHistory;
 use super::removals::RemovalPeriod;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event, Observation, Outcome};
@@ -99,8 +100,8 @@ impl<'a> QueryHistory<'a> {
         Violation { message: format!("query {index} (ID {id}, at {start_s:.3} s): {}", violation.message), ..violation }
     }
 
-    pub(super) fn check_lifecycle(&self, erasures: &[&Entry]) -> Result<(), Violation> {
-        self.find_lifecycle_error(&RemovalPeriod::new(self, erasures))
+    pub(super) fn check_lifecycle(&self, erasures: &[&Entry], catalog: &CatalogHistory) -> Result<(), Violation> {
+        self.find_lifecycle_error(&RemovalPeriod::new(self, erasures, catalog))
             .map_err(|error| Promise::NoLostQuery.create_violation(error))
     }
 

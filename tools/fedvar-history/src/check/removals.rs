@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryState};
 
+use super::catalog::CatalogHistory;
 use super::queries::QueryHistory;
 use crate::history::{Entry, Event, Outcome};
 
@@ -14,12 +15,12 @@ pub(super) struct RemovalPeriod {
     end_us: u64,
 }
 
-/// A takeover plans a running query again with a later catalog, so only a terminal document can exclude `site`.
-fn may_consult_site(query: &QueryHistory, site: &String) -> bool {
-    match query.find_terminal_document().filter(|(_, document)| document.state != QueryState::Failed) {
-        Some((_, document)) => has_site(document, site),
-        None => query.request.sites.as_ref().is_none_or(|sites| sites.contains(site)),
-    }
+/// A running query can be planned again, and has then also consulted the sites that its terminal document lacks.
+fn may_consult_site(query: &QueryHistory, site: &String, catalog: &CatalogHistory) -> bool {
+    let period = query.start_us..=query.find_terminal_document().map_or(u64::MAX, |(end_us, _)| end_us);
+    let values = catalog.iter_dataset_ids().flat_map(|dataset| catalog.list_possible_values(dataset, &period));
+    query.request.sites.as_ref().is_none_or(|sites| sites.contains(site))
+        && values.flatten().any(|value| value.site == *site)
 }
 
 /// Returns whether the final plan of `query` had `site` by `time_us`. A later plan can have the next site with that ID.
@@ -40,14 +41,14 @@ fn has_site(document: &QueryDocument, site: &str) -> bool {
 }
 
 impl RemovalPeriod {
-    pub(super) fn new(query: &QueryHistory, erasures: &[&Entry]) -> Self {
+    pub(super) fn new(query: &QueryHistory, erasures: &[&Entry], catalog: &CatalogHistory) -> Self {
         let mut period = Self { start_us: u64::MAX, end_us: u64::MAX };
         for entry in query.entries.iter().chain(erasures) {
             let (is_possible, is_certain) = match &entry.event {
                 Event::Release { outcome: Outcome::Error { status: 400..500, .. }, .. } => continue,
                 Event::Release { outcome, .. } => (true, matches!(outcome, Outcome::Success(()))),
                 Event::EraseResults { site } if query.start_us <= entry.end_us => {
-                    (may_consult_site(query, site), has_consulted_site(query, site, entry.end_us))
+                    (may_consult_site(query, site, catalog), has_consulted_site(query, site, entry.end_us))
                 }
                 _ => continue,
             };
