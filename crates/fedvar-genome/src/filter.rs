@@ -188,14 +188,18 @@ impl VariantFilter {
         let Interval { start, end } = possible.interval;
         let (variant, attributes) =
             (possible.to_symbolic_variant(|length| self.choose_position(length)), Default::default());
-        let keeps_placement = match (variant, possible.placement) {
-            (Some(variant), _) => self.matches(&variant, attributes) || self.may_match(&variant, attributes),
+        let keeps_placement = match (&variant, possible.placement) {
+            (Some(variant), _) => self.matches(variant, attributes) || self.may_match(variant, attributes),
             (None, Placement::Overlap(length)) => self.keeps_size(length, None),
             (None, Placement::OpenEnd) => self.positions.contains(&start),
             (None, _) => true,
         };
         let is_in_bounds = *self.positions.start() <= end && *self.ends.end() >= start.saturating_sub(1);
-        keeps_placement && is_in_bounds && self.compute_queried_types().overlaps(possible.types)
+        // A variant of one class has the other readings that it would have in a row.
+        let class = variant.map(|variant| VariantClass::from_variant(&variant, attributes));
+        let class = class.filter(|&class| class != VariantClass::OtherSymbolic);
+        let types = class.map_or(possible.types, VariantClass::list_other_readings);
+        keeps_placement && is_in_bounds && self.compute_queried_types().overlaps(types)
     }
 
     /// Returns the position within the limits at which a symbolic allele of `length` has the largest reciprocal overlap.
