@@ -21,7 +21,7 @@ pub(super) struct Combination {
     lookup_count: usize,
     /// The lookups whose variant a sites-only file covers.
     sites_only_count: usize,
-    /// Those of every entry, with or without a hit.
+    /// Those that apply to an entry with a hit too.
     pub reasons: Reasons,
 }
 
@@ -47,7 +47,7 @@ impl Combination {
         }
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
-            self.reasons |= result.reasons - Reason::UnknownValues;
+            self.reasons |= result.reasons & Reason::RelatedVariants;
             let unknown_value_carriers = std::mem::take(&mut details.unknown_value_carriers);
             match self.lookup_count {
                 0 => self.unknown_value_carriers = unknown_value_carriers,

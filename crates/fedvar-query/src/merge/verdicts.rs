@@ -107,7 +107,7 @@ impl Merger<'_> {
         }
         // An entry with a hit can have further carriers, who may carry the other entries too.
         for variant in variants.iter().filter(|variant| variant.has_hit()) {
-            evidence.reasons |= variant.reasons - Reason::UnverifiedDatasets;
+            evidence.reasons |= variant.reasons & Reason::RelatedVariants;
             evidence.add_reason_if(variant.totals.carrier_count == 0, Reason::NoGenotypes);
         }
         evidence.reasons -= Reason::UnknownValues;
