@@ -25,3 +25,16 @@ The guess was that the model's lack of flanks caused six. It caused two.
 **Found by** reading the code for seed 242; the model has no long possible interval. Those were loaded only for a structural variant without a hit. If one person carried
 a deletion, and another an SNV and a breakend whose mate is at that deletion, both entries together were "absent". A combination now loads them beside a hit too, as it
 already used the short ones.
+
+## Seeds 301 to 360
+
+With those fixes, 57 of these 60 new seeds equalled the model, with 150 queries each. The other three had four differences, in each of which the service broke the manual.
+
+| Seeds | Difference | Cause |
+| --- | --- | --- |
+| 339 | A filter for `INS` ignored the flank of a `<DUP>`. With a witness, that was a wrong "absent". | A possible interval was tested with its own type, and a row with every reading of it. |
+| 339, 345 | `all` was `filtered` for a present entry. | One dataset had only filtered calls of it. With the same people in one dataset, there was no such reason. |
+| 341 | A dataset was absent in a `count`, and inconclusive in `records`. | The read of the positions of rows that start before the region also took the possible intervals between them. |
+
+For `all`, keeping `filtered` would be the more cautious answer. It was dropped because the verdict must not depend on how people are divided into datasets, and a region
+with `pass_only` is "absent" beside failing calls too.

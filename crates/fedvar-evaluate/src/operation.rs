@@ -234,7 +234,7 @@ pub struct EvaluationOptions {
     pub consequences: Option<Box<ConsequenceFilter>>,
     /// Sorted variants that the query leaves out, such as the common ones.
     pub excluded_variants: Vec<Variant>,
-    /// Variants whose certain interval ends before this position are left out.
+    /// Variants whose certain or possible interval ends before this position are left out.
     pub min_end: u64,
     /// A region uses a possible interval with [`Placement::OpenEnd`] only if it starts at one of these positions.
     pub open_allele_positions: Option<Interval>,
@@ -323,7 +323,8 @@ impl EvaluationOptions {
         if possible.placement == Placement::OpenEnd && !self.open_allele_positions.is_some_and(has_start) {
             return false;
         }
-        self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
+        possible.interval.end >= self.min_end
+            && self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()
                 || self.excluded_variants.binary_search(&possible.to_excluded_variant()).is_err())
     }

@@ -29,12 +29,13 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 5] = [
+const REGRESSION_SEEDS: [u64; 6] = [
     211, // A region's composite is in a run of over six variants.
     224, // A dataset of only structural types has an uncalled segment over a called block.
     242, // A partial `all` has an entry without a witness.
     248, // People with an unknown value are carriers, and also have related variants and filtered calls.
     259, // A region has only the flank of a symbolic allele.
+    341, // A flank is between the starts of two rows that reach into a region.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
