@@ -37,7 +37,8 @@ def list_runs():
         return list(product(SEEDS, SPELLINGS, LAYOUTS))
     runs = [(seed, SPELLINGS[seed % len(SPELLINGS)], layout) for seed, layout in enumerate(LAYOUTS)]
     # Seed 218 has a haplotype that `minimap2_right` divides into five edits, and the other aligners into two.
-    return [*runs, (218, "bwa", "plain"), (218, "haplotype", "joint")]
+    # In seed 303, `gatk` has a deletion between an insertion and an SNV in one repeat.
+    return [*runs, (218, "bwa", "plain"), (218, "haplotype", "joint"), (303, "gatk", "joint")]
 
 
 @pytest.fixture(scope="module")

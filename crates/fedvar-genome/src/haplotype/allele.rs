@@ -1,5 +1,6 @@
 //! A sequence-resolved variant as an edit of the reference.
 
+use std::borrow::{Borrow, Cow};
 use std::ops::Range;
 
 use super::distance::{COST_MODELS, CostModel, compute_distance, trim_sequences};
@@ -26,8 +27,10 @@ pub(super) struct Edit {
 #[derive(Clone, Debug)]
 pub struct Allele {
     pub(super) variant: Variant,
-    /// Its leftmost placement and, for an indel in a repeat, its rightmost.
-    pub(super) placements: Vec<Edit>,
+    /// Its leftmost placement.
+    pub(super) edit: Edit,
+    /// The number of bases by which it can move right, as an indel in a repeat.
+    max_shift: u64,
     /// Its distance from the reference in each of [`COST_MODELS`], or one more than [`compute_max_aligned_cost`].
     pub(super) costs: [usize; COST_MODELS.len()],
 }
@@ -47,23 +50,18 @@ impl Allele {
         let (prefix_length, deleted, inserted) = trim_sequences(reference, alternate);
         let start = variant.position + prefix_length as u64;
         let end = start + deleted.len() as u64;
-        let mut placements = vec![Edit { start, end, bases: inserted.to_vec() }];
+        let edit = Edit { start, end, bases: inserted.to_vec() };
+        let mut max_shift = 0;
         if let (Some(sequence), ([], unit) | (unit, [])) = (sequence, (deleted, inserted)) {
             let is_repeated =
                 |&(&base, position): &(&u8, u64)| is_base(base) && sequence.get_base(position) == Some(base);
-            let shift = unit.iter().cycle().zip(end..).take_while(is_repeated).count();
-            let bases = inserted.iter().cycle().skip(shift).take(inserted.len()).copied();
-            placements.extend((shift > 0).then(|| Edit {
-                start: start + shift as u64,
-                end: end + shift as u64,
-                bases: bases.collect(),
-            }));
+            max_shift = unit.iter().cycle().zip(end..).take_while(is_repeated).count() as u64;
         }
         let costs = COST_MODELS.map(|model| {
             let max_cost = compute_max_aligned_cost(model);
             compute_distance(deleted, inserted, model, max_cost).unwrap_or(max_cost + 1)
         });
-        Some(Self { variant: variant.clone(), placements, costs })
+        Some(Self { variant: variant.clone(), edit, max_shift, costs })
     }
 
     pub fn can_be_aligned(&self) -> bool {
@@ -72,7 +70,7 @@ impl Allele {
 
     /// Returns whether it is an MNV or a complex allele.
     pub fn is_composite(&self) -> bool {
-        let Edit { start, end, bases } = &self.placements[0];
+        let Edit { start, end, bases } = &self.edit;
         !matches!((end - start, bases.len()), (0, _) | (_, 0) | (1, 1))
     }
 
@@ -93,7 +91,22 @@ impl Allele {
 
     /// Returns the positions of its fully justified interval.
     pub(super) fn get_positions(&self) -> Range<u64> {
-        self.placements[0].start..self.placements[self.placements.len() - 1].end
+        self.edit.start..self.edit.end + self.max_shift
+    }
+
+    /// Returns the start of its rightmost placement.
+    pub(super) fn get_max_start(&self) -> u64 {
+        self.edit.start + self.max_shift
+    }
+
+    /// Returns its leftmost placement from `min_start` on, which is at most [`Self::get_max_start`].
+    pub(super) fn shift_edit(&self, min_start: u64) -> Cow<'_, Edit> {
+        let (Edit { start, end, bases }, shift) = (&self.edit, min_start.saturating_sub(self.edit.start));
+        if shift == 0 {
+            return Cow::Borrowed(&self.edit);
+        }
+        let bases = bases.iter().cycle().skip(shift as usize).take(bases.len()).copied().collect();
+        Cow::Owned(Edit { start: start + shift, end: end + shift, bases })
     }
 
     /// Returns the number of bases between the two fully justified intervals.
@@ -153,9 +166,9 @@ impl Window {
     }
 
     /// Returns the bases after the ascending, disjoint `edits`.
-    pub fn apply_edits(&self, edits: &[&Edit]) -> Vec<u8> {
+    pub fn apply_edits(&self, edits: &[impl Borrow<Edit>]) -> Vec<u8> {
         let (mut bases, mut offset) = (Vec::with_capacity(self.bases.len()), 0);
-        for edit in edits {
+        for edit in edits.iter().map(Borrow::borrow) {
             bases.extend(&self.bases[offset..self.get_offset(edit.start)]);
             bases.extend(&edit.bases);
             offset = self.get_offset(edit.end);

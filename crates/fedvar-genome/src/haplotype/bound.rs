@@ -1,6 +1,11 @@
 //! Rules out all composites of many alleles at once, by one alignment of the query to their variation graph.
 
-use super::allele::{Allele, Window};
+use std::borrow::Cow;
+use std::collections::HashSet;
+
+use itertools::Itertools;
+
+use super::allele::{Allele, Edit, Window};
 use super::distance::{COST_MODELS, Column, CostModel, WILDCARD};
 use crate::normalize::ContigSequence;
 
@@ -15,9 +20,13 @@ pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: 
     let Some(window) = window.filter(|window| window.bases.len() <= MAX_WINDOW_LENGTH && query.can_be_aligned()) else {
         return true;
     };
-    let mut target = window.apply_edits(&[&query.placements[0]]);
+    let placements = list_placements(alleles);
+    if has_ambiguous_insertions(&placements) {
+        return true;
+    }
+    let mut target = window.apply_edits(&[&query.edit]);
     let may_be_aligned = |(index, model): (usize, CostModel)| {
-        let cost = align_to_graph(&target, &window, alleles, model, |allele| allele.costs[index]);
+        let cost = align_to_graph(&target, &window, &placements, model, |allele| allele.costs[index]);
         cost + query.costs[index] as i32 <= model.tolerance as i32
     };
     if COST_MODELS.into_iter().enumerate().any(may_be_aligned) {
@@ -32,33 +41,53 @@ pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: 
         .zip(&window.bases)
         .filter(|(base, reference)| base == reference)
         .for_each(|(base, _)| *base = WILDCARD);
-    align_to_graph(&target, &window, alleles, COST_MODELS[0], |_| 0) == 0
+    align_to_graph(&target, &window, &placements, COST_MODELS[0], |_| 0) == 0
 }
 
-/// Returns the least distance of `target` from `window` after any disjoint placements of `alleles`, each of which
+type Placement<'a> = (Cow<'a, Edit>, &'a Allele);
+
+/// Returns the ascending placements that a composite can have: the leftmost, and those at the end of another allele.
+fn list_placements<'a>(alleles: &[&'a Allele]) -> Vec<Placement<'a>> {
+    let mut starts = Vec::from_iter(alleles.iter().map(|allele| allele.edit.start).zip(0..));
+    let (mut known_starts, mut placements) = (HashSet::new(), Vec::new());
+    while let Some((start, index)) = starts.pop() {
+        let edit = alleles[index].shift_edit(start);
+        let fits_after_edit = |allele: &&Allele| (allele.edit.start + 1..=allele.get_max_start()).contains(&edit.end);
+        let other_indexes = alleles.iter().positions(fits_after_edit).filter(|&other_index| other_index != index);
+        starts.extend(other_indexes.map(|other_index| (edit.end, other_index)).filter(|&key| known_starts.insert(key)));
+        placements.push((edit, alleles[index]));
+    }
+    placements.sort_by(|left, right| left.0.cmp(&right.0));
+    placements
+}
+
+/// Returns whether the order of two insertions at one position matters. The graph has only one order.
+fn has_ambiguous_insertions(placements: &[Placement<'_>]) -> bool {
+    let insertions = placements.iter().map(|(edit, _)| edit).filter(|edit| edit.start == edit.end);
+    insertions.tuple_windows().any(|(left, right)| {
+        left.start == right.start && !left.bases.iter().chain(&right.bases).eq(right.bases.iter().chain(&left.bases))
+    })
+}
+
+/// Returns the least distance of `target` from `window` after any disjoint `placements`, each of which
 /// subtracts the result of `get_discount`.
 fn align_to_graph(
     target: &[u8],
     window: &Window,
-    alleles: &[&Allele],
+    placements: &[Placement<'_>],
     model: CostModel,
     get_discount: impl Fn(&Allele) -> usize,
 ) -> i32 {
-    let mut edits = Vec::new();
-    for allele in alleles {
-        edits.extend(allele.placements.iter().map(|edit| (edit, get_discount(allele))));
-    }
-    edits.sort();
     // Each branch is the column after an edit, with the position at which it rejoins the reference.
-    let (mut edits, mut column, mut branches) = (edits.into_iter().peekable(), Column::new(target, model), Vec::new());
+    let (mut edits, mut column, mut branches) = (placements.iter().peekable(), Column::new(target, model), Vec::new());
     for (position, base) in (window.start..).zip(window.bases.iter().map(Some).chain([None])) {
         for (_, branch) in branches.extract_if(.., |(end, _)| *end == position) {
             column.merge(&branch);
         }
-        while let Some((edit, discount)) = edits.next_if(|(edit, _)| edit.start == position) {
+        while let Some((edit, allele)) = edits.next_if(|(edit, _)| edit.start == position) {
             let mut branch = column.clone();
             edit.bases.iter().for_each(|&base| branch.push_base(base, target));
-            branch.subtract_cost(discount);
+            branch.subtract_cost(get_discount(allele));
             if edit.end == position { column.merge(&branch) } else { branches.push((edit.end, branch)) }
         }
         if let Some(&base) = base {

@@ -1,5 +1,7 @@
 //! The composites of one person's alleles.
 
+use std::borrow::Cow;
+
 use itertools::Itertools;
 
 use super::MAX_CLUSTER_GAP;
@@ -48,16 +50,24 @@ pub(super) fn split_clusters(mut members: Vec<CarriedAllele>, alleles: &[Allele]
 pub(super) struct Composite<'a> {
     pub alleles: &'a [&'a Allele],
     /// Ascending and disjoint.
-    pub edits: Vec<&'a Edit>,
+    pub edits: Vec<Cow<'a, Edit>>,
 }
 
 impl<'a> Composite<'a> {
-    /// Returns a composite for each choice of placements of `alleles` in which none overlap.
-    pub fn list_placements(alleles: &'a [&'a Allele]) -> impl Iterator<Item = Self> {
-        alleles.iter().map(|allele| &allele.placements).multi_cartesian_product().filter_map(move |mut edits| {
-            edits.sort();
-            edits.is_sorted_by(|left, right| left.end <= right.start).then_some(Self { alleles, edits })
-        })
+    /// Returns a composite for each haplotype that disjoint placements of `alleles` give.
+    ///
+    /// An indel gives the same haplotype anywhere between its two neighbors, so only the order of the alleles matters.
+    pub fn list_haplotypes(alleles: &'a [&'a Allele], sequence: Option<&dyn ContigSequence>) -> Vec<Self> {
+        let mut composites = Vec::new();
+        visit_orders(&mut alleles.to_vec(), &mut Vec::new(), &mut |edits| {
+            composites.push(Self { alleles, edits: edits.to_vec() });
+        });
+        if composites.len() > 1
+            && let Some(window) = Window::enclose_alleles(alleles.iter().copied(), sequence)
+        {
+            composites = composites.into_iter().unique_by(|composite| window.apply_edits(&composite.edits)).collect();
+        }
+        composites
     }
 
     /// Returns an upper bound of its distance from the reference, in the cost model at `model_index`.
@@ -70,7 +80,7 @@ impl<'a> Composite<'a> {
     pub fn contains_allele(&self, query: &Allele, sequence: Option<&dyn ContigSequence>) -> bool {
         let alleles = self.alleles.iter().copied().chain([query]);
         let Some(window) = Window::enclose_alleles(alleles.clone(), sequence) else { return false };
-        let (haplotype, query_bases) = (window.apply_edits(&self.edits), window.apply_edits(&[&query.placements[0]]));
+        let (haplotype, query_bases) = (window.apply_edits(&self.edits), window.apply_edits(&[&query.edit]));
         let has_query_base = |(index, &base): (usize, &u8)| base == window.bases[index] || base == haplotype[index];
         let is_ungapped = query.keeps_length() && haplotype.len() == query_bases.len();
         if haplotype == query_bases || (is_ungapped && query_bases.iter().enumerate().all(has_query_base)) {
@@ -92,10 +102,31 @@ impl<'a> Composite<'a> {
     }
 }
 
+/// Visits `edits` followed by each possible order of `alleles`, with each of those as far left as it fits.
+fn visit_orders<'a>(
+    alleles: &mut [&'a Allele],
+    edits: &mut Vec<Cow<'a, Edit>>,
+    visit: &mut impl FnMut(&[Cow<'a, Edit>]),
+) {
+    if alleles.is_empty() {
+        return visit(edits);
+    }
+    for index in 0..alleles.len() {
+        alleles.swap(0, index);
+        let edit = alleles[0].shift_edit(edits.last().map_or(0, |edit| edit.end));
+        if alleles[1..].iter().all(|allele| allele.get_max_start() >= edit.end) {
+            edits.push(edit);
+            visit_orders(&mut alleles[1..], edits, visit);
+            edits.pop();
+        }
+        alleles.swap(0, index);
+    }
+}
+
 impl Allele {
     /// Returns whether it is a composite to which `query` is related.
     pub fn contains_allele(&self, query: &Self, sequence: Option<&dyn ContigSequence>) -> bool {
         self.is_composite()
-            && Composite { alleles: &[self], edits: vec![&self.placements[0]] }.contains_allele(query, sequence)
+            && Composite { alleles: &[self], edits: vec![Cow::Borrowed(&self.edit)] }.contains_allele(query, sequence)
     }
 }

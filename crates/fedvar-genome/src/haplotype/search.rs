@@ -17,6 +17,8 @@ use crate::variant::{Variant, VariantAttributes};
 
 /// The most alleles of one composite.
 const MAX_COMPOSITE_SIZE: usize = 6;
+/// The nearest alleles of a cluster from which the composites of a variant are chosen. They can be on two haplotypes.
+const MAX_CANDIDATE_COUNT: usize = 8;
 /// After about this many cells of alignment tables in one cost model, each further composite of a search counts as related.
 const MAX_CELL_COUNT: usize = 200_000_000;
 
@@ -160,7 +162,7 @@ impl<'a> CompositeSearch<'a> {
     /// Returns whether `query` and all `members` are SNVs, and none of those is the query.
     fn has_only_other_snvs(&self, members: &[CarriedAllele], query: &Allele) -> bool {
         let mut alleles = members.iter().map(|member| &self.alleles[member.allele_index]);
-        query.is_snv() && alleles.all(|allele| allele.is_snv() && allele.placements != query.placements)
+        query.is_snv() && alleles.all(|allele| allele.is_snv() && allele.edit != query.edit)
     }
 
     fn search_cluster(&mut self, cluster: &[CarriedAllele]) -> Vec<usize> {
@@ -174,7 +176,7 @@ impl<'a> CompositeSearch<'a> {
         let (alleles, mut members) = (self.alleles, cluster.to_vec());
         let measure_gap = |member: &CarriedAllele| alleles[member.allele_index].measure_gap(query);
         members.sort_by_key(measure_gap);
-        if let Some(indexes) = self.search_subsets(&members[..members.len().min(MAX_COMPOSITE_SIZE)]) {
+        if let Some(indexes) = self.search_subsets(&members[..members.len().min(MAX_CANDIDATE_COUNT)]) {
             return indexes;
         }
         // The query can consist of more alleles than a composite has.
@@ -195,7 +197,8 @@ impl<'a> CompositeSearch<'a> {
         if !self.may_be_related(members) {
             return None;
         }
-        let subsets = (self.get_min_size()..=members.len()).flat_map(|size| members.iter().combinations(size));
+        let subsets = (self.get_min_size()..=members.len().min(MAX_COMPOSITE_SIZE))
+            .flat_map(|size| members.iter().combinations(size));
         let is_compatible = |subset: &Vec<&CarriedAllele>| {
             !subset.iter().array_combinations().any(|[left, right]| left.is_in_trans(**right))
         };
@@ -211,8 +214,8 @@ impl<'a> CompositeSearch<'a> {
         }
         let alleles = indexes.iter().map(|&index| &self.alleles[index]).collect_vec();
         let is_composite = alleles.len() > 1 || alleles[0].is_composite();
-        let is_related =
-            is_composite && Composite::list_placements(&alleles).any(|composite| self.is_related(&composite));
+        let is_related = is_composite
+            && Composite::list_haplotypes(&alleles, self.sequence).iter().any(|composite| self.is_related(composite));
         self.subset_results.insert(indexes.to_vec(), is_related);
         is_related
     }

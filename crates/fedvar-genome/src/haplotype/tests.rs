@@ -1,6 +1,10 @@
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::allele::Window;
 use super::bound::may_contain_allele;
 use super::composite::Composite;
 use super::decomposition::decompose_composite;
@@ -51,7 +55,7 @@ fn variant_is_related_if_another_cost_model_aligns_it() {
     for texts in [&["13 TCCC T", "19 A AGGAAG"][..], &["14 CCCGAA GAAGGAAG"]] {
         let alleles = Vec::from_iter(texts.iter().map(|text| parse_allele(text, &sequence)));
         let alleles = Vec::from_iter(&alleles);
-        let composite = Composite::list_placements(&alleles).next().unwrap();
+        let composite = Composite::list_haplotypes(&alleles, Some(&sequence)).remove(0);
         let parts = decompose_composite(&composite, Some(&sequence)).unwrap().parts;
         for edit in edits {
             let query = parse_allele(edit, &sequence);
@@ -60,6 +64,19 @@ fn variant_is_related_if_another_cost_model_aligns_it() {
             assert!(parts.contains(&query.variant), "{edit} in {texts:?}");
         }
     }
+}
+
+#[test]
+fn indel_can_be_between_two_alleles_in_its_repeat() {
+    assert_eq!(relate_variant("32 AAAAAAA GAAAT", &["30 CAA C", "32 A G", "38 A T"], &[]), [0, 1, 2]);
+    assert_eq!(relate_variant("33 AAAAAA CGAT", &["30 CAAAA C", "32 A ACG", "38 A T"], &[]), [0, 1, 2]);
+}
+
+#[test]
+fn alleles_of_the_other_haplotype_do_not_hide_a_composite() {
+    let texts = ["11 TA T", "15 T TA", "12 A G", "12 A T", "13 C G", "13 C T", "14 G A", "14 G C"];
+    let phases = [0, 0, 1, 1, 1, 1, 1, 1].map(|haplotype_index| (7, haplotype_index));
+    assert_eq!(relate_variant("12 A C", &texts, &phases), [0, 1]);
 }
 
 #[test]
@@ -110,13 +127,36 @@ fn draw_locus(random: &mut StdRng, allele_count: usize) -> (Vec<u8>, Vec<Allele>
 }
 
 #[test]
+fn orders_give_the_haplotypes_of_all_disjoint_placements() {
+    let mut random = StdRng::seed_from_u64(3);
+    for _ in 0..2000 {
+        let (sequence, alleles) = draw_locus(&mut random, 3);
+        let (window, alleles) = (Window::read_sequence(1..71, &sequence), Vec::from_iter(&alleles));
+        let mut expected = BTreeSet::new();
+        for order in alleles.iter().permutations(alleles.len()) {
+            let placements = order
+                .into_iter()
+                .map(|allele| (allele.edit.start..=allele.get_max_start()).map(|start| allele.shift_edit(start)));
+            let choices = placements.multi_cartesian_product();
+            let disjoint = choices.filter(|edits| edits.is_sorted_by(|left, right| left.end <= right.start));
+            expected.extend(disjoint.map(|edits| window.apply_edits(&edits)));
+        }
+        let composites = Composite::list_haplotypes(&alleles, Some(&sequence));
+        let actual = composites.iter().map(|composite| window.apply_edits(&composite.edits));
+        assert_eq!(actual.sorted().collect_vec(), Vec::from_iter(expected), "{alleles:?}");
+    }
+}
+
+#[test]
 fn bound_admits_every_related_query_and_excludes_others() {
     let (mut random, mut counts) = (StdRng::seed_from_u64(1), [[0; 2]; 2]);
     for _ in 0..3000 {
         let (sequence, alleles) = draw_locus(&mut random, 5);
         let (query, alleles) = (&alleles[0], Vec::from_iter(&alleles[1..]));
-        let is_related = itertools::Itertools::powerset(alleles.iter().copied()).skip(1).any(|subset| {
-            Composite::list_placements(&subset).any(|composite| composite.contains_allele(query, Some(&sequence)))
+        let is_related = alleles.iter().copied().powerset().skip(1).any(|subset| {
+            Composite::list_haplotypes(&subset, Some(&sequence))
+                .iter()
+                .any(|composite| composite.contains_allele(query, Some(&sequence)))
         });
         counts[usize::from(is_related)][usize::from(may_contain_allele(&alleles, query, Some(&sequence)))] += 1;
     }
@@ -130,7 +170,7 @@ fn decomposition_has_only_related_variants_and_every_related_snv() {
     for index in 0..500 {
         let (sequence, alleles) = draw_locus(&mut random, 1 + index % 3);
         let alleles = Vec::from_iter(&alleles);
-        for composite in Composite::list_placements(&alleles) {
+        for composite in Composite::list_haplotypes(&alleles, Some(&sequence)) {
             let parts = decompose_composite(&composite, Some(&sequence)).unwrap().parts;
             let is_related = |allele: &Allele| composite.contains_allele(allele, Some(&sequence));
             for part in &parts {
@@ -173,9 +213,12 @@ fn pair_of_substitutions_is_related_only_at_its_stated_positions() {
         let affected_bases = crate::ambiguity::compute_affected_bases(&query.variant, Some(&sequence));
         let positions = find_related_pair_positions(&query.variant, affected_bases);
         let members = snvs.iter().filter(|snv| snv.variant != query.variant);
-        for [first, second] in itertools::Itertools::array_combinations(members) {
+        for [first, second] in members.array_combinations() {
             let pair = [first, second];
-            if Composite::list_placements(&pair).any(|composite| composite.contains_allele(query, Some(&sequence))) {
+            if Composite::list_haplotypes(&pair, Some(&sequence))
+                .iter()
+                .any(|composite| composite.contains_allele(query, Some(&sequence)))
+            {
                 let has_member = |positions: Interval| pair.iter().any(|snv| positions.contains(snv.variant.span()));
                 assert!(positions.is_some_and(has_member), "{:?} in {pair:?}", query.variant);
                 related_count += 1;
@@ -192,8 +235,12 @@ fn snv_is_in_no_composite_of_two_other_snvs() {
     let snvs = snvs.map(|(position, base)| (position, char::from(sequence[position - 1]), base));
     let texts = snvs.filter(|(_, old, new)| old != new).map(|(position, old, new)| format!("{position} {old} {new}"));
     let alleles = Vec::from_iter(texts.map(|text| parse_allele(&text, &sequence)));
-    for triple in itertools::Itertools::permutations(alleles.iter(), 3) {
+    for triple in alleles.iter().permutations(3) {
         let (query, pair) = (triple[0], &triple[1..]);
-        assert!(!Composite::list_placements(pair).any(|composite| composite.contains_allele(query, Some(&sequence))));
+        assert!(
+            !Composite::list_haplotypes(pair, Some(&sequence))
+                .iter()
+                .any(|composite| composite.contains_allele(query, Some(&sequence)))
+        );
     }
 }

@@ -16,6 +16,7 @@ use crate::model::loci::Locus;
 
 const MAX_CLUSTER_GAP: u64 = 10;
 pub const MAX_COMPOSITE_SIZE: usize = 6;
+const MAX_CANDIDATE_COUNT: usize = 8;
 /// Variants that are further from the target are ignored.
 const MAX_DISTANCE: u64 = 30;
 /// No repeat of the model, with a small deletion, is longer.
@@ -180,10 +181,10 @@ pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], star
         let nearest = cluster
             .into_iter()
             .sorted_by_key(|member| variants[member.0].measure_gap(start, end))
-            .take(MAX_COMPOSITE_SIZE);
-        let compatible = nearest
-            .powerset()
-            .filter(|subset| subset.len() > 1 && subset.iter().filter_map(|member| member.1).all_equal());
+            .take(MAX_CANDIDATE_COUNT);
+        let compatible = nearest.powerset().filter(|subset| {
+            (2..=MAX_COMPOSITE_SIZE).contains(&subset.len()) && subset.iter().filter_map(|member| member.1).all_equal()
+        });
         subsets.extend(compatible.map(|subset| subset.iter().map(|member| member.0).collect_vec()));
     }
     subsets
@@ -191,8 +192,20 @@ pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], star
 
 /// Returns whether `condition` holds for some disjoint placements of the variants at `indexes`.
 pub fn has_placement(variants: &[NearbyVariant], indexes: &[usize], condition: impl Fn(&[&Edit]) -> bool) -> bool {
-    indexes.iter().map(|&index| variants[index].placements.iter().dedup()).multi_cartesian_product().any(|mut edits| {
-        edits.sort();
-        edits.is_sorted_by(|left, right| left.get_end() <= right.position) && condition(&edits)
-    })
+    has_continuation(&[], &indexes.iter().map(|&index| &variants[index]).collect_vec(), &condition)
+}
+
+/// Places each of `variants` after `edits`: at either end of its repeat, or directly after the previous edit.
+fn has_continuation(edits: &[&Edit], variants: &[&NearbyVariant], condition: &dyn Fn(&[&Edit]) -> bool) -> bool {
+    let previous_end = edits.last().map_or(0, |edit| edit.get_end());
+    let has_next_variant = |index: usize| {
+        let (other_variants, [first, last]) =
+            ([&variants[..index], &variants[index + 1..]].concat(), &variants[index].placements);
+        let mut adjacent = Edit { position: previous_end.max(first.position), ..first.clone() };
+        adjacent.bases.rotate_left((adjacent.position - first.position) as usize % first.bases.len().max(1));
+        let mut placements = [&adjacent, last].into_iter().dedup();
+        last.position >= previous_end
+            && placements.any(|edit| has_continuation(&[edits, &[edit]].concat(), &other_variants, condition))
+    };
+    if variants.is_empty() { condition(edits) } else { (0..variants.len()).any(has_next_variant) }
 }
