@@ -17,8 +17,9 @@ pub const USER_COUNT: usize = 2000;
 /// The flooding users follow the [`USER_COUNT`] others.
 pub const MAX_FLOODING_USER_COUNT: usize = 5;
 pub const CHR22_INDEX: usize = 21;
-/// A thread is then about half busy.
-const MAX_SENDER_RATE: f64 = 12_500.0;
+/// A query of the usual mix costs a sender 0.10 to 0.17 ms. One that is busier falls behind in a cold start, and its
+/// backlog then counts as latency of the service.
+const MAX_SENDER_RATE: f64 = 1500.0;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
