@@ -208,3 +208,21 @@ def test_short_uncalled_segment_gives_a_gvcf_no_structural_coverage(federation):
     records = ["chr1 1 . A <NON_REF> . . END=90000 GT:DP 0/0:30", "chr1 5000 . A . . PASS SVTYPE=DEL;END=5300 GT ./."]
     expected = {"chr1:40000:A:<DUP>": ("inconclusive", 0, 0, 0), "chr1:600:A:G": ("absent", 1, 0, 0)}
     check_counts(federation, [federation.write_vcf("P0", "P0", records)], expected)
+
+
+def test_block_is_a_structural_call_only_if_its_own_call_set_covers_the_type(federation):
+    block = "chr1 {} . A <NON_REF> . . END={} GT 0/0".format
+    files = [
+        ("P0", "with-deletions", [block(1, 4999), DELETION]),
+        ("P1", "with-deletions", [block(1, 4999)]),
+        ("P1", "small", [block(1, 90000)]),
+    ]
+    rows = [
+        f"{federation.write_vcf(f'{person}.{call_set}', person, records)} {call_set}"
+        for person, call_set, records in files
+    ]
+    federation.write_table("manifest.tsv", "path call_set", *rows)
+    federation.add_dataset("--manifest", "manifest.tsv")
+    result = federation.get_result(kind="count", variant="chr1:50000:N:<DEL>")
+    assert (result["verdict"], result["called_sample_count"], result["missing_sample_count"]) == ("inconclusive", 0, 2)
+    assert federation.get_result(kind="count", variant="chr1:50000:A:G")["called_sample_count"] == 1

@@ -127,7 +127,18 @@ impl ContigCoverage {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
         let mut structural_gaps = HashMap::new();
-        let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile| {
+        let create_scope = |profile: &FileProfile| {
+            FileScope::new(declarations.call_sets, declarations.variant_types, profile.call_set, profile.content)
+        };
+        // All of a person's files with small records share the first level of a callability, so it is a call only for
+        // the structural types that each of them covers.
+        let find_shared_types = |profiles: &[FileProfile]| {
+            let profiles = profiles.iter().filter(|profile| profile.has_records && profile.content.covers_small);
+            let shared_types =
+                profiles.map(|profile| create_scope(profile).types).fold(TypeSet::ALL, TypeSet::intersect);
+            shared_types.union(TypeSet::SMALL)
+        };
+        let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile, shared_types| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
             let find_list = |gaps: Vec<Interval>| match (profile.targets, &*gaps) {
@@ -139,8 +150,7 @@ impl ContigCoverage {
                 }),
             };
             let list_indexes = gaps.select_lists(has_targets).map(find_list);
-            let scope =
-                FileScope::new(declarations.call_sets, declarations.variant_types, profile.call_set, profile.content);
+            let scope = create_scope(profile);
             let (content, types) = (profile.content, scope.types);
             if types.overlaps(TypeSet::STRUCTURAL) {
                 let select_gaps = || {
@@ -151,7 +161,7 @@ impl ContigCoverage {
             }
             let mut block_types = [TypeSet::NONE; 2];
             if content.has_reference_blocks {
-                block_types[0] = if content.covers_structural { types.intersect(TypeSet::SMALL) } else { types };
+                block_types[0] = types.intersect(if content.covers_structural { TypeSet::SMALL } else { shared_types });
             }
             if content.has_reference_blocks
                 || (content.has_blocks() && (content.covers_structural || content.covers_small))
@@ -169,8 +179,9 @@ impl ContigCoverage {
             })
         };
         let mut resolve_profiles = |stratum, profiles: &[FileProfile]| {
-            let coverages: Vec<[_; LIST_TYPES.len()]> =
-                profiles.iter().enumerate().map(|(index, profile)| resolve_profile(stratum, index, profile)).collect();
+            let shared_types = find_shared_types(profiles);
+            let resolve_entry = |(index, profile)| resolve_profile(stratum, index, profile, shared_types);
+            let coverages: Vec<[_; LIST_TYPES.len()]> = profiles.iter().enumerate().map(resolve_entry).collect();
             let mut files: Vec<_> = coverages.iter().map(|sections| sections[0]).collect();
             for section in 1..LIST_TYPES.len() {
                 if coverages.iter().any(|sections| sections[section].list_index != sections[0].list_index) {

@@ -83,11 +83,15 @@ impl Model {
         let files = || self.files.iter().filter(move |file| file.people.contains(&person));
         let has_small_blocks =
             files().any(|file| file.content.has_reference_blocks) && self.declares_structural != Some(true);
-        // The blocks of a gVCF without structural records are calls for the structural classes of its call set.
-        let has_inherited_class = files().any(|file| {
+        let has_targets = |file: &File| file.targets.is_some() || self.dataset_targets.is_some();
+        let covers_contig = |file: &&File| !file.records.is_empty() || file.is_single_sample() && has_targets(file);
+        let has_inherited_class = files().filter(covers_contig).any(|file| {
             file.content.has_reference_blocks && !file.content.covers_structural && self.covers_type(file, true)
         });
-        let uses_small_state = if is_structural { has_inherited_class } else { is_covered || has_small_blocks };
+        let mut small_files = files().filter(|file| !file.records.is_empty() && file.content.covers_small);
+        // With a gVCF that has its structural class only from its call set, all files of small variants must cover it.
+        let has_structural_calls = has_inherited_class && small_files.all(|file| self.covers_type(file, true));
+        let uses_small_state = if is_structural { has_structural_calls } else { is_covered || has_small_blocks };
         let small_states =
             files().filter(|_| uses_small_state).map(|file| file.get_base_state(person, position, false));
         let structural_files =
