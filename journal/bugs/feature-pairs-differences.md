@@ -38,3 +38,21 @@ With those fixes, 57 of these 60 new seeds equalled the model, with 150 queries 
 
 For `all`, keeping `filtered` would be the more cautious answer. It was dropped because the verdict must not depend on how people are divided into datasets, and a region
 with `pass_only` is "absent" beside failing calls too.
+
+## Seeds 361 to 390
+
+26 of 30 equalled the model. The other four were faults of the model.
+
+| Seeds | The model |
+| --- | --- |
+| 370, 372 | Let an empty file that covers no contig make missing small calls apply to structural variants. |
+| 384 | Ignored the members of a composite that are over 24 bases from the query, although the whole contig is one repeat. |
+| 389 | Required a verdict for each entry before a dataset was absent for `all`, also if only `unknown_values` was left. |
+
+**A wrong "absent" that both shared.** A gVCF without a structural record writes only the level for small variants, and its call set can still cover deletions. That level is
+merged over a person's files, so a block of another caller was a call for a deletion where the first gVCF had none. The model had copied this, so no seed could show it.
+
+| Option | Outcome |
+| --- | --- |
+| A level for each call set | Rejected. It changes the stored format, for people with small variants from two pipelines. |
+| Use the level only for the structural types that all such files of the person cover | Chosen. Such a person is missing even where the first gVCF has a block, which costs a witness and gives no wrong verdict. |

@@ -13,6 +13,8 @@ use super::people_model::{Model, Predicate, is_structural};
 
 /// No composite here changes a base that is further from its variants.
 const MAX_REACH: u64 = 12;
+/// The length of a run of eight variants that are as far apart as possible.
+const MAX_RUN_LENGTH: u64 = 8 * 12;
 
 pub struct RepeatReference;
 
@@ -34,10 +36,11 @@ fn has_composite(
     let count_people =
         |people: &[u32], variant: &Variant| model.count_people(people, variant, &|other| other == variant);
     let neighborhood = interval.extend_left(2 * MAX_REACH).extend_right(2 * MAX_REACH);
+    let run_interval = neighborhood.extend_left(MAX_RUN_LENGTH).extend_right(MAX_RUN_LENGTH);
     let variants = model
         .list_variants()
         .into_iter()
-        .filter(|variant| !is_structural(variant) && variant.span().overlaps(neighborhood));
+        .filter(|variant| !is_structural(variant) && variant.span().overlaps(run_interval));
     let variants = variants.map(|variant| NearbyVariant::new(variant, &RepeatReference)).collect_vec();
     let has_hit = query.is_some_and(|query| count_people(people, query).exists());
     let is_uncounted = |NearbyVariant { variant, .. }: &NearbyVariant| {
@@ -68,7 +71,8 @@ fn has_composite(
     };
     index_lists.into_iter().unique().flat_map(list_compatible).unique().any(|subset| {
         let members = subset.iter().map(|&index| &variants[index].variant).collect_vec();
-        has_placement(&variants, &subset, |edits| condition(&members, edits))
+        members.iter().any(|variant| variant.span().overlaps(neighborhood))
+            && has_placement(&variants, &subset, |edits| condition(&members, edits))
     })
 }
 

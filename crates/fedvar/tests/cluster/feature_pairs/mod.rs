@@ -29,13 +29,14 @@ use crate::cases::answers::find_difference;
 
 const DEFAULT_SEEDS: Range<u64> = 136..142;
 /// They run by default too, and each has a rare case.
-const REGRESSION_SEEDS: [u64; 6] = [
+const REGRESSION_SEEDS: [u64; 7] = [
     211, // A region's composite is in a run of over six variants.
     224, // A dataset of only structural types has an uncalled segment over a called block.
     242, // A partial `all` has an entry without a witness.
     248, // People with an unknown value are carriers, and also have related variants and filtered calls.
     259, // A region has only the flank of a symbolic allele.
     341, // A flank is between the starts of two rows that reach into a region.
+    370, // A person has several files of small variants, and one is a gVCF.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
@@ -60,9 +61,11 @@ fn compute_groups(oracle: &Oracle, target: &Target, result: &Value) -> Value {
     groups.filter(|group| group["sample_count"] != 0).collect()
 }
 
+/// The carriers of an entry who have an unknown value are known not to carry all entries, if `result` is absent.
 fn is_absent(result: &Value) -> bool {
-    result["exists"] == false
-        && result["variants"].as_array().into_iter().flatten().all(|entry| entry["exists"].is_boolean())
+    let is_decided =
+        |entry: &Value| entry["exists"].is_boolean() || entry["verdict_reasons"] == json!(["unknown_values"]);
+    result["exists"] == false && result["variants"].as_array().into_iter().flatten().all(is_decided)
 }
 
 /// A dataset has an entry if it has a hit, or if it covers the target and is absent by itself.
