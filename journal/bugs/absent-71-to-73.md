@@ -41,8 +41,8 @@ A filter by consequences reads only the bases where its terms can occur, so it n
 
 ## Further seeds
 
-**The oracle with small variants** passed 863 of 880 runs on seeds 201 to 220. The other 17 are one locus of seed 218, which is absent-74 in the README.
-The reference has `CACTCGAT CCCGAA GGAGGAGGAGGAG`, the middle part becomes `GAAGGAAG`, and the five edits of one alignment are absent. The cause is not known.
+**The oracle with small variants** passed 863 of 880 runs on seeds 201 to 220. The other 17 are one locus of seed 218, which is [absent-74](absent-74-and-76.md).
+The reference has `CACTCGAT CCCGAA GGAGGAGGAGGAG`, the middle part becomes `GAAGGAAG`, and the five edits of one alignment were absent.
 
 **`feature_pairs`** on seeds 201 to 260 differed from its model in these ways. It reports only the first field that differs.
 
