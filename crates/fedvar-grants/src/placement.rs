@@ -17,6 +17,8 @@ pub(crate) const MIN_PERMITS_PER_READER: usize = 16;
 
 pub(crate) struct Group {
     pub size: usize,
+    /// The site's cap, which stands for the amount of its data.
+    pub cap: u32,
     pub members: BTreeSet<WorkerId>,
     /// Some worker does not reach the site, so no member is exchanged for a better balance.
     pub is_pinned: bool,
@@ -86,41 +88,54 @@ impl Group {
 
 /// Gives each group `size` of the workers, with few changes. Each group is spread evenly over the `domains`, and
 /// within that the workers' numbers of groups are evened out. No `size` may exceed the number of workers.
+///
+/// For each power of two, the numbers are also even among the sites with at least that cap. That spreads the large sites.
 pub(crate) fn balance_groups(groups: &mut [Group], domains: &Domains) {
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    for group in groups {
+        classes.entry(group.cap.checked_ilog2()).or_default().push(group);
+    }
     let mut loads: Loads = domains.keys().map(|&worker| (worker, 0)).collect();
+    for groups in classes.values_mut().rev() {
+        balance_class(groups, domains, &mut loads);
+    }
+}
+
+/// Adds `groups` to `loads`, and evens `loads` out by changing only these groups.
+fn balance_class(groups: &mut [&mut Group], domains: &Domains, loads: &mut Loads) {
     for group in groups.iter_mut() {
         group.members.retain(|member| !group.excluded_workers.contains(member));
         group.members.retain(|member| loads.get_mut(member).map(|load| *load += 1).is_some());
     }
     for (index, group) in groups.iter_mut().enumerate() {
         loop {
-            let member = group.select_worst_member(domains, &loads);
-            match (group.members.len().cmp(&group.size), member, group.select_best_candidate(index, domains, &loads)) {
-                (Ordering::Greater, Some(member), _) => group.remove_member(member, &mut loads),
-                (Ordering::Less, _, Some(candidate)) => group.add_member(candidate, &mut loads),
+            let member = group.select_worst_member(domains, loads);
+            match (group.members.len().cmp(&group.size), member, group.select_best_candidate(index, domains, loads)) {
+                (Ordering::Greater, Some(member), _) => group.remove_member(member, loads),
+                (Ordering::Less, _, Some(candidate)) => group.add_member(candidate, loads),
                 (Ordering::Equal, Some(member), Some(candidate))
                     if !group.is_pinned && group.compute_spread_gain(member, candidate, domains) > 0 =>
                 {
-                    group.remove_member(member, &mut loads);
-                    group.add_member(candidate, &mut loads);
+                    group.remove_member(member, loads);
+                    group.add_member(candidate, loads);
                 }
                 _ => break,
             }
         }
     }
-    while let Some((index, source, target)) = find_balancing_move(groups, domains, &loads) {
-        groups[index].remove_member(source, &mut loads);
-        groups[index].add_member(target, &mut loads);
+    while let Some((index, source, target)) = find_balancing_move(groups, domains, loads) {
+        groups[index].remove_member(source, loads);
+        groups[index].add_member(target, loads);
     }
 }
 
 /// Returns the index of a group, one of its members, and a worker with at least two fewer groups that can replace it.
-fn find_balancing_move(groups: &[Group], domains: &Domains, loads: &Loads) -> Option<(usize, WorkerId, WorkerId)> {
+fn find_balancing_move(groups: &[&mut Group], domains: &Domains, loads: &Loads) -> Option<(usize, WorkerId, WorkerId)> {
     let mut workers: Vec<_> = loads.iter().map(|(&worker, &load)| (load, worker)).collect();
     workers.sort_unstable();
     for &(source_load, source) in workers.iter().rev() {
         for &(_, target) in workers.iter().take_while(|&&(load, _)| load + 1 < source_load) {
-            let can_move = |group: &Group| {
+            let can_move = |group: &&mut Group| {
                 !group.is_pinned
                     && group.members.contains(&source)
                     && group.can_add(target)

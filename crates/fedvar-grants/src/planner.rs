@@ -222,7 +222,7 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let mut excluded_workers = restarted_workers.list_excluded_workers(budget);
         excluded_workers.retain(|worker| !(is_pinned && pool.grants.get(worker).is_some_and(|grant| grant.is_member)));
         let size = size.min(workers.len() - excluded_workers.len()).min(restarted_workers.limit_group_size(budget));
-        groups.push(Group { size, members, is_pinned, excluded_workers });
+        groups.push(Group { size, cap: pool.cap, members, is_pinned, excluded_workers });
         budgets.push((key.clone(), budget, restarted_workers));
     }
     balance_groups(&mut groups, &workers);

@@ -142,6 +142,23 @@ fn site_with_a_large_share_of_the_caps_has_more_readers() {
 }
 
 #[test]
+fn large_sites_are_spread_over_workers_that_join_one_at_a_time() {
+    const LARGE_SITE_IDS: [&str; 4] = ["s0", "s1", "s10", "s11"];
+    let mut fixture = Fixture::new(100, 10, 3);
+    LARGE_SITE_IDS.iter().for_each(|id| fixture.put_site(build_site(id[1..].parse().unwrap(), 40)));
+    for worker in 3..12 {
+        fixture.start_worker(worker, worker);
+        fixture.run_planner();
+    }
+    let memberships = fixture.list_memberships();
+    for worker in 0..12 {
+        let site_ids = || memberships.iter().filter(|entry| entry.0 == worker).map(|entry| entry.1);
+        let large_site_count = site_ids().filter(|id| LARGE_SITE_IDS.contains(id)).count();
+        assert_eq!((large_site_count, site_ids().count()), (1, 25), "worker {worker}");
+    }
+}
+
+#[test]
 fn report_from_before_a_grant_releases_nothing() {
     let mut fixture = Fixture::new(1, 2, 1);
     fixture.start_worker(1, 1);
