@@ -181,3 +181,113 @@ loopback. Three costs may not divide. A probe goes to every worker, three voters
 
 **The size.** In a rehearsal on loopback, three coordinators and three workers took 1.2 cores without any query, and the leader of 12 coordinators took 0.7 under a light load.
 On machines of 2 cores those fixed costs would decide the ratio, so each has 4.
+
+### Method
+
+Each service machine had 4 AMD EPYC virtual cores and 16 GiB, and ran one coordinator (`--hot-cache-mib 1024`) and one worker (`--cache-mib 2560`). Three coordinators were voters.
+One machine of 8 cores ran the 300 sites and the driver. TLS throughout, through tunnels that took about a tenth of each machine. Processors differed by up to a fifth in a
+hashing test, and machines lost up to 30% of their time to other tenants; one lost 45%, and was replaced. The build was `74653989` without LTO, so it precedes the window on reads.
+
+```sh
+fedvar synth --profile consortium --scale 0.125 --no-withdrawals --directory F    # 17.7 Mb; two copies with counts take 3.9 GB
+benchmarks/distributed.py start|register|attach --resident ...
+fedvar bench --attach --federation F --directory D --scenario interactive --mix variants-and-records --only-hits --duration-s 25 --seed SEED --rate RATE
+```
+
+The runs followed each other on one cluster, in the order of the table; the sizes were not alternated. Hot blocks expire within a minute, and checking a run took 20 to 50 s, so a run
+could start *cold* although the previous one had its seed. We did not record that, and afterwards marked the runs that followed a new seed, a new process or a pause of 40 s or more.
+A *ramp* is two unchecked runs of 22 s at lower rates, without a pause.
+
+### Runs
+
+**The target is missed: 12 machines answered 900 queries/s without a busy response, and 3 answered 525, which is 1.7 times.** With the next steps, 1,100 and 600, the ratio is between 1.5 and 2.1.
+No answer was wrong, no ID was lost, no read exceeded a cap, and no leader changed.
+
+| Machines | Seed | Start | Queries/s | Busy | Partial | Worst class p99, ms | CPU ms a query: coordinators + workers |
+| --- | ---: | --- | ---: | ---: | ---: | ---: | --- |
+| 3 | 1 | Cold, 15 s | 100 | 0 | 0 | 698 | 17.3 + 20.7 |
+| | 1 | | 300 | 0 | 0 | 6,353 | 12.3 + 13.9 |
+| | 1 | | 450 | 0 | 0 | 3,463 | 8.2 + 7.6 |
+| | 1 | | 600 | 2.3% | 0 | | 7.2 + 6.9 |
+| | 1 | | 750 | 27% | 0 | | 6.2 + 6.1 |
+| | 1 | Cold | 300 | 0 | 0 | 7,758 | 12.5 + 14.6 |
+| | 1 | | **525** | 0 | 0 | 1,561 | 7.2 + 6.6 |
+| | 2 | Cold | 300 | 0 | 0 | 2,548 | 10.4 + 9.0 |
+| | 2 | | 450 | 0 | 0 | 1,798 | 8.4 + 7.3 |
+| | 2 | | **525** | 0 | 0 | 1,616 | 7.6 + 6.7 |
+| 12 | 1 | Cold | 600 | 3.4% | 22% | | 19.7 + 25.5 |
+| | 1 | Cold | 600 | 2.2% | 6.2% | | 19.3 + 25.4 |
+| | 1 | Cold | 1,000 | 31% | 29% | | 13.5 + 17.1 |
+| | 2 | Cold | 300 | 0 | 0 | 1,287 | 30.2 + 26.1 |
+| | 2 | | 525 | 0 | 0 | 2,363 | 20.3 + 16.0 |
+| 12, with all queries at the 3 voters | 2 | Cold | 525 | 5.1% | 0 | | 13.9 + 11.6 |
+| | 2 | | 800 | 5.6% | 0 | | 10.1 + 7.9 |
+| 12, with large sites spread | 2 | Cold | 525 | 0 | 5 queries | 8,765 | 23.1 + 24.4 |
+| | 2 | | 800 | 0 | 0 | 1,698 | 14.8 + 11.7 |
+| | 2 | Cold | 1,100 | 32% | 9.0% | | 12.1 + 17.5 |
+| | 2 | Ramp | 1,100 | 2.0% | 0 | | 12.4 + 11.2 |
+| | 1 | Ramp | **900** | 0 | 0 | 3,688 | 14.4 + 12.6 |
+
+The CPU times include idle time, and are for each query sent. The sites' and driver's machine was at most 26% busy, the driver lagged by at most 65 ms, and the sites
+got under 400 requests a second, so neither limited these rates.
+
+`--mix variants` ran for 10 s on seed 2, each time after a run above. Its highest rates were not found.
+
+| Machines | Queries/s | Result | CPU ms a query |
+| --- | ---: | --- | --- |
+| 3 | 3,000 | 1.9% busy, all in the first second | 1.8 + 0.6 |
+| 12 | 3,000; 6,000 | None busy; p99 568; 1,166 ms | 4.3 + 1.6; 2.9 + 1.1 |
+| 12, with large sites spread | 8,000, cold | 5.9% busy. The driver lagged by 3.4 s, so this run shows no limit of the service. | 1.8 + 1.1 |
+
+### The bottleneck
+
+CPU is the limit at both sizes. Three machines were 86 to 93% busy at 600/s. On twelve, **a query costs about twice as much**, and the busiest machine is full when the mean one is at three quarters.
+
+| Cause | Evidence |
+| --- | --- |
+| Each coordinator loads its own hot blocks, and sees only a twelfth of the queries that make a block hot | At 800/s the same 12 workers took 7.9 ms a query for 3 coordinators, and 11.7 ms for 12; the placement also differed. After the three overloaded runs, one coordinator had answered 921 of its about 3,200 hot queries from blocks. |
+| Idle cost grows with the cluster | An idle coordinator took 0.07 to 0.14 cores among 3, and 0.19 to 0.64 among 12. With the workers, 0.6 cores became 4.7, sampled once, soon after a restart. Each pings every worker and every other coordinator; we did not profile it by function. |
+| Fewer queries share each commit, and a probe goes to every worker | A variant at 3,000/s cost 2.4 ms on 3 machines and 5.9 ms on 12. The two were not separated. |
+| Uneven workers | See below. At this scale the largest site has only 24 runs for its 12 readers, which a whole genome would not have. |
+
+A cold start is worse on the larger cluster. All coordinators load the same blocks at once, beside the queries that those blocks would answer, and tasks then pass their timeout
+of 10 s. That gave partial answers where 3 machines gave only busy responses.
+
+Our guess had been that the three voters would limit the rate, because they store every result. They were up to 20 points busier than the mean, which is less than the causes above.
+Sending all queries to them failed, because 4 cores shared with a worker are too few. Three large coordinators with many workers were not run, and are what the figures suggest.
+
+### Large sites shared their readers
+
+Only the number of sites of each worker was even. Workers joined one at a time, and each took the first movable sites of the fullest worker. So the sites that sort first moved again and again, and
+`site02` to `site07`, which are the largest after `site01`, all had the same two readers. Those two were 94 to 99% busy while four others were under 65%.
+
+| Option | Fullest worker's resident bytes over the mean, in a model of the planner: 9 workers join one at a time | Verdict |
+| --- | --- | --- |
+| Even numbers of sites | 1.8 | What existed. Measured: 1.98. |
+| Even sums of caps | 1.3 | A worker had 20 to 198 sites. A cap also grows with a site's latency, and small sites cost more than their caps say. |
+| Even sums of the datasets' sizes | 1.0 | Not built. Every registration could move readers, and the planner would have to walk all datasets. |
+| **Even numbers among the sites with a cap of at least each power of two** | 1.2 to 1.3 | Chosen. Measured: 1.26. With equal caps it is the old rule. |
+
+Its own gain in rate is not known: the old build had no warm run above 525/s, and the slow machine was replaced at the same time.
+The new rule could move the readers of small caps more often. `crash-loop` on 200 sites with caps of 2, 4 and 300 and 6 workers had no partial answer among 2,289 in 120 s.
+
+### What is next
+
+1. Send a hot block's queries to one or two coordinators, or copy blocks between coordinators.
+2. Fewer pings, or pings that are shared, in a large cluster.
+3. A cold start that refuses queries before tasks time out.
+
+## Memory for the sizing guide
+
+`consortium --no-withdrawals` with 3 workers and 3 coordinators on one machine, one run each, without load. A worker's memory is anonymous, except in the cell marked RSS.
+
+| Genome | Resident keys | Workers in all | With counts | Workers in all | A coordinator |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 17.7 Mb (`--scale 0.125`) | 0.769 GB | 2.9 GB | 3.94 GB | 6.3 GB (RSS) | 1.0 to 1.6 GiB |
+| 75.5 Mb (`--scale 0.5`) | 3.19 GB | 6.5 GB | 16.3 GB | 21.6 GB | 1.0 to 1.7 GiB |
+| Slope, times 3,100 Mb | 130 GB | 190 GB | 660 GB | 820 GB | About 3 GB more, from a difference near the noise |
+
+At 75.5 Mb the caches held 0.78 GB beside the keys, which is heads and sheets. On `full --scale 0.05`, two copies of 290 million variants took 1.76 GB, and 3.97 GB with counts.
+
+With default settings at 17.7 Mb, `interactive --only-hits --rate 60` for 30 s from empty caches, on a busy machine, took 26 + 34 ms of CPU, 102 reads and 2.6 MB a query. The largest site
+had 14 reads and 0.75 MB of that. In the runs on separate machines, a query took 10 kB of the quota on 3 coordinators and 19 kB on 12, and 31 to 48 bytes of the audit log.
