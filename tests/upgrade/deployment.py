@@ -4,7 +4,6 @@ import fcntl
 import json
 import os
 import subprocess
-import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -60,8 +59,8 @@ class Deployment:
         self.binary, self.directory, self.processes = binary, directory, {}
 
     def __enter__(self):
-        # The ports are stored in the directories, so concurrent runs must take turns.
-        self.lock_file = Path(tempfile.gettempdir(), "fedvar-upgrade-test.lock").open("w")
+        # The ports are stored in the directories, so concurrent runs must take turns, whatever their TMPDIR is.
+        self.lock_file = Path("/tmp/fedvar-upgrade-test.lock").open("w")
         fcntl.flock(self.lock_file, fcntl.LOCK_EX)
         return self
 
@@ -100,7 +99,11 @@ class Deployment:
             )
 
     def wait_for_coordinators(self):
-        wait_until(lambda: all(is_ready(f"c{index}") for index in range(3)))
+        def is_node_ready(name):
+            assert self.processes[name].poll() is None, (self.directory / f"{name}.log").read_text()
+            return is_ready(name)
+
+        wait_until(lambda: all(is_node_ready(f"c{index}") for index in range(3)))
 
     def start_worker(self, name="worker"):
         addresses = ("--listen", f"127.0.0.1:{WORKER_PORTS[name]}", "--coordinators", PEERS)
