@@ -1,5 +1,6 @@
 """Checks `calls: high_quality` against the same files after bcftools has set their failing calls to missing."""
 
+import csv
 import random
 import subprocess
 
@@ -121,3 +122,12 @@ def test_summary_update_keeps_the_qualities(federation):
     federation.add_dataset("--summary", "summary")
     result = federation.get_result(variant="chr1:100:A:G", calls="high_quality")
     assert [result[name] for name in ("carrier_count", "missing_sample_count", *QUALITY_FIELDS)] == [1, 1, 1, 0]
+
+
+def test_exported_group_does_not_repeat_the_quality_counts_of_its_variant(federation):
+    path = federation.write_vcf("cohort", "A B", ["chr1 100 . A G . PASS . GT:DP:GQ 1/1:30:5 1/1:30:."], HEADER_LINES)
+    federation.write_table("sheet.tsv", "sample status", "A affected", "B unaffected")
+    federation.add_dataset(path, "--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+    output = federation.run_command("query", "count", "chr1:100:A:G", "--group-by=status", "--format=tsv").stdout
+    rows = csv.DictReader((line for line in output.splitlines() if not line.startswith("#")), delimiter="\t")
+    assert [[row[name] for name in QUALITY_FIELDS] for row in rows] == [["1", "1"], ["", ""], ["", ""]]
