@@ -64,6 +64,7 @@ pub async fn declare_columns(client: &Client, directory: &Path) -> Result<()> {
     for (name, body) in [
         ("status", json!({"type": "category", "values": ["affected", "unaffected"]})),
         ("sex", json!({"type": "category", "values": ["female", "male"]})),
+        ("ancestry", json!({"type": "category", "values": ["african", "east_asian", "european", "south_asian"]})),
         ("age", json!({"type": "number"})),
         ("phenotypes", json!({"type": "terms", "ontology_url": url.as_str()})),
     ] {
