@@ -3,6 +3,7 @@
 import json
 import queue
 import random
+import subprocess
 import threading
 from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -13,10 +14,16 @@ from playwright.sync_api import expect
 from support.browser import search_target, sign_in
 from support.cluster import kill_node, restart_node
 from support.federation import format_snv, start_federation
+from support.paths import BINARY
 from support.polling import wait_until
 from support.recoveries import begin_recovery
 
 FIRST, SECOND = "chr1:100:A:G", "chr1:200:A:G"
+COUNT_TEXT_LINES = """element => {
+    const range = document.createRange();
+    range.selectNodeContents(element);
+    return range.getClientRects().length;
+}"""
 
 
 class Members:
@@ -262,6 +269,23 @@ def test_page_watches_an_answer_and_marks_its_new_events(members, browser):
         page.get_by_role("button", name="Delete").click()
         expect(page.locator("#events")).to_contain_text("None yet")
         assert members.client.list_watches() == []
+
+
+def test_event_of_a_site_without_a_contact_has_those_of_its_datasets(members, browser):
+    members.register_carriers(0, site="b", contact="other@example.org")
+    members.create_watch(FIRST, label="case 1")
+    members.register_carriers(2, contact="cohort@example.org")
+    members.wait_for_events(1)
+    command = [BINARY, "watch", "events", "--url", members.service.url, "--token", members.service.token]
+    table = subprocess.check_output(command, text=True)
+    assert "cohort@example.org" in table and "other@" not in table
+    with browser.new_page(viewport={"width": 360, "height": 600}) as page:
+        page.goto(f"{members.service.url}/#view=watches&token={members.service.token}")
+        expect(page.locator("#events td").last).to_have_text("cohort@example.org")
+        expect(page.locator("#events").get_by_text("case 1")).to_be_visible()
+        for element in (page.locator("#events .badge"), page.get_by_role("button", name="Delete")):
+            assert element.evaluate(COUNT_TEXT_LINES) == 1
+        assert page.evaluate("document.documentElement.scrollWidth") == 360
 
 
 def register_with_values(members, site, values, carrier_count, **fields):

@@ -8,6 +8,7 @@ import { useResource, useTask } from "./hooks";
 import { buildSearchLink } from "./route";
 import { type Column, Table } from "./table";
 import type {
+  Catalog,
   QueryRequest,
   SiteDocument,
   SiteList,
@@ -78,6 +79,7 @@ interface EventItem {
   event: WatchEvent;
   watch: WatchDocument;
   site?: SiteDocument;
+  contacts: string[];
   isNew: boolean;
 }
 
@@ -86,6 +88,12 @@ function renderTarget(query: QueryRequest, entry?: string | null) {
   const text = entry ? abbreviateBases(entry) : formatTarget(query);
   const options = entry ? undefined : { filter: query.filter, feature: query.feature };
   return target ? <a href={buildSearchLink(target, query, options)}>{text}</a> : text;
+}
+
+// Returns the site's own contact, or else those of its datasets.
+function listContacts(site: SiteDocument, datasets: Catalog["datasets"]): string[] {
+  if (site.contact) return [site.contact];
+  return [...new Set(datasets.flatMap((dataset) => (dataset.site === site.id && dataset.contact) || []))];
 }
 
 const EVENT_COLUMNS: Column<EventItem>[] = [
@@ -99,7 +107,7 @@ const EVENT_COLUMNS: Column<EventItem>[] = [
       </>
     ),
   },
-  { title: "Label", getValue: ({ watch }) => watch.label, isOptional: true, isSecondary: true },
+  { title: "Label", getValue: ({ watch }) => watch.label, isOptional: true },
   {
     title: "Target",
     getValue: ({ event, watch }) => event.variant ?? formatTarget(watch.query),
@@ -113,8 +121,11 @@ const EVENT_COLUMNS: Column<EventItem>[] = [
   },
   {
     title: "Contact",
-    getValue: ({ site }) => site?.contact,
-    render: ({ site }) => renderContact({ contact: site?.contact ?? undefined }),
+    getValue: ({ contacts }) => contacts[0],
+    render: ({ contacts }) =>
+      contacts.length > 0
+        ? contacts.map((contact) => <div key={contact}>{renderContact({ contact })}</div>)
+        : renderContact({}),
   },
 ];
 
@@ -122,6 +133,7 @@ export function WatchesView({ user }: { user: string }) {
   const [content, setContent] = useState<{ watches: WatchDocument[]; events: WatchEvent[]; firstNewIndex: number }>();
   const [{ error }, startTask] = useTask();
   const sites = useResource<SiteList>("/v1/sites").body?.sites;
+  const datasets = useResource<Pick<Catalog, "datasets">>("/v1/datasets").body?.datasets;
   useEffect(() => {
     startTask(async (signal) => {
       const events = (await fetchPages<WatchEventPage>("/v1/watch-events", {}, signal)).flatMap((page) => page.events);
@@ -140,9 +152,11 @@ export function WatchesView({ user }: { user: string }) {
   if (!content) return <ErrorMessage error={error} />;
 
   const watches = new Map(content.watches.map((watch) => [watch.id, watch]));
+  const contactsBySite = new Map(sites?.map((site) => [site.id, listContacts(site, datasets ?? [])]));
   const events = content.events.flatMap((event, index) => {
     const [watch, site] = [watches.get(event.watch_id), sites?.find(({ id }) => id === event.site)];
-    return watch ? [{ event, watch, site, isNew: content.firstNewIndex >= 0 && index >= content.firstNewIndex }] : [];
+    const isNew = content.firstNewIndex >= 0 && index >= content.firstNewIndex;
+    return watch ? [{ event, watch, site, contacts: contactsBySite.get(event.site) ?? [], isNew }] : [];
   });
   const deleteWatch = async (id: string, signal: AbortSignal) => {
     await sendRequest(`/v1/watches/${encodeURIComponent(id)}`, { method: "DELETE", signal });

@@ -124,6 +124,9 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
   return (
     <>
       <p class="finding">{describeFinding(result)}</p>
+      {query.people && result.sample_count === 0 && result.verdict_reasons?.includes("no_genotypes") && (
+        <p>No covered person has the selected values; check their spelling.</p>
+      )}
       {counts.length > 0 && (
         <dl>
           {counts.map(([label, value]) => (

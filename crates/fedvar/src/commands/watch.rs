@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use fedvar_api::admin::SiteList;
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_api::watch::{WatchDocument, WatchEvent, WatchRequest};
 use fedvar_client::{Client, ClientConfig};
 
 use super::admin::{OutputFormat, format_api_name, format_optional};
+use super::query::contacts::fetch_site_contacts;
 use super::query::{RequestArguments, resolve_assembly};
 use crate::table::format_table;
 
@@ -64,13 +64,13 @@ fn format_watches(watches: Vec<WatchDocument>) -> String {
     format_table(&["ID", "OWNER", "LABEL", "TARGET", "STATE"], rows)
 }
 
-fn format_events(events: Vec<WatchEvent>, watches: &[WatchDocument], sites: &SiteList) -> String {
+fn format_events(events: Vec<WatchEvent>, watches: &[WatchDocument], contacts: &BTreeMap<String, String>) -> String {
     let watches: BTreeMap<_, _> = watches.iter().map(|watch| (&watch.id, watch)).collect();
     let rows = events.into_iter().map(|event| {
         let watch = watches.get(&event.watch_id);
         let label = format_optional(watch.and_then(|watch| watch.label.as_ref()));
         let target = format_optional(event.variant.or(watch.map(|watch| format_target(&watch.query))));
-        let contact = sites.sites.iter().find(|site| site.id == event.site).and_then(|site| site.contact.as_ref());
+        let contact = contacts.get(&event.site);
         let carriers = format!("{} -> {}", event.previous_carrier_count, event.carrier_count);
         vec![event.time, label, target, event.site, carriers, format_optional(contact), event.id]
     });
@@ -88,8 +88,8 @@ pub async fn run(Arguments { action, format, connection }: Arguments) -> Result<
         Action::List => format.print_document(client.list_watches().await?, format_watches),
         Action::Events { id, after } => {
             let events = client.list_watch_events(id.as_deref(), after).await?;
-            let (watches, sites) = (client.list_watches().await?, client.get_collection("sites").await?);
-            format.print_document(events, |events| format_events(events, &watches, &sites))
+            let (watches, contacts) = (client.list_watches().await?, fetch_site_contacts(&client).await?);
+            format.print_document(events, |events| format_events(events, &watches, &contacts))
         }
         Action::Remove { id } => Ok(client.delete_resource("watches", &id).await?),
     }

@@ -1,5 +1,7 @@
 //! Whom to contact about a hit.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use fedvar_api::query::QueryDocument;
 use fedvar_client::Client;
@@ -11,6 +13,8 @@ use crate::table::format_table;
 #[derive(Deserialize)]
 struct Member {
     id: String,
+    /// Only a dataset has it.
+    site: Option<String>,
     name: Option<String>,
     contact: Option<String>,
 }
@@ -21,10 +25,25 @@ struct MemberList {
     members: Vec<Member>,
 }
 
+async fn fetch_sites_and_datasets(client: &Client) -> Result<(MemberList, MemberList)> {
+    Ok(tokio::try_join!(client.get_collection("sites"), client.get_collection("datasets"))?)
+}
+
+/// Returns each site's own contact, or else those of its datasets, by the site's ID.
+pub async fn fetch_site_contacts(client: &Client) -> Result<BTreeMap<String, String>> {
+    let (sites, datasets) = fetch_sites_and_datasets(client).await?;
+    let contacts = sites.members.into_iter().filter_map(|site| {
+        let own_datasets = datasets.members.iter().filter(|dataset| dataset.site.as_ref() == Some(&site.id));
+        let contacts: BTreeSet<_> = own_datasets.filter_map(|dataset| dataset.contact.as_deref()).collect();
+        let contact = site.contact.or_else(|| (!contacts.is_empty()).then(|| Vec::from_iter(contacts).join(", ")))?;
+        Some((site.id, contact))
+    });
+    Ok(contacts.collect())
+}
+
 /// Lists the contacts of each site with a hit and of its consulted datasets, or nothing if there are none.
 pub async fn format_contacts(client: &Client, document: &QueryDocument) -> Result<String> {
-    let (sites, datasets): (MemberList, MemberList) =
-        tokio::try_join!(client.get_collection("sites"), client.get_collection("datasets"))?;
+    let (sites, datasets) = fetch_sites_and_datasets(client).await?;
     let mut rows = Vec::new();
     for site in document.sites.iter().filter(|site| site.exists == Some(true)) {
         let own_datasets = datasets.members.iter().filter(|dataset| site.datasets.iter().any(|id| id == dataset.id));

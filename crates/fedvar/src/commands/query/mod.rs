@@ -1,6 +1,6 @@
 //! `fedvar query`.
 
-mod contacts;
+pub mod contacts;
 mod execution;
 mod join;
 mod list_file;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::{
     GroupResult, Matching, Nullable, QueryDocument, QueryResult, Row, SiteResult, SiteState, VariantConsequence,
-    VariantResult,
+    VariantResult, VerdictReason,
 };
 use fedvar_genome::text::truncate_text;
 
@@ -97,6 +97,12 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
         if query.has_single_verdict() {
             lines.push(("Answer", result.verdict.name().into()));
             lines.extend(result.verdict_reasons.iter().map(|reason| ("Reason", reason.to_string())));
+            if query.people.is_some()
+                && result.sample_count == 0
+                && result.verdict_reasons.contains(&VerdictReason::NoGenotypes)
+            {
+                lines.push(("Reason", "no covered person has the values of --people; check their spelling".into()));
+            }
             lines.extend(list_counts(result));
             lines.extend(
                 result.related_variants.iter().flatten().map(|related| ("Related variant", related.to_string())),
