@@ -29,7 +29,7 @@ use self::load::ReadLoad;
 use self::pacing::{Pacer, Ticket, estimate_cost};
 pub(crate) use self::planning::PlanningQueues;
 pub(crate) use self::window::Slot;
-use self::window::{Delays, Window};
+use self::window::{Delays, SlotRequest, Window};
 use crate::QueryError;
 use crate::dispatch::{MAX_SLOW_SITE_READ_DELAY, ReaderDirectory};
 use crate::plan::Plan;
@@ -61,6 +61,10 @@ const TARGET_READ_DELAY: Duration = Duration::from_millis(200);
 /// A query that is expected to be cached starts until the read window holds this many times its size. It needs a
 /// limit, because the expectation is often wrong in a cold start.
 const CACHED_SIZE_FACTOR: u64 = 2;
+/// A query counts once in the read window for each this many tasks. With thousands of datasets, an initial window of
+/// whole queries would be more work than their timeout allows.
+const TASKS_PER_WEIGHT: u64 = 64;
+const MAX_WEIGHT: u64 = 32;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
 
@@ -232,12 +236,14 @@ impl Admission {
     }
 
     fn measure_read_delays(&self, directory: &ReaderDirectory) -> Delays {
-        let total = directory.get_read_delay();
-        self.read_delay_gauge.set(total.as_secs_f64());
+        let (read, thread) = (directory.get_read_delay(), directory.get_queue_delay());
+        self.read_delay_gauge.set(read.as_secs_f64());
+        // A wait for threads shows before the first slow read has ended, so it stops the growth.
+        let thread_ratio = thread.div_duration_f64(TARGET_THREAD_DELAY).min(1.0);
         Delays {
-            target_ratio: total.div_duration_f64(TARGET_READ_DELAY),
-            total,
-            is_own_load: total > MAX_SLOW_SITE_READ_DELAY,
+            target_ratio: read.div_duration_f64(TARGET_READ_DELAY).max(thread_ratio),
+            total: read.max(QUEUES_PER_QUERY * thread),
+            is_own_load: read > MAX_SLOW_SITE_READ_DELAY,
         }
     }
 
@@ -245,7 +251,7 @@ impl Admission {
     pub async fn acquire_slot(&self, user: &Name, directory: &ReaderDirectory) -> Result<Slot, QueryError> {
         let delays = self.measure_delays(directory);
         self.pacer.check_user(user, delays.total).map_err(create_busy_error)?;
-        self.cpu_window.acquire_slot(user, delays, 1).await
+        self.cpu_window.acquire_slot(user, delays, SlotRequest { weight: 1, size_factor: 1 }).await
     }
 
     /// Never returns.
@@ -320,12 +326,16 @@ impl AdmissionPermit {
     }
 
     /// Delays or refuses an interactive query, unless it has a slot of the read window.
-    pub async fn acquire_read_slot(&self, directory: &ReaderDirectory) -> Result<(), QueryError> {
+    pub async fn acquire_read_slot(&self, plan: &Plan, directory: &ReaderDirectory) -> Result<(), QueryError> {
         let (admission, mut slot) = (&self.admission, self.read_slot.lock().await);
         if self.class == WorkClass::Interactive && slot.is_none() {
             let delays = admission.measure_read_delays(directory);
-            let size_factor = if self.is_uncached { 1 } else { CACHED_SIZE_FACTOR };
-            *slot = Some(admission.read_window.acquire_slot(&self.user, delays, size_factor).await?);
+            let task_count = (plan.tasks.len() - plan.probed_results.len()) as u64;
+            let request = SlotRequest {
+                weight: (task_count / TASKS_PER_WEIGHT).clamp(1, MAX_WEIGHT),
+                size_factor: if self.is_uncached { 1 } else { CACHED_SIZE_FACTOR },
+            };
+            *slot = Some(admission.read_window.acquire_slot(&self.user, delays, request).await?);
         }
         Ok(())
     }

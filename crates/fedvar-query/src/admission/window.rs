@@ -61,6 +61,14 @@ pub(super) struct Delays {
     pub is_own_load: bool,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct SlotRequest {
+    /// The query counts as this many.
+    pub weight: u64,
+    /// It starts at once while less than this many times the window's size precedes it.
+    pub size_factor: u64,
+}
+
 /// The waiters start in ascending order. Among light users the latest is first, because the others can still be refused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SlotKey {
@@ -71,6 +79,7 @@ struct SlotKey {
 
 struct Waiter {
     user: Name,
+    weight: u64,
     arrival_time: Instant,
     sender: oneshot::Sender<Result<(), QueryError>>,
 }
@@ -90,8 +99,9 @@ struct WindowState {
     slot_count: u64,
     rounds: RoundCounts,
     users: foldhash::HashMap<Name, UserCounts>,
-    /// The user and the start of each running query.
-    running: foldhash::HashMap<u64, (Name, Instant)>,
+    /// The user, the start and the weight of each running query.
+    running: foldhash::HashMap<u64, (Name, Instant, u64)>,
+    running_weight: u64,
     waiters: BTreeMap<SlotKey, Waiter>,
     light_waiter_count: usize,
     overload_end: Instant,
@@ -106,12 +116,16 @@ impl WindowState {
 
     fn has_free_slot(&self, user: &Name, size_factor: u64) -> bool {
         let own_count = self.users.get(user).map_or(0, |own| own.running_count);
-        self.rounds.count_preceding_queries(own_count) < size_factor * self.size as u64
+        // Each preceding query counts with the mean weight.
+        let preceding_weight =
+            self.rounds.count_preceding_queries(own_count) * self.running_weight / self.running.len().max(1) as u64;
+        preceding_weight < size_factor * self.size as u64
     }
 
-    fn start_query(&mut self, key: SlotKey, user: Name, now: Instant) {
+    fn start_query(&mut self, key: SlotKey, user: Name, weight: u64, now: Instant) {
         self.rounds.add_query(&mut self.users.entry(user.clone()).or_default().running_count);
-        self.running.insert(key.number.0, (user, now));
+        self.running.insert(key.number.0, (user, now, weight));
+        self.running_weight += weight;
     }
 
     fn update_user(&mut self, user: &Name, update: impl FnOnce(&mut UserCounts, &mut RoundCounts)) {
@@ -123,7 +137,8 @@ impl WindowState {
     }
 
     fn end_query(&mut self, number: u64) {
-        if let Some((user, _)) = self.running.remove(&number) {
+        if let Some((user, _, weight)) = self.running.remove(&number) {
+            self.running_weight -= weight;
             self.update_user(&user, |own, rounds| rounds.remove_query(&mut own.running_count));
             self.retries.record_finished_query();
         }
@@ -140,8 +155,8 @@ impl WindowState {
         while let Some((&key, _)) =
             self.waiters.first_key_value().filter(|(_, waiter)| self.has_free_slot(&waiter.user, 1))
         {
-            let Waiter { user, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
-            self.start_query(key, user, now);
+            let Waiter { user, weight, sender, .. } = self.remove_waiter(key).expect("the key is that of a waiter");
+            self.start_query(key, user, weight, now);
             let _ = sender.send(Ok(()));
         }
     }
@@ -171,7 +186,8 @@ impl WindowState {
         // It falls gradually, or one low sample would free every slot of a standing queue.
         let explained_duration = (*SLOT_DURATIONS.start() + QUEUE_PASS_COUNT * delays.total).min(*SLOT_DURATIONS.end());
         self.slot_duration = self.slot_duration.saturating_sub(elapsed).max(explained_duration);
-        let expired_slots = self.running.iter().filter(|(_, (_, start_time))| now - *start_time >= self.slot_duration);
+        let expired_slots =
+            self.running.iter().filter(|(_, (_, start_time, _))| now - *start_time >= self.slot_duration);
         for number in expired_slots.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.end_query(number);
         }
@@ -196,7 +212,7 @@ impl WindowState {
         let gain = (1.0 - delays.target_ratio).max(-1.0);
         let growth_factor = (gain * elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_overloaded)])).exp2();
         let reduce_size = |gain: f64| {
-            self.size.min(self.running.len() as f64) * (gain * elapsed.div_duration_f64(HALVING_TIME)).exp2()
+            self.size.min(self.running_weight as f64) * (gain * elapsed.div_duration_f64(HALVING_TIME)).exp2()
         };
         let size = if gain < 0.0 {
             reduce_size(gain)
@@ -204,7 +220,7 @@ impl WindowState {
             reduce_size(-1.0).max(MAX_TOTAL_DELAY.1)
         } else {
             // A size that is not used is not known to be safe.
-            (self.size * growth_factor).min(self.initial_size.max(2.0 * self.running.len() as f64))
+            (self.size * growth_factor).min(self.initial_size.max(2.0 * self.running_weight as f64))
         };
         self.size = size.max(min_size);
     }
@@ -264,6 +280,7 @@ impl Window {
             rounds: RoundCounts::default(),
             users: Default::default(),
             running: Default::default(),
+            running_weight: 0,
             waiters: BTreeMap::new(),
             light_waiter_count: 0,
             overload_end: Instant::now(),
@@ -273,14 +290,12 @@ impl Window {
         Arc::new(Self { state: Mutex::new(state), new_waiter: Notify::new() })
     }
 
-    /// The query starts at once while fewer than `size_factor` times the size precede it.
-    ///
     /// Cancel safe. A query waits only while [`Self::serve_waiters`] runs.
     pub async fn acquire_slot(
         self: &Arc<Self>,
         user: &Name,
         delays: Delays,
-        size_factor: u64,
+        SlotRequest { weight, size_factor }: SlotRequest,
     ) -> Result<Slot, QueryError> {
         let (key, receiver) = {
             let (state, now) = (&mut *self.state.lock(), Instant::now());
@@ -290,14 +305,14 @@ impl Window {
             let excess_count = (own.running_count + own.waiting_count).saturating_sub(MAX_LIGHT_QUERY_COUNT);
             let key = SlotKey { excess_count, number: Reverse(state.slot_count) };
             if state.has_free_slot(user, size_factor) {
-                state.start_query(key, user.clone(), now);
+                state.start_query(key, user.clone(), weight, now);
                 return Ok(Slot { window: self.clone(), key });
             }
             if !state.can_wait(key, own, now) {
                 return Err(state.refuse_query(key, user, now));
             }
             let (sender, receiver) = oneshot::channel();
-            state.waiters.insert(key, Waiter { user: user.clone(), arrival_time: now, sender });
+            state.waiters.insert(key, Waiter { user: user.clone(), weight, arrival_time: now, sender });
             state.users.entry(user.clone()).or_default().waiting_count += 1;
             state.light_waiter_count += usize::from(excess_count == 0);
             (key, receiver)

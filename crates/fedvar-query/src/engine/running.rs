@@ -120,7 +120,7 @@ impl ChunkSink for ResultSink<'_> {
         let can_refuse = || !engine.0.running_queries.lock().contains_key(&query.id);
         let mut admission = engine.admit_reads(query);
         if admission.is_ok() && can_refuse() {
-            admission = Box::pin(query.permit.acquire_read_slot(&engine.0.directory)).await;
+            admission = Box::pin(query.permit.acquire_read_slot(&query.get_progress().plan, &engine.0.directory)).await;
         }
         if admission.is_err() && can_refuse() {
             return admission;

@@ -254,7 +254,7 @@ impl QueryEngine {
         let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
         if wait < MIN_REFUSAL_WAIT {
             self.admit_reads(&query)?;
-            query.permit.acquire_read_slot(&self.0.directory).await?;
+            query.permit.acquire_read_slot(&query.get_progress().plan, &self.0.directory).await?;
         }
         let slot = query.permit.needs_slot().then_some(slot);
         self.0.variant_budget.charge_amount(&user, locus_count);

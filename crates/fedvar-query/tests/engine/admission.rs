@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::answers::create_datasets;
 use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction, WORKERS, create_user};
 use crate::failures::create_many_datasets;
+use crate::model::{ModelDataset, Record};
 
 pub async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
     let submission = QuerySubmission { principal: create_user(user), ..cluster.build_submission(request).await };
@@ -185,6 +186,21 @@ async fn unreported_queue_refuses_no_cached_query_after_its_onset() {
     );
     assert_admitted(&cached[400..], 400, 20);
     assert_admitted(&uncached[2000..], 380, 350);
+}
+
+/// The workers serve 8 queries a second, so the 128 queries of the initial window would take 16 s.
+#[tokio::test(start_paused = true)]
+async fn surge_of_queries_with_many_tasks_gives_no_partial_answer() {
+    let create_dataset = |index| {
+        ModelDataset::new(&format!("d{index}"), &format!("s{}", index % 5), vec![Record::parse("2:100:A:G", "01")])
+    };
+    let (cluster, mut idle_time) = (Cluster::start((0..512).map(create_dataset).collect()).await, Instant::now());
+    cluster.workers.lock().is_recording = false;
+    cluster.set_reaction(move |_, _, _| {
+        idle_time = idle_time.max(Instant::now()) + Duration::from_secs(1) / (8 * 512);
+        Reaction::AnswerAfter(idle_time - Instant::now())
+    });
+    assert_admitted(&offer_load(&Arc::new(cluster), "user", [2000, 200, 4]).await, 32, 8000);
 }
 
 #[tokio::test(start_paused = true)]
