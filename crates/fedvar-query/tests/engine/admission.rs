@@ -127,6 +127,17 @@ async fn surge_that_exhausts_the_cpu_does_not_delay_the_admitted_queries() {
     }
 }
 
+/// A known bug. The initial window of 128 queries holds 0.64 s of work here, as when several nodes share few cores.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-22")]
+async fn surge_on_shared_cores_does_not_delay_the_admitted_queries() {
+    let cluster = start_with_service_time(Duration::from_millis(5)).await;
+    let durations = Vec::from_iter(offer_load(&cluster, "user", [2000, 600, 10]).await.into_iter().flatten().sorted());
+    let p99 = durations[durations.len() * 99 / 100];
+    assert!(durations.len() > 1800, "{} queries were admitted", durations.len());
+    assert!(p99.as_millis() < 200, "outage-22: p99 {p99:?}");
+}
+
 const CACHED_POSITION: u64 = 200;
 
 /// The workers serve `capacity` reading queries a second in arrival order, from a queue that no ping reports, such as
