@@ -50,6 +50,6 @@ The reference has `CACTCGAT CCCGAA GGAGGAGGAGGAG`, the middle part becomes `GAAG
 | --- | --- | --- |
 | With `pass_only` and the reason `filtered`, the model expected null counts or no groups. | Many | The model was wrong, and is corrected. |
 | The model counted a gVCF's blocks for structural variants that its call set does not cover. | 222 | The model was wrong, and is corrected. |
-| The service counts one person fewer as called for structural variants. | 221, 224 | Open. Seed 224 differs also with the corrected model, and 221 was not run with it. |
-| A region has `related_variants`, or one of its datasets is not absent. | 211, 215, 233, 248, 255, 259 | Open. The model has no flanks, which is the likely cause. |
-| An inconclusive answer has other reasons. | 214, 242, 248 | Open, cause unknown. |
+| The service counts one person fewer as called for structural variants. | 221, 224 | The model was [wrong](absent-75-and-count-49.md). |
+| A region has `related_variants`, or one of its datasets is not absent. | 211, 215, 233, 248, 255, 259 | [Explained](feature-pairs-differences.md). |
+| An inconclusive answer has other reasons. | 214, 242, 248 | [Explained](feature-pairs-differences.md). |

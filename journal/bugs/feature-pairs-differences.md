@@ -45,7 +45,7 @@ with `pass_only` is "absent" beside failing calls too.
 
 | Seeds | The model |
 | --- | --- |
-| 370, 372 | Let an empty file that covers no contig make missing small calls apply to structural variants. |
+| 370, 372 | Took an empty file of several people for their gVCF, so that missing small calls applied to structural variants. The first correction also dropped the empty gVCF of one person without targets, and seeds 339 and 357 then differed. |
 | 384 | Ignored the members of a composite that are over 24 bases from the query, although the whole contig is one repeat. |
 | 389 | Required a verdict for each entry before a dataset was absent for `all`, also if only `unknown_values` was left. |
 
@@ -56,3 +56,5 @@ merged over a person's files, so a block of another caller was a call for a dele
 | --- | --- |
 | A level for each call set | Rejected. It changes the stored format, for people with small variants from two pipelines. |
 | Use the level only for the structural types that all such files of the person cover | Chosen. Such a person is missing even where the first gVCF has a block, which costs a witness and gives no wrong verdict. |
+
+In the end, seeds 301 to 400 equal the model. Only 391 to 400 had not been used for a fix. The rate of differences on new seeds was 3 in 60, 4 in 30 and 0 in 10, so more are likely.

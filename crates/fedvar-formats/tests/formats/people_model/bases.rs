@@ -83,9 +83,9 @@ impl Model {
         let files = || self.files.iter().filter(move |file| file.people.contains(&person));
         let has_small_blocks =
             files().any(|file| file.content.has_reference_blocks) && self.declares_structural != Some(true);
-        let has_targets = |file: &File| file.targets.is_some() || self.dataset_targets.is_some();
-        let covers_contig = |file: &&File| !file.records.is_empty() || file.is_single_sample() && has_targets(file);
-        let has_inherited_class = files().filter(covers_contig).any(|file| {
+        // Only a file of one person applies to a contig on which it has no record.
+        let applies_to_contig = |file: &&File| !file.records.is_empty() || file.is_single_sample();
+        let has_inherited_class = files().filter(applies_to_contig).any(|file| {
             file.content.has_reference_blocks && !file.content.covers_structural && self.covers_type(file, true)
         });
         let mut small_files = files().filter(|file| !file.records.is_empty() && file.content.covers_small);

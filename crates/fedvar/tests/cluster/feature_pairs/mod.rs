@@ -36,7 +36,7 @@ const REGRESSION_SEEDS: [u64; 7] = [
     248, // People with an unknown value are carriers, and also have related variants and filtered calls.
     259, // A region has only the flank of a symbolic allele.
     341, // A flank is between the starts of two rows that reach into a region.
-    370, // A person has several files of small variants, and one is a gVCF.
+    370, // An empty file of several people is in a call set of gVCFs.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
 const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
