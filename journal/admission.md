@@ -141,3 +141,54 @@ hold the driver's 4,000 connections to a coordinator, and cached ones wait in th
 
 The target of 200 ms is missed; the cached median of the whole runs was 106 and 85 ms. The likely cause, not isolated: three coordinators each count the same four cores, so the initial windows hold 0.4 s of work, and the smallest 0.2 s.
 Not tried: a smaller window while few queries run, which would slow a burst, and a priority for cached tasks at the workers.
+
+## A second window, for reads
+
+**The standing queue above was not in the engine.** Samples of a bad run on the idle machine showed queries of 20 to 60 ms, a queue delay of 1 to 20 ms and idle cores, while
+clients waited for 3 to 9 s. The load driver's one sender thread was 60 to 100% busy, and is the likely cause. We first blamed the service, and built the window below before we had those samples.
+It stays for its own evidence: lower caps, and 300 sites, give a standing queue that is in the engine.
+
+| Flaw | Change |
+| --- | --- |
+| No signal saw the workers' queues for permits, read memory or decoding. With every cap at 6, the queue delay was 1 to 4 ms while 827 answers were partial. | The *read delay*: the mean latency of the tasks that read a site, less 1.5 times its base, at the median site. A second window follows it. |
+| The limits on lateness and backlog counted a query as timely once half of its datasets had ended, which probes make true at once. | Both limits are deleted, and so is the one for each user. |
+| Absent variants mark a 64 kb window as cached, so its regions bypassed every limit on reads in a cold start. | Each query with tasks takes a slot. One that is expected to be cached may fill the window to twice its size. |
+| An excess of 20% fills the backlog slowly, so queries waited for 3.5 s without an overload. | A wait of 1 s begins one, as in CoDel. |
+| The initial window counted queries, which have up to thousands of tasks. | A query counts once for each 64 tasks. A wait for threads stops the growth, because it shows earlier. |
+
+Both windows change in proportion to the distance from their target, as in LEDBAT.
+
+| Option | Outcome |
+| --- | --- |
+| The read delay as a further signal of the one window | Not built. It would refuse cached queries for a queue of reads. |
+| A limit without waiters | Not built. It would refuse a burst. |
+| Workers report each of their queues | Not built. It changes the protocol, and misses the next queue. |
+| Only uncached queries take a slot | Built first. It changed nothing with caps of 6 (1,068 partial), which showed the wrong predictions. |
+| A base of at most 1 s, or no factor of 1.5 | Each made the window collapse at a site whose reads take 2 s. `reader_with_a_long_queue_at_a_congested_site_gets_fewer_tasks` found it. |
+
+On the paused clock, with workers that serve 500 queries a second from a queue that no ping reports, 600 to 5,000 a second now give the whole capacity, at about 0.3 s from the third second on.
+The old limits admitted 1,200 of a possible 2,000 at 600 a second. Wrongly predicted queries took 6.1 s, and now take 0.3 s.
+
+`interactive --only-hits` for 12 s from cold on `consortium --scale 0.03`, on 24 cores of a shared machine, one run each. Other load differed between the runs.
+
+| Rate | Build | Complete | Partial | Busy | Latency |
+| --- | --- | --- | --- | --- | --- |
+| 400/s | Before | 4,638 | 4 | 233, to the end | p50 1,670 ms; a mean of 2.4 to 2.9 s at the end |
+| 400/s | Both windows | 4,354 | 0 | **521**, all in the first 6 s | p50 348 ms; a mean of 0.35 to 0.4 s at the end |
+| 1,000/s | Both windows, without weights | 1,839 | 430 | 9,810 | |
+| 1,000/s | Both windows | 7,164 | 0 | 4,915 | |
+| 400/s, no idle core | Before | 487 | 1,626 | 2,762 | |
+| 400/s, no idle core | Both windows | 406 | **164** | 4,305 | |
+
+So a cold start near the highest rate gets more busy responses, and ends sooner. With caps of 10 on `full --scale 0.05` at 900/s, the new build refused 4,654 and the old 1,182, but other load
+starved the CPU in both runs, so that pair decides nothing.
+
+### What remains
+
+- **A surge on 4 cores misses 200 ms.** At 3,600/s, admitted cached queries had a p99 of 620 to 655 ms, and 742 ms before; none was partial, and the last busy response came within 1 s of the end.
+  The time is in probes and commits, not in the wait for a slot: the windows of three coordinators keep more queries than four shared cores need. A target of 4 or 2 ms with a least
+  window of 16 gave 400 and 365 ms. We did not adopt it, because it also misses, and its cost in throughput on 32 cores is unmeasured.
+- **Partial answers on a starved machine**, as in the last row.
+- **A query with a `wait` under 1 s** takes its slot before its probes, so it counts once whatever its tasks.
+- **The collapse of [the log's journal](write-ahead-log.md) did not recur** in these runs, at load averages of up to 115. By the code, an append's timeout grows to 1.15 s on failures alone, and only the fallback
+  through Raft, with its survey for each key, extends it further. That fallback was neither provoked nor changed.

@@ -21,3 +21,5 @@ not their tasks. What is admitted until then can need over 10 s. The model test 
 measured rate of tasks. The answers name their incomplete sites, and none was wrong.
 
 **Test.** `sudden_surge_gives_busy_responses_instead_of_timeouts`, an expected failure.
+
+**Since then.** That test passes. [Admission](../admission.md#a-second-window-for-reads) has the later work, and what remains.
