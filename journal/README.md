@@ -27,6 +27,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
 - [decode-speed](decode-speed.md): Decoding speed
+- [dense-lists](dense-lists.md): Dense lists on files, against 0.3
 - [distance](distance.md): Distance
 - [earlier-measurements](earlier-measurements.md): Measurements of earlier versions
 - [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
@@ -49,6 +50,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses
 - [hot-blocks](hot-blocks.md): Hot blocks, and the capacity of `full`
 - [http-limits](http-limits.md): The HTTP layer: limits and cost
+- [independent-check-of-0.4](independent-check-of-0.4.md): The independent check of 0.4
 - [index-queries](index-queries.md): From an index to byte ranges
 - [inflate-batches](inflate-batches.md): Inflating faster than libdeflate
 - [intermittent-tests](intermittent-tests.md): Tests that failed intermittently
@@ -79,6 +81,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [registration](registration.md): Registration
 - [related-variants](related-variants.md): Related variants, and the share of inconclusive verdicts
 - [release-archive](release-archive.md): The release archive links against glibc 2.17
+- [reproductions-of-0.2](reproductions-of-0.2.md): The reproductions of the bugs of 0.2, on 0.4
 - [request-cost](request-cost.md): The cost of a hot variant's request
 - [resident-counts](resident-counts.md): Resident counts
 - [resident-keys](resident-keys.md): Resident keys
@@ -91,6 +94,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [scale-out](scale-out.md): Scale-out on separate machines
 - [scan-order](scan-order.md): The order of scans' work
 - [second-reading](second-reading.md): A second reading of version 0.2
+- [second-reading-of-0.4](second-reading-of-0.4.md): The second reading of 0.4
 - [shared-scans](shared-scans.md): Shared scans
 - [simulation](simulation.md): Seeded simulation
 - [site-health](site-health.md): Cut links and hung sites

@@ -62,6 +62,8 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [absent-69-backup-during-the-upgrade](absent-69-backup-during-the-upgrade.md): A backup during the rolling upgrade lost breakend links
 - [absent-70-reference-call-over-a-trimmed-line](absent-70-reference-call-over-a-trimmed-line.md): An uncalled variant of a split joint file was "absent"
 - [absent-71-to-73](absent-71-to-73.md): Three wrong absents after the general rules
+- [absent-74-and-76](absent-74-and-76.md): Three gaps in the comparison of haplotypes
+- [absent-75-and-count-49](absent-75-and-count-49.md): An allele without an end in skipped bases, and a disputed count
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset
@@ -103,6 +105,8 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [count-46-renamed-column](count-46-renamed-column.md): A withdrawn person returned after their column of a summarized cohort was renamed
 - [count-47-deleted-newest-version](count-47-deleted-newest-version.md): An update lost the withdrawals of a deleted version
 - [count-48-removed-sites-only-person](count-48-removed-sites-only-person.md): The withdrawal of a removed sites-only person was refused without a remedy
+- [feature-pairs-differences](feature-pairs-differences.md): The differences of `feature_pairs` on further seeds
+- [flaky-tests-of-0.4](flaky-tests-of-0.4.md): Tests that failed once in a few runs of CI
 - [found-archiver-waits-for-hung-holder](found-archiver-waits-for-hung-holder.md): Segments were not archived while a holder's disk hung
 - [found-audit-page-omits-records](found-audit-page-omits-records.md): An audit page lacked records and named no gap
 - [found-beacon-allele-patterns](found-beacon-allele-patterns.md): Beacon's allele patterns gave `exists: false`
@@ -171,6 +175,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-unmoved-records-of-x](found-unmoved-records-of-x.md): A panel lost its targets on X
 - [found-unsynced-directory](found-unsynced-directory.md): A power loss undid a backup
 - [found-upgrade-drops-indel-coverage](found-upgrade-drops-indel-coverage.md): An upgrade changed an indel's frequency from 0.25 to 1
+- [found-waiting-round-delay](found-waiting-round-delay.md): A waiting query idled after its sites had returned
 - [found-withdrawal-in-words-or-duplicate](found-withdrawal-in-words-or-duplicate.md): A duplicate row or a phrase lost a withdrawal
 - [found-withdrawal-refused](found-withdrawal-refused.md): A withdrawal from a sparse dataset was refused
 - [found-withdrawal-typed-as-one](found-withdrawal-typed-as-one.md): The sheet row `P2 1,,` lost its withdrawal
