@@ -1,7 +1,7 @@
 # The independent check of 0.4
 
 A tester who wrote none of the service listed the promises of the brief, the new interfaces and the manual that a fault can break, and compared them with
-[the history check](history-checker.md). All runs used the dev profile, on 32 shared cores at a load average of 40 to 130.
+[the history check](history-checker.md). All runs used the dev profile, on 32 shared cores at a load average of 25 to 140.
 
 ## The promises
 
@@ -67,6 +67,7 @@ Each defect was put into the real source. The test `history` applies 16 more alt
 | 54003 | 200 s | Nodes, disks and cuts | 6,583 | 35, 21 | 0 |
 | 54010 to 54013 | 210 s each | The four sets below | 22,640 | 132, 201 | 33, all of the check itself |
 | 54020 to 54023, at `59458301` | 210 s each | The same | 22,988 | 129, 209 | 0 |
+| 995597190 to 995597193, at `6594a855` | 210 s each | The same | 23,091 | 131, 208 | 0 |
 
 Each set ran with `--rate 25 --fault-interval-s 4 --max-fault-duration-s 12`. The first three also had `waiting-queries,cached-answers,watches,annotations,revocations,audit`.
 
@@ -106,7 +107,10 @@ while it waited for them. That is a likely cause, but is not shown to be the one
 
 ## The simulation
 
-The scenario `commits` ran from seed 540,000 with one check removed at a time. The seven seeds that failed without the fence, and one for each other row, pass with the checks.
+3,600 new seeds of the scenario `commits` passed, from 540,000 on, at about `15e2322c`. **The aim of 10,000 is missed**, for lack of idle CPU.
+The earlier 2,900 had other faults. The other scenarios got no new seeds.
+
+The same scenario ran from that seed with one check removed at a time. The seven seeds that failed without the fence, and one for each other row, pass with the checks.
 
 | Removed | Failing seeds |
 | --- | --- |
