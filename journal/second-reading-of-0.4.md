@@ -45,18 +45,19 @@ The hashes of paths beside the identities can be guessed, as before, and the ste
 
 ## Later changes
 
-These are all changes of an existing test, a model or a rule after `74653989`. They were read, and not run again.
+These are all changes of an existing test, a model or a rule from `74653989` to `505511f8`. They were read, and not run again.
 
 | Commit | Verdict | Reason |
 | --- | --- | --- |
 | `87ddf60a`, `b8f49400` | Rightly changed | Both count fewer people as called. The first follows the manual. The second changes the service, the model and the manual together, and has a test of its own. |
+| `5f362f5e` | Rightly changed | The person of an empty gVCF is missing, with or without targets. The model of `b8f49400` had lost that; two seeds showed it, and this reading did not. |
 | `b562b4d0`, `87c48b78` | Rightly changed | The naive model follows the wider rule for composites. The oracle of true haplotypes, which shares nothing with it, is unchanged and has more seeds. |
 | `72baf6c0`, `7308efce`, `683f60d1` | Stricter | Each turns an "absent" into an inconclusive answer. |
 | `57dcc4d2`, `c29059ad`, `9180ae15` | Rightly changed | The model gains flanks and long runs. Where it follows the service, the manual was silent, and only reasons or a dataset's entry differ. |
 | `5efe6ae5` | Rightly changed | A possible interval before the region no longer makes `records` differ from `count`. |
 | `6fd00614` | Rightly changed | With `pass_only`, `all` can now be "absent" beside a present entry's failing calls in another dataset. The same people in one dataset gave that answer already. |
 | `59458301` | Looser, rightly | An erasure may remove a query whose earlier plan had the site, because the audit record has the sites of every plan. |
-| `06d1b125`, `749d8392`, `cf12dbf2`, `787b859b`, `15e2322c` | As strict or stricter | They add checks, or move them. |
+| `06d1b125`, `749d8392`, `774b362e`, `c85a42b1`, `cf12dbf2`, `787b859b`, `15e2322c` | As strict or stricter | They add checks, or move them. The expected failure of outage-22 is a new test. |
 | `1b4aae07` | Rightly changed | The load is the same. Latencies from before and after it are not comparable above 1,500 queries/s. |
 | `6594a855` | Narrows a promise's text, and not the behavior | The limit of six variants was in the reference, and is now among the assumptions. |
 
