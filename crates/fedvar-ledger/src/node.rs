@@ -87,6 +87,8 @@ pub struct Node {
     /// Set while this node cannot serve and the other voters can go on without it.
     pub withdrawal_cause: RwLock<Option<&'static str>>,
     pub state_write_start_time: Mutex<Option<Instant>>,
+    /// Held by the state machine, because a second one would apply other entries to the same published manifest.
+    pub state_machine_lock: Arc<tokio::sync::Mutex<()>>,
     /// Set by the result store.
     pub has_restored_copies: AtomicBool,
     pub holder_status: Mutex<crate::manifest::HolderStatus>,
@@ -150,6 +152,7 @@ impl Node {
             has_diverged: Default::default(),
             withdrawal_cause: Default::default(),
             state_write_start_time: Default::default(),
+            state_machine_lock: Default::default(),
             has_restored_copies: Default::default(),
             holder_status: Default::default(),
             format_1_chunks: Default::default(),

@@ -31,11 +31,13 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 pub type Replica = (Arc<Stores>, StateMachine);
 
 pub async fn open_replica(node: &Arc<Node>) -> io::Result<Replica> {
+    // Raft's shutdown does not await its state machine, which can still apply queued entries on a slow disk.
+    let guard = Arc::new(node.state_machine_lock.clone().lock_owned().await);
     let open = async {
         let stores =
             Arc::new(Stores::open(&node.disk, node.draw_random(), node.is_damaged.load(Ordering::Relaxed)).await?);
         node.is_damaged.store(false, Ordering::Relaxed);
-        Ok((stores.clone(), StateMachine::load(node.clone(), stores).await?))
+        Ok((stores.clone(), StateMachine::load(node.clone(), stores, guard).await?))
     };
     open.await.inspect_err(|error: &io::Error| {
         node.is_damaged.fetch_or(error.kind() == io::ErrorKind::InvalidData, Ordering::Relaxed);
@@ -97,7 +99,7 @@ async fn wait_for_restart_point(
 ) -> LedgerResult<(Identity, RestartPoint)> {
     while stores.is_state_missing()? {
         match fetch_state(node, stores).await {
-            Ok(()) => *state_machine = StateMachine::load(node.clone(), stores.clone()).await?,
+            Ok(()) => state_machine.reload_state().await?,
             Err(error) => {
                 report_wait(node, error.to_string());
                 sleep(REOPEN_INTERVAL).await;

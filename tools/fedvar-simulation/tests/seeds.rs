@@ -41,6 +41,12 @@ fn commits_keep_their_ids_and_keys() {
     }
 }
 
+/// The seed reopens a replica whose slow disk still delays the former state machine.
+#[test]
+fn reopened_replica_applies_each_entry_in_order() {
+    assert_passes("commits --seed 700181");
+}
+
 #[test]
 fn keys_survive_the_lost_disks_of_a_minority() {
     assert!(assert_passes("keys --seed-count 8").contains("lost minorities"));

@@ -48,3 +48,14 @@ async fn effects_are_published_before_the_response() {
     let log_id = ledger.node.get_session().unwrap().raft.write_blank().await.unwrap().log_id;
     assert!(ledger.node.published.get_progress().applied_log_id >= Some(log_id));
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_is_reopened_only_after_the_former_state_machine_has_ended() {
+    let (config, disk, random) = (LedgerConfig::default(), Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1));
+    let (node, ..) = Node::new(&config, disk, random, "node:1", Transport::plain(), &mut Default::default()).unwrap();
+    let former_replica = open_replica(&node).await.unwrap();
+    let mut reopening = std::pin::pin!(open_replica(&node));
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(60), &mut reopening).await.is_err());
+    drop(former_replica);
+    reopening.await.unwrap();
+}

@@ -20,6 +20,7 @@ use futures::{Stream, StreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
 
 pub use self::catalog::{BLOB_PART_SIZE, DecodedBlobs, is_blob_staged};
 pub use self::published::Published;
@@ -164,17 +165,25 @@ pub struct StateMachine {
     node: Arc<Node>,
     stores: Arc<Stores>,
     state: State,
+    /// Of [`Node::state_machine_lock`].
+    guard: Arc<OwnedMutexGuard<()>>,
 }
 
 impl StateMachine {
     /// Loads the state from `stores` and publishes it.
-    pub async fn load(node: Arc<Node>, stores: Arc<Stores>) -> io::Result<Self> {
+    pub async fn load(node: Arc<Node>, stores: Arc<Stores>, guard: Arc<OwnedMutexGuard<()>>) -> io::Result<Self> {
         let store = stores.get_state_store();
         // Raft treats the loaded state as a snapshot, which must be durable.
         let (state, manifest) =
             node.disk.run_blocking(move || store.sync().and_then(|()| State::load(&*store))).await?;
         node.published.replace_state(&state, manifest);
-        Ok(Self { node, stores, state })
+        Ok(Self { node, stores, state, guard })
+    }
+
+    /// Loads the state again, after its store was replaced.
+    pub async fn reload_state(&mut self) -> io::Result<()> {
+        *self = Self::load(self.node.clone(), self.stores.clone(), self.guard.clone()).await?;
+        Ok(())
     }
 
     async fn apply_entry(&mut self, transaction: &mut Transaction, entry: &Entry) -> io::Result<Vec<CommandResult>> {
@@ -307,7 +316,7 @@ impl StateMachine {
 
     async fn install_store(&mut self, generation: u64, store: Arc<dyn Store>) -> io::Result<()> {
         self.stores.replace_state_store(generation, store).await?;
-        *self = Self::load(self.node.clone(), self.stores.clone()).await?;
+        self.reload_state().await?;
         tracing::info!(applied_log_id = ?self.state.progress.applied_log_id, "installed a ledger snapshot");
         Ok(())
     }
