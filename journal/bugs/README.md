@@ -150,6 +150,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-python-fork](found-python-fork.md): Forked Python processes got each other's answers
 - [found-query-of-removed-user](found-query-of-removed-user.md): The next holder of a user's name could read a query of the former holder
 - [found-quota-count-jumps](found-quota-count-jumps.md): The quota's byte count rose without a write
+- [found-quota-of-zero](found-quota-of-zero.md): Full disks were reported as the user's quota
 - [found-readiness-after-damage](found-readiness-after-damage.md): `/readyz` stayed 200 after a copy was damaged
 - [found-recent-queries](found-recent-queries.md): Recent showed another query's "Absent"
 - [found-renamed-ungenotyped-person](found-renamed-ungenotyped-person.md): A withdrawn person's sites-only file returned under another name
@@ -170,6 +171,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-summary-state-without-links](found-summary-state-without-links.md): `summarize` could not update a summary without links
 - [found-superseded-registration](found-superseded-registration.md): `dataset add` succeeded although its registration was cancelled
 - [found-symbolic-allele-under-max-length](found-symbolic-allele-under-max-length.md): `max_length: 10` counted an insertion of 300 bases
+- [found-two-state-machines](found-two-state-machines.md): A reopened replica had two state machines
 - [found-uncalled-structural-variant](found-uncalled-structural-variant.md): A structural variant that a file lists without a GT was "absent"
 - [found-uncounted-frequency-in-json](found-uncounted-frequency-in-json.md): An uncounted hit had a frequency of 0 in JSON and TSV
 - [found-unmoved-records-of-x](found-unmoved-records-of-x.md): A panel lost its targets on X

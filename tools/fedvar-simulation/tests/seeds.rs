@@ -34,6 +34,11 @@ fn removals_and_read_errors_keep_other_results() {
 }
 
 #[test]
+fn quota_that_full_disks_reduce_to_zero_is_reported_as_a_full_disk() {
+    assert_passes("removals --seed 700152");
+}
+
+#[test]
 fn commits_keep_their_ids_and_keys() {
     let report = assert_passes("commits --seed-count 8");
     for event in ["acknowledged queries", "audit records", "released queries", "older disks"] {

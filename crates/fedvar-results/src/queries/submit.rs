@@ -105,6 +105,10 @@ impl Store {
             return Ok(());
         }
         let quota_byte_count = self.ledger.compute_quota_byte_count();
+        // The disks leave no quota, so a release would not help the user.
+        if quota_byte_count == 0 && self.ledger.get_settings().query_quota_mib > 0 {
+            return Err(LedgerError::DiskFull { available_byte_count: 0 });
+        }
         let manifest = self.ledger.read_manifest();
         let (stored_byte_count, owned_byte_count) =
             (manifest.byte_count, manifest.byte_counts_by_owner.get(&owner).copied().unwrap_or(0));
