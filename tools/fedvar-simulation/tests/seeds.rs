@@ -57,6 +57,13 @@ fn keys_survive_the_lost_disks_of_a_minority() {
     assert!(assert_passes("keys --seed-count 8").contains("lost minorities"));
 }
 
+/// Known issue outage-47.
+#[test]
+#[should_panic(expected = "without completing")]
+fn damaged_state_after_a_snapshot_is_repaired_beside_a_lost_disk() {
+    assert_passes("keys --seed 700192");
+}
+
 #[test]
 fn seed_replays_exactly() {
     assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));
