@@ -83,6 +83,12 @@ fn permits_keep_the_cap() {
     assert_eq!(assert_passes("permits --seed 100"), assert_passes("permits --seed 100"));
 }
 
+/// The seed empties the disk of one coordinator before another has received its first log entry.
+#[test]
+fn disk_loss_before_all_voters_have_joined_is_refused() {
+    assert!(assert_passes("permits --seed 700297").contains("refusals with an empty majority"));
+}
+
 #[test]
 fn read_above_the_cap_is_detected() {
     let output = run_simulation("permits --seed-count 10 --defect reuse-worker-id");
