@@ -315,3 +315,4 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [outage-45-move-without-a-reader](outage-45-move-without-a-reader.md): A hung site with a cap of 1 could not be moved for a minute
 - [outage-46-pause-counts-towards-the-timeout](outage-46-pause-counts-towards-the-timeout.md): A paused coordinator ends its query as partial at healthy sites
 - [outage-47-damaged-state-after-a-snapshot](outage-47-damaged-state-after-a-snapshot.md): A state that was damaged just after a snapshot gave 503 beside a lost disk
+- [simulation-empty-majority](simulation-empty-majority.md): The simulation required recovery with two empty voters

@@ -10,6 +10,7 @@ from support.polling import wait_until
 
 VARIANT = "chr1:100:A:G"
 TTL_S = 2
+MAX_PROBE_INTERVAL_S = 15
 
 
 @pytest.fixture
@@ -114,7 +115,16 @@ def test_one_denial_ends_the_stale_data_of_all_readers_and_hot_blocks(federation
     wait_for_hot_block(federation)
     request_count = federation.get_counters()["read_count"]
     federation.inject_fault(denial)
-    wait_until(lambda: federation.get_counters()["read_count"] > request_count + 3)
+    probe_deadline = time.monotonic() + MAX_PROBE_INTERVAL_S
+
+    def has_site_denied():
+        read_count = federation.get_counters()["read_count"] - request_count
+        # Readers whose breakers had not opened stop probing at the first response, so queries cause the rest.
+        if 0 < read_count <= 3 and time.monotonic() > probe_deadline:
+            run_query(federation)
+        return read_count > 3
+
+    wait_until(has_site_denied)
     federation.inject_fault("unavailable")
     time.sleep(3)
     for _ in range(5):
