@@ -22,9 +22,15 @@ a long warning, and fails at both widths without the fix. Which text changed in 
 
 `test_one_denial_ends_the_stale_data_of_all_readers_and_hot_blocks` waits for four reads after the site starts to deny, without sending a query. Eight traced runs had 33 to 35 failed reads before that,
 and 6 or 7 probes within 1.6 s after it. One run of CI, at a load of 100, had 7 failed reads in all, and waited for 120 s. The inferred cause is that no breaker had opened, so the first response ended the probes.
-The test now sends queries if 15 s have brought one to three reads. It still fails if no probe arrives by itself, which that run's log cannot exclude. Its assertion is unchanged.
+After 15 s, one read now suffices, so fewer denials must end the stale data. The test still fails if no probe arrives, which that run's log cannot exclude.
+My first version sent queries to cause the missing reads. A second reader showed that they could fetch the denial themselves, and hide a probe that tells no other reader.
 
-`test_lower_limit_ends_the_stale_data` had once seen no `stale_sites`. It passed 12 further runs of its file, and the cause is unknown.
+## An answer was partial although a reader had stale data
+
+`wait_for_hot_block` twice saw no `stale_sites`, and 12 runs of its file did not. The suspicion was a missing mark, but the second failure printed a partial answer, just after a breaker had opened.
+A task avoids a reader that reports the outage while others do not, even in a retry. If that was the only reader with the data, all three attempts went to the other two.
+At a site with `stale_if_error_s`, the third attempt now goes to a reader that has not had one. Doing so from the second was rejected, because it delays a task whose readers are cut from a healthy site.
+`reader_with_stale_data_is_asked_although_only_it_reports_the_outage` shows the sequence. That the two failures had it is inferred.
 
 ## The browser on two cores
 

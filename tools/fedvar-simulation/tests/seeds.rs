@@ -79,7 +79,8 @@ fn defects_are_detected() {
 
 #[test]
 fn permits_keep_the_cap() {
-    assert!(assert_passes("permits --seed-count 8").contains("site requests at saturation"));
+    let report = assert_passes("permits --seed-count 8");
+    assert!(report.contains("site requests at saturation") && !report.contains("empty majority"), "{report}");
     assert_eq!(assert_passes("permits --seed 100"), assert_passes("permits --seed 100"));
 }
 

@@ -61,9 +61,12 @@ impl<'a> Placer<'a> {
         let lacks_copy = |worker: &Worker| {
             count_higher_readers(run_key, worker.id, group.workers.iter().map(|reader| reader.id)) >= COPY_COUNT
         };
+        // The reader that has the stale data can be the first to report the outage, so the third attempt may go to it.
+        let seeks_stale_data =
+            earlier_worker.is_some() && self.plan.sites[planned.site_index].site.stale_if_error_ms > 0;
         let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);
-            let health = (worker.is_avoided(class), group.health.is_failing(worker.id));
+            let health = (worker.is_avoided(class), !seeks_stale_data && group.health.is_failing(worker.id));
             (
                 health,
                 id == last_worker,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::SiteFailure;
 use serde_json::{Value, json};
@@ -62,6 +63,21 @@ async fn site_is_kept_while_one_reader_is_not_open() {
             let request = json!({"kind": "count", "variant": format!("1:{position}00:A:G")});
             assert_eq!(cluster.run_query(request).await["state"], "complete");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_with_stale_data_is_asked_although_only_it_reports_the_outage() {
+    for holder in WORKERS {
+        let cluster = Cluster::start(create_many_datasets()).await;
+        let site = Site { id: "s0".into(), stale_if_error_ms: 3_600_000, ..Site::default() };
+        cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
+        cluster.set_reaction(
+            move |worker, site, _| if site == "s0" && worker != holder { fail_as_open(4) } else { ANSWER },
+        );
+        report_condition(&cluster, &[holder], OPEN).await;
+        let document = cluster.run_query(json!({"kind": "count", "variant": "1:100:A:G"})).await;
+        assert_eq!(document["state"], "complete", "holder {holder}: {document}");
     }
 }
 

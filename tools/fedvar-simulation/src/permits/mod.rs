@@ -146,6 +146,7 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         let World { concurrency, cap, is_admin_finished, .. } = *world.lock();
         empty_majority.record_readiness();
         if simulation.elapsed() >= deadline && concurrency == 0 && empty_majority.is_refused(&mut simulation)? {
+            run_step(&mut simulation, &world, settings)?;
             world.lock().report.add_count("refusals with an empty majority", 1);
             break;
         }
