@@ -1,6 +1,6 @@
 # The measurements of 0.4
 
-Every run at full size before the release, with its commit. [Performance](../../docs/performance.md) quotes only those of the released code, `505511f8`. No run had a wrong answer, a lost ID or a read above a cap.
+Every run at full size before the release, with its commit. [Performance](../../docs/performance.md) quotes only those of `505511f8`; the later fixes of the release are not on a query's path. No run had a wrong answer, a lost ID or a read above a cap.
 
 ## Method
 
@@ -8,7 +8,7 @@ Each group of runs had a new, otherwise idle virtual machine with 32 AMD EPYC co
 Each run started a new cluster of 3 coordinators and 4 workers, with `--start-delay-s 8`. `full` had `--cache-mib 32768`, or 65536 with `--resident`.
 "p99" is that of the worst class, in which a busy or partial answer is infinite. "Later" omits the first 10 s. CPU is the service's, for each query sent. Bold figures miss their target.
 
-Only the runs beside 0.3 have three seeds unless stated. Each version used its own generator and driver, so equal seeds do not give equal queries. Most runs are shorter than the 120 s of a headline, which gives empty caches more weight.
+A row is one run unless it names several seeds. Each version used its own generator and driver, so equal seeds do not give equal queries. Most runs are shorter than the 120 s of a headline, which gives empty caches more weight.
 
 ## `505511f8`, the release
 
@@ -39,8 +39,24 @@ Seeds 7401 to 7403, alternated with `0678595` (0.3).
 
 At 3.4 ms, 10,000/s would need 34 cores for the service alone. 0.3's driver used more than a core, which may add to its latency.
 
+`peak` at peak load for 30 s, on the seeds 7501 to 7503, alternated. The run has one wave of scans, as each 30 s of a full run do, but its caches are colder.
+
+| Measure | Target | 0.4 | 0.3 |
+| --- | --- | --- | --- |
+| p99, ms | 175 | **201; 198; 228** | 231; 213; 209 |
+| Workers' CPU, s | 900 in 120 s, or 35% below 0.3 | **499; 545; 547** | 443; 460; 447 |
+| Coordinators' CPU, s | | 48; 51; 52 | 89; 89; 91 |
+| Slowest scan, s | | 18.5; 19.2; 19.7 | 17.0; 17.0; 16.7 |
+| Start, s | 20 | 19.2; **21.8; 21.4** | 41.2; 39.6; 40.0 |
+
+The ranges of the p99 overlap. The workers' extra time is probably the [rules for calls and their quality](../file-path.md).
+
 | Scenario | Seed | Result |
 | --- | --- | --- |
+| `hot-variants` at 18,000/s, 15 s | 7501 to 7503 | None busy. **137; 182; 128 ms**, later **35; 34; 27 ms**. 0.61 to 0.64 ms of CPU, of which 88% at the coordinators |
+| `consortium` at 1,000/s with one wave of scans, 25 s | 7505 | **16,705 complete, 8,475 busy, 10 partial**. Absent variants without a read: p50 196 ms, **p99 2,439 ms**. Scans took 36 s. Start **62 s** |
+| `consortium-outages` at 1,000/s with one wave of scans, 25 s | 7506 | **16,378 complete, 8,311 busy, 713 partial**. A fifth to a quarter of the variants were busy. Start **61 s** |
+| `consortium-outages --mix variants` at 750/s, no scans, 30 s | 7504 | All 22,513 complete; p50 8 ms, **p99 81 ms**; 7.4 ms of CPU. Start **61 s**. Both outage runs ended within the first outage. |
 | `site-hung`, 45 s | 7405 | None busy. Answers that lack the site: p99 3,836 ms in the first 5 s, then 148 ms. 19 partial in the 5 s after the recovery, then none. |
 | `site-slow`, 45 s | 7405 | None busy. 43 answers lacked the site, with a p99 of 160 ms. The others waited: p99 8.1 s in the first 5 s, then 4.5 s. None partial after the recovery. |
 | `consortium` at 400/s with one wave of scans, 30 s | 7404 | **1,286 busy and 6 partial** of 12,215; all but 10 in the first 10 s. From second 18, each second's p99 over all classes was 679 to 942 ms. Absent variants without a read: p50 27 ms, **p99 1,831 ms**. Scans took 25 s. 52 ms of CPU and 80 reads a query. Start 57 s; idle **0.35 cores**. |
@@ -92,7 +108,7 @@ The driver had one sender thread for each 12,500 queries/s; see [below](#the-dri
 
 | Scenario | Seed | Result |
 | --- | --- | --- |
-| `full` at 6,000/s, 15 s | 7201 to 7203 | **Infinite (1,456 busy in the first 3 s); 785; 997 ms**; later 275; 217; 239 ms |
+| `full` at 6,000/s, 15 s | 7201 to 7203 | **Infinite (1,456 busy in the first 4 s); 785; 997 ms**; later 275; 217; 239 ms |
 | The same with one sender thread | 7201 | **1,257 ms**, later 236 ms |
 | Resident, 6,000/s, 15 s | 7209 | **769 ms**, later 181 ms; median 19 ms; 3.5 ms of CPU |
 | Resident, 10,500/s, 15 s | 7209 | **13% busy**; 9,100 answers a second, against 18,000 |
@@ -105,7 +121,7 @@ The driver had one sender thread for each 12,500 queries/s; see [below](#the-dri
 | The same, 15,000/s | 7304 | None partial; 1,104 answers a second; cached p99 **713 ms**; 24 busy after its end, all within 1 s |
 | `consortium` at 250/s without scans, 25 s | 7308 | All complete; **4,145 ms**, later 1,195 ms. 63 ms of CPU, later 47 ms. Start **64 s** |
 
-The likely cause after the power loss, which was not isolated: the permits that the workers held stay in [quarantine](../grants.md) for 73 s, and the wave of scans had raised them. The scans ended 77 s after the fault.
+The likely cause after the power loss, which was not isolated: the permits that the workers held stay in [quarantine](../grants.md) for 73 s, which leaves the restarted workers about a tenth of each cap. The scans ended 77 s after the fault.
 An [earlier run](../consortium.md#default-settings) without scans had no busy or partial answer.
 
 `benchmarks/central_peer.py --duration-s 5` on four cores, one run, in CPU ms for each query. The targets are a quarter, a half and a half of the peer's best.
@@ -115,6 +131,12 @@ An [earlier run](../consortium.md#default-settings) without scans had no busy or
 | A variant | 0.57 | 0.88 | 0.96 | **0.65** |
 | A region's rows, JSON; Arrow | 5.3; 5.6 | 8.1; 6.5 | 4.2 | **1.25** |
 | A list of 10,000, JSON; Arrow | 653; 714 | 178; 167 | | **3.9** |
+
+## Not run
+
+- Any run of 120 s, three runs of `consortium` or of the central peer, and the default 4 codegen units.
+- A worker that is added or restarted, `hospitals` at 6,000/s, and the pool of htslib readers.
+- A search for the highest rate that meets a p99. The rates above were chosen beforehand.
 
 ## The driver's sender
 
