@@ -1,6 +1,6 @@
 # What the fixes of 0.3 cost together
 
-[Performance](../docs/performance.md#peak-load) has the alternating runs of `4ad21c7` and `76b4f18`, on seeds 7401 to 7403. Each commit gave 146,616
+[Performance](../docs/performance.md) has the alternating runs of `4ad21c7` and `76b4f18`, on seeds 7401 to 7403. Each commit gave 146,616
 complete answers, and none that was partial, busy, failed or wrong. The median p99 rose by 3%, from 197 to 203 ms, with overlapping ranges. The p50 of
 interactive queries rose from 10 to 13 ms, that of count scans by 21%, the workers' CPU time by 14%, the coordinators' by 20%, and a coordinator's
 memory by 12%. The startup doubled.

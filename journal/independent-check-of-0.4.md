@@ -107,8 +107,8 @@ while it waited for them. That is a likely cause, but is not shown to be the one
 
 ## The simulation
 
-3,600 new seeds of the scenario `commits` passed, from 540,000 on, at about `15e2322c`. **The aim of 10,000 is missed**, for lack of idle CPU.
-The earlier 2,900 had other faults. The other scenarios got no new seeds.
+3,600 new seeds of the scenario `commits` passed, from 540,000 on, at about `15e2322c`. The earlier 2,900 had other faults.
+[Further seeds](#the-last-runs) followed.
 
 The same scenario ran from that seed with one check removed at a time. The seven seeds that failed without the fence, and one for each other row, pass with the checks.
 
@@ -122,3 +122,20 @@ The same scenario ran from that seed with one check removed at a time. The seven
 | A holder's check of the key | 12 of 12 |
 
 The catalog check at the holder alone was not tried again; [it had gone undetected](write-ahead-log.md#tests).
+
+## The last runs
+
+The simulation ran from seed 700,000 on `505511f8`. The 6,500 earlier seeds of `commits` had missed its one failure.
+
+| Scenario | Passed | Failure |
+| --- | --- | --- |
+| `commits` | 9,999 of 10,000 | [Two state machines](bugs/found-two-state-machines.md), fixed. All 10,000 passed on `2bfb26f0`. |
+| `keys` | 499 of 500 | [outage-47](bugs/outage-47-damaged-state-after-a-snapshot.md), open |
+| `permits` | 499 of 500 | [The check was wrong](bugs/simulation-empty-majority.md). Its new exception does not bound the time of the lost disk. |
+| `removals` | 199 of 200 | [A wrong error code](bugs/found-quota-of-zero.md), fixed |
+| `queries` | 200 of 200 | |
+
+The four history scenarios ran on new seeds with the builds of `505511f8`, `2bfb26f0` and `517a11b0`, which has the last fix. Each set had 22,000 to 23,000 queries, and no violation.
+
+On two cores, the whole suite would take over an hour, and was stopped at a third of pytest with [two timeouts of the browser](bugs/flaky-tests-of-0.4.md#the-browser-on-two-cores).
+The tests of `505511f8` then ran as 16 shards, each with one suite on two cores of its own. All passed but one, which showed the partial answer beside stale data.
