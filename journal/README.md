@@ -117,6 +117,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [verify-9-exports-of-a-partial-query](verify-9-exports-of-a-partial-query.md): A test of the export limit depended on the machine's load
 - [waiting-queries](waiting-queries.md): Queries that wait for sites
 - [watches](watches.md): Watches
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes
 - [whole-file-scan](whole-file-scan.md): Reading every file once
 - [wide-files](wide-files.md): Wide files, and many files
 - [withdrawals](withdrawals.md): A withdrawal is its own operation

@@ -1,6 +1,6 @@
 # The measurements of 0.4
 
-Every run at full size before the release, with its commit. [Performance](../../docs/performance.md) quotes only those of `505511f8`; the later fixes of the release are not on a query's path. No run had a wrong answer, a lost ID or a read above a cap.
+Every run at full size before the release, with its commit. [Performance](../../docs/performance.md) quotes only those of `505511f8`; the later fixes change only a replica's repair, an error code and a task's third attempt. No run had a wrong answer, a lost ID or a read above a cap.
 
 ## Method
 
