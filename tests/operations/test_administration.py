@@ -71,8 +71,7 @@ def test_non_voter_is_not_replaced_and_cannot_force_a_new_cluster(tmp_path):
             assert process.returncode != 0 and expected_error in process.stderr, process.stderr
             federation.run_command("admin", "coordinator", "remove", old_address)
             assert sorted(node["role"] for node in federation.get_status()["coordinators"]) == ["non_voter", "voter"]
-        os.kill(new_node["pid"], signal.SIGKILL)
-        wait_until(lambda: not os.path.exists(f"/proc/{new_node['pid']}"))
+        kill_node(new_node)
         process = federation.run_command(*new_node["command"][1:], "--force-new-cluster", check=False)
         assert "is a non-voter" in process.stderr, process.stderr
 

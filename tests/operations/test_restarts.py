@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from support.cluster import pause_process, start_process
+from support.cluster import kill_node, pause_process, start_process
 from support.federation import format_snv, start_federation
 from support.mock_site import Site
 from support.polling import poll_condition, wait_until
@@ -26,8 +26,7 @@ def find_status(federation, worker):
 
 
 def stop_node(node):
-    os.kill(node["pid"], signal.SIGTERM)
-    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
+    kill_node(node, signal.SIGTERM)
 
 
 def has_permits(federation, worker):

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import urllib3
@@ -84,9 +83,14 @@ def start_cluster(directory, *options):
         yield Service(json.loads((directory / "cluster.json").read_text()))
 
 
-def kill_node(node):
-    os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
+def kill_node(node, signal_number=signal.SIGKILL):
+    """Waits until the process is reaped. A handle of `/proc/PID` stays with it when its ID is reused."""
+    directory_descriptor = os.open(f"/proc/{node['pid']}", os.O_RDONLY)
+    try:
+        os.kill(node["pid"], signal_number)
+        wait_until(lambda: not os.access("stat", os.F_OK, dir_fd=directory_descriptor))
+    finally:
+        os.close(directory_descriptor)
 
 
 @contextmanager

@@ -2,13 +2,16 @@
 
 use std::fs::File;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitStatus, Stdio};
-use std::sync::mpsc;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
+use nix::errno::Errno;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Node;
@@ -16,6 +19,8 @@ use crate::Node;
 #[derive(Clone)]
 pub(crate) struct Process {
     pub pid: u32,
+    /// The process is reaped only under this lock, so `pid` is not reused while a signal is sent.
+    child: Arc<Mutex<Child>>,
     exit_status: watch::Receiver<Option<ExitStatus>>,
 }
 
@@ -32,17 +37,22 @@ impl Process {
         unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
 
         // The parent-death signal follows the spawning thread, so that thread lives as long as the process.
-        let (pid_sender, pid_receiver) = mpsc::channel();
+        let (child_sender, child_receiver) = mpsc::channel();
         let (status_sender, exit_status) = watch::channel(None);
         std::thread::Builder::new().name(node.id.clone()).spawn(move || match command.spawn() {
-            Ok(mut child) => {
-                let _ = pid_sender.send(Ok(child.id()));
+            Ok(child) => {
+                let (pid, child) = (child.id(), Arc::new(Mutex::new(child)));
+                let _ = child_sender.send(Ok((pid, child.clone())));
+                let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+                while waitid(Id::Pid(Pid::from_raw(pid as i32)), flags) == Err(Errno::EINTR) {}
+                let mut child = child.lock();
                 status_sender.send_replace(Some(child.wait().unwrap_or_default()));
             }
-            Err(error) => drop(pid_sender.send(Err(error))),
+            Err(error) => drop(child_sender.send(Err(error))),
         })?;
-        let pid = pid_receiver.recv()?.with_context(|| format!("cannot run {} for {}", node.command[0], node.id))?;
-        Ok(Self { pid, exit_status })
+        let describe_failure = || format!("cannot run {} for {}", node.command[0], node.id);
+        let (pid, child) = child_receiver.recv()?.with_context(describe_failure)?;
+        Ok(Self { pid, child, exit_status })
     }
 
     pub(crate) fn get_exit_status(&self) -> Option<ExitStatus> {
@@ -51,6 +61,7 @@ impl Process {
 
     /// Does nothing after the process has exited, because its ID may have been reused.
     pub(crate) fn send_signal(&self, signal: Signal) {
+        let _child = self.child.lock();
         if self.get_exit_status().is_none() {
             let _ = kill(Pid::from_raw(self.pid as i32), signal);
         }

@@ -9,6 +9,7 @@ use fedvar_site::FaultKind;
 use fedvar_testkit::model::ModelOptions;
 use fedvar_testkit::synth::generate_federation;
 use indicatif::ProgressBar;
+use procfs::process::Process;
 use tokio::process::{Child, Command};
 
 use crate::harness::{EXECUTABLE, TIMEOUT, TestCluster, list_directory, run_script, wait_until};
@@ -17,9 +18,14 @@ fn send_signal(signal: &str, pid: u32) {
     run_script(Path::new("/"), &format!("kill -{signal} $0"), &pid.to_string());
 }
 
+/// A handle of `/proc/PID`, which stays with its process when another process or a thread reuses the ID.
+fn open_processes(description: &ClusterDescription) -> Vec<Process> {
+    description.nodes.iter().map(|node| Process::new(node.pid as i32).unwrap()).collect()
+}
+
 /// A zombie whose parent has died may wait for an init process that does not reap it.
-fn is_running(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|status| !status.contains(") Z "))
+fn is_running(process: &Process) -> bool {
+    process.stat().is_ok_and(|status| status.state != 'Z')
 }
 
 async fn start_launcher(directory: &Path, arguments: &[&str]) -> (Child, ClusterDescription) {
@@ -57,6 +63,7 @@ async fn cluster_resumes_with_its_addresses_and_queries() {
     let request = QueryRequest { timeout_s: Some(TIMEOUT.as_secs_f64()), ..request };
 
     let (mut launcher, first) = start_launcher(directory.path(), &["--federation", "data", "--workers", "2"]).await;
+    let first_processes = open_processes(&first);
     let counts = [Role::Coordinator, Role::Worker, Role::Site].map(|role| first.iter_nodes(role).count());
     assert_eq!(counts, [3, 2, 2]);
     let client = first.build_client().unwrap().with_retry_timeout(TIMEOUT);
@@ -71,8 +78,7 @@ async fn cluster_resumes_with_its_addresses_and_queries() {
     let node = &first.nodes[0];
     send_signal("KILL", node.pid);
     // The other threads of a zombie can still hold its ports.
-    wait_until("the launcher has reaped the coordinator", async || !Path::new(&format!("/proc/{}", node.pid)).exists())
-        .await;
+    wait_until("the launcher has reaped the coordinator", async || first_processes[0].stat().is_err()).await;
     std::fs::remove_dir_all(&node.data_directory).unwrap();
     let mut command = Command::new(&node.command[0]);
     let mut process = command.args(&node.command[1..]).env_clear().kill_on_drop(true).spawn().unwrap();
@@ -81,9 +87,10 @@ async fn cluster_resumes_with_its_addresses_and_queries() {
 
     send_signal("TERM", launcher.id().unwrap());
     assert!(launcher.wait().await.unwrap().success());
-    assert!(!first.nodes.iter().any(|node| is_running(node.pid)));
+    assert!(!first_processes.iter().any(is_running));
 
     let (mut launcher, second) = start_launcher(directory.path(), &[]).await;
+    let second_processes = open_processes(&second);
     let list_commands = |description: &ClusterDescription| {
         description.nodes.iter().map(|node| node.command.clone()).collect::<Vec<_>>()
     };
@@ -92,7 +99,7 @@ async fn cluster_resumes_with_its_addresses_and_queries() {
     assert_eq!(client.run_query(&request).await.unwrap().result, document.result);
 
     launcher.kill().await.unwrap();
-    wait_until("every node has exited", async || !second.nodes.iter().any(|node| is_running(node.pid))).await;
+    wait_until("every node has exited", async || !second_processes.iter().any(is_running)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
