@@ -11,8 +11,8 @@ use crate::migration::catalog_1;
 use crate::{LedgerError, LedgerResult};
 
 const MAGIC: &[u8] = b"fedvar catalog\n";
-/// Version 3 has the encoding of version 2, and settings that the releases of version 2 would silently drop.
-const FORMAT_VERSION: u32 = 3;
+/// Versions 2 to 4 have one encoding. Each has fields that the releases of the previous one would silently drop.
+pub(crate) const FORMAT_VERSION: u32 = 4;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Backup {

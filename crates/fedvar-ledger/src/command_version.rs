@@ -7,7 +7,7 @@ use crate::command::Command;
 use crate::node::Node;
 
 /// Increases with each release that adds a command, or a stored field that an earlier release must not ignore.
-const COMMAND_VERSION: u32 = 4;
+const COMMAND_VERSION: u32 = 5;
 
 fn get_supported_version() -> u32 {
     COMMAND_VERSION + fedvar_faults::get_version_offset()

@@ -5,6 +5,7 @@ use fedvar_protocol::catalog::{BackupIdentity, CatalogChange};
 use fedvar_protocol::{Digest, Name, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::backup::FORMAT_VERSION;
 use crate::catalog_writer::stage_blob_parts;
 use crate::disk::encode_value;
 use crate::state::BLOB_PART_SIZE;
@@ -38,6 +39,23 @@ pub enum RestoreStep {
     FinishCatalog(CatalogOutline),
     /// Follows the last part of the audit log.
     FinishAuditLog,
+    /// The first step, with the format version in which the command encodes the others. Before version 4, a coordinator
+    /// cannot decode it.
+    CheckFormat(u32),
+}
+
+impl RestoreStep {
+    pub const CHECK_FORMAT: Self = Self::CheckFormat(FORMAT_VERSION);
+
+    /// Fails if the steps of `format_version` can have fields that this release would drop.
+    pub fn check_format(format_version: u32) -> LedgerResult<()> {
+        match format_version <= FORMAT_VERSION {
+            true => Ok(()),
+            false => Err(LedgerError::InvalidRequest(format!(
+                "the command sends backup format version {format_version}, and this coordinator reads 1 to {FORMAT_VERSION}"
+            ))),
+        }
+    }
 }
 
 pub type RestoreRequest = (BackupIdentity, RestoreStep);

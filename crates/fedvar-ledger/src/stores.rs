@@ -18,8 +18,9 @@ use crate::repair::position::LOST_LOG_ID_KEY;
 use crate::repair::salvage::open_salvage_store;
 use crate::state::{STATE_TABLES, read_progress};
 
-/// The version of the encoding of the log, the state and the catalog.
-pub const FORMAT_VERSION: u32 = 2;
+/// The version of the data directory. It increases with each release that writes anything which its predecessor cannot
+/// decode, because a start checks nothing else before it takes such data for damage.
+pub const FORMAT_VERSION: u32 = 3;
 
 pub const STATE_PREFIX: &str = "state-";
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::{Method, Socket};
 
 /// Increases with each release that changes a message. Nodes of different versions refuse each other.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 const MAGIC: &[u8; 6] = b"fedvar";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);

@@ -79,9 +79,11 @@ fn open_log(disk: &dyn Disk) -> io::Result<(Arc<dyn Store>, u64)> {
     let log = disk.open_store(LOG_STORE, LOG_TABLES)?;
     migrate_log(&*log)?;
     let version = read_value::<u32>(&*log, Table::Metadata, FORMAT_KEY)?;
-    if let Some(version) = version.filter(|&version| version != FORMAT_VERSION) {
-        let message = format!("the ledger has format version {version}, and this program reads {FORMAT_VERSION}");
+    if let Some(version) = version.filter(|&version| version > FORMAT_VERSION) {
+        let message = format!("the ledger has format version {version}, and this program reads 1 to {FORMAT_VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    } else if version != Some(FORMAT_VERSION) {
+        log.write(vec![create_metadata_write(FORMAT_KEY, &FORMAT_VERSION)])?;
     }
     log.sync()?;
     let generation = read_value(&*log, Table::Metadata, GENERATION_KEY)?;

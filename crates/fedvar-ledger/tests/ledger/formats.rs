@@ -189,6 +189,23 @@ async fn directory_of_another_version_is_refused_and_kept() {
     assert!(disk.list_stores().unwrap().contains(&"log".into()));
 }
 
+/// Releases 0.2 to 0.4 refuse any version but 2, and they check it before they repair a store that they cannot decode.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_raises_the_format_version_without_a_quorum() {
+    let directory = unpack_directory();
+    let open_log = || FjallDisk::new(&directory.path().join("0"))?.open_store("log", &[Table::Metadata, Table::Log]);
+    for _ in 0..2 {
+        let mut cluster = create_cluster(directory.path());
+        cluster.config.peers.push(get_address(1));
+        cluster.try_start_node(0).await.unwrap();
+        cluster.stop_all().await;
+        wait_until(async || open_log().is_ok()).await;
+        let log = open_log().unwrap();
+        assert_eq!(log.get(Table::Metadata, b"format_version").unwrap().unwrap(), [3][..]);
+        log.write(vec![(Table::Metadata, "format_version".into(), Some(vec![2].into()))]).unwrap();
+    }
+}
+
 #[test]
 fn backup_of_version_1_opens_and_a_changed_one_is_refused() {
     let mut backup = fs::read(get_fixture_path("backup-1.bin")).unwrap();

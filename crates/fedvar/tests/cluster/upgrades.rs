@@ -27,7 +27,7 @@ async fn assert_count(test: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn upgrade_keeps_results_and_cannot_be_undone() {
-    const RAISE_MESSAGE: &str = "the cluster uses command version 5";
+    const RAISE_MESSAGE: &str = "the cluster uses command version 6";
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     let admin = test.get_admin_session(0);
     let first_query = admin.query_variant("records").await;
@@ -45,7 +45,7 @@ async fn upgrade_keeps_results_and_cannot_be_undone() {
 
     restart_with_version(&test, 2, 0).await;
     wait_until("the downgraded coordinator exits", async || test.cluster.get_exit_status(2).is_some()).await;
-    assert!(has_logged(&test, 2, "supports only command version 4"));
+    assert!(has_logged(&test, 2, "supports only command version 5"));
     assert_count(&test).await;
 }
 
@@ -54,10 +54,10 @@ async fn nodes_of_different_releases_refuse_each_other_and_log_the_cause() {
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     for node_index in [5, 2] {
         restart_with_version(&test, node_index, 1).await;
-        let message = "with protocol version 4, which is incompatible with protocol version 5; stop all nodes";
+        let message = "with protocol version 5, which is incompatible with protocol version 6; stop all nodes";
         wait_until("the newer node logs the cause", async || has_logged(&test, node_index, message)).await;
     }
-    let message = "with protocol version 5, which is incompatible with protocol version 4; stop all nodes";
+    let message = "with protocol version 6, which is incompatible with protocol version 5; stop all nodes";
     wait_until("the older node logs and reports the cause", async || {
         let status = test.get_admin_session(0).fetch_document("GET /v1/status", NO_BODY).await;
         has_logged(&test, 0, message) && status.to_string().contains(message)

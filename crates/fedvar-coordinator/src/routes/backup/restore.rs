@@ -186,6 +186,7 @@ pub async fn run_restore_step(
     let (backup, step) = request.map_err(ApiError::malformed)?;
     let restore = Restore { state, backup };
     match step {
+        RestoreStep::CheckFormat(format_version) => RestoreStep::check_format(format_version)?,
         RestoreStep::Begin(outline) => restore.begin_catalog(outline).await?,
         RestoreStep::AddDatasetChunk(chunk) => {
             if let Some(change) = restore.state.ledger.stage_change_chunk(chunk).await? {

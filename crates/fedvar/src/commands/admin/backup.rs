@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use fedvar_api::admin::RecoveryConfirmation;
-use fedvar_client::{Client, Method, Request};
+use fedvar_client::{Client, ClientError, Method, Request};
 use fedvar_protocol::codec::encode_named;
 use fedvar_results::backup_file::{BackupReader, RestoreRequest, RestoreStep};
 
@@ -37,7 +37,7 @@ pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Re
     write_file.await.with_context(|| format!("cannot write {}", path.display()))
 }
 
-async fn post_backup_data(client: &Client, route: &str, content: Vec<u8>) -> Result<()> {
+async fn post_backup_data(client: &Client, route: &str, content: Vec<u8>) -> Result<(), ClientError> {
     let body = Some(("application/octet-stream", content.into()));
     client.fetch_bytes(&Request { body, ..Request::build_change(Method::POST, &["v1", "backup", route]) }).await?;
     Ok(())
@@ -48,6 +48,12 @@ pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> R
     let (backup, mut reader) = opened.with_context(|| format!("cannot read {}", path.display()))?;
     let post_step =
         |step| post_backup_data(client, "steps", encode_named::<RestoreRequest>(&(backup.get_identity(), step)));
+    match post_step(RestoreStep::CHECK_FORMAT).await {
+        Err(error) if error.get_status() == Some(400) => {
+            return Err(error).context("the coordinators run an earlier release than this command; use their command");
+        }
+        result => result?,
+    }
     if !audit_only {
         for step in backup.list_catalog_steps() {
             post_step(step).await?;
@@ -57,7 +63,7 @@ pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> R
         let result = post_backup_data(client, "audit", part).await;
         result.context("the catalog is restored; repeat the command with --audit-only")?;
     }
-    post_step(RestoreStep::FinishAuditLog).await
+    Ok(post_step(RestoreStep::FinishAuditLog).await?)
 }
 
 pub async fn confirm_recovery(client: &Client, keep_tokens: bool) -> Result<()> {
