@@ -26,6 +26,7 @@ use crate::progress::Progress;
 use crate::result_size::{ListSize, OutputBudget, OutputUsage};
 use crate::round::{Pass, Round};
 use crate::row_buffer::RowBuffer;
+use crate::site_error::{FailureClass, SiteError};
 
 /// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
@@ -51,8 +52,8 @@ pub(crate) trait ChunkSink: Send + Sync {
     fn create_spill_file(&self) -> impl Future<Output = Result<Arc<SpillFile>, QueryError>> + Send;
 }
 
-/// The index and the reason of each failed site.
-pub(crate) type SiteFailures = Vec<(usize, String)>;
+/// The index and the error of each failed site.
+pub(crate) type SiteFailures = Vec<(usize, SiteError)>;
 
 /// What an execution had when it met a retired dataset.
 pub(crate) struct EarlierResults {
@@ -159,8 +160,7 @@ pub(crate) async fn execute_plan(
         };
         let context = CallContext { deadline: context.deadline - reserve, ..*context };
         let answer = Box::pin(run_own_tasks(progress, directory, &context, permit, sink, &mut state, run)).await?;
-        let sites = answer.sites.iter().enumerate();
-        let failures: Vec<_> = sites.filter_map(|(index, site)| Some((index, site.failure.clone()?))).collect();
+        let failures = answer.list_failures();
         if failures.len() == failure_count {
             return Ok(answer);
         }
@@ -199,8 +199,8 @@ async fn run_own_tasks(
     };
     let mut execution = Execution::new(progress, directory, context, permit, sink, state.round);
     execution.has_read_site = frequency_run.has_read_site;
-    for (site_index, reason) in frequency_run.failures {
-        execution.fail_site(site_index, reason);
+    for (site_index, error) in frequency_run.failures {
+        execution.fail_site(site_index, error);
     }
     if plan.frequency_plan.is_some() {
         (0..plan.sites.len()).for_each(|site_index| progress.update_site(&execution.merger, site_index));
@@ -287,8 +287,8 @@ async fn run_frequency_plan(
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
     let mut execution = Execution::new(&progress, directory, &context, permit, sink, state.round);
     execution.has_read_site = earlier_run.has_read_site;
-    for (site_index, reason) in earlier_run.failures {
-        execution.fail_site(site_index, reason);
+    for (site_index, error) in earlier_run.failures {
+        execution.fail_site(site_index, error);
     }
     execution.run(permit).await?;
     let failures = execution.list_failures();
@@ -354,10 +354,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         };
         for (site_index, site) in plan.sites.iter().enumerate() {
             if plan.echo.skipped_sites.iter().flatten().any(|id| *id == site.site.id) {
-                execution.fail_site(site_index, "the site is in skipped_sites".into());
+                execution.fail_site(site_index, SiteError::new(FailureClass::Skipped, "the site is in skipped_sites"));
             }
         }
-        skipped_sites.into_iter().flatten().for_each(|(site_index, reason)| execution.fail_site(site_index, reason));
+        skipped_sites.into_iter().flatten().for_each(|(site_index, error)| execution.fail_site(site_index, error));
         execution
     }
 
@@ -400,7 +400,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         for (site_index, site) in self.plan.sites.iter().enumerate() {
             let has_part = self.pass.is_some() && self.merger.is_complete(site_index);
             if site.site.paused && !site.tasks.is_empty() && !has_part {
-                self.fail_site(site_index, "the site is paused by its steward".into());
+                self.fail_site(site_index, SiteError::new(FailureClass::Outage, "the site is paused by its steward"));
             }
         }
         // Hot blocks can leave a dataset undecided.
@@ -526,8 +526,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             Event::Output { task_index, min_margin, output } => (task_index, min_margin, output),
             Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
             Event::TooLarge(failure) => return Err(QueryError::too_large(failure).into()),
-            Event::SiteFailed { site_index, reason } => {
-                self.fail_site(site_index, reason);
+            Event::SiteFailed { site_index, error } => {
+                self.fail_site(site_index, error);
                 return Ok(());
             }
         };
@@ -561,16 +561,16 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             Acceptance::Accepted => self.dispatcher.cancel_tasks(dataset.tasks.clone()),
             Acceptance::MarginExceeded => self.restart_dataset(dataset_index),
             Acceptance::Invalid => {
-                self.fail_site(dataset.site_index, INVALID_RESULT_REASON.into());
+                self.fail_site(dataset.site_index, SiteError::new(FailureClass::UnusableData, INVALID_RESULT_REASON));
             }
         }
         self.progress.update_site(&self.merger, dataset.site_index);
         Ok(())
     }
 
-    fn fail_site(&mut self, site_index: usize, reason: String) {
+    fn fail_site(&mut self, site_index: usize, error: SiteError) {
         if self.merger.get_failure(site_index).is_none() {
-            self.merger.fail_site(site_index, reason);
+            self.merger.fail_site(site_index, error);
             self.pass.iter().for_each(Pass::record_failure);
             self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
@@ -588,15 +588,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 let task_count = self.plan.sites[site_index].count_tasks();
                 let reason =
                     format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
-                self.fail_site(site_index, self.append_last_error(site_index, reason));
+                self.fail_site(site_index, self.dispatcher.explain_timeout(site_index, reason));
             }
-        }
-    }
-
-    fn append_last_error(&self, site_index: usize, reason: String) -> String {
-        match self.dispatcher.get_last_error(site_index) {
-            Some(error) => format!("{reason}; last error: {error}"),
-            None => reason,
         }
     }
 
@@ -677,7 +670,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             BaselineError::EarlyRows(positions) => {
                 _ = self.plan.add_early_positions(positions, 0..self.plan.datasets.len())
             }
-            BaselineError::Malformed { site_index } => self.fail_site(site_index, INVALID_RESULT_REASON.into()),
+            BaselineError::Malformed { site_index } => {
+                self.fail_site(site_index, SiteError::new(FailureClass::UnusableData, INVALID_RESULT_REASON))
+            }
         }
         self.row_encoder = None;
         self.sink.restart();
@@ -687,6 +682,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn list_failures(&self) -> SiteFailures {
         let site_indexes = 0..self.plan.sites.len();
-        site_indexes.filter_map(|index| Some((index, self.merger.get_failure(index)?.to_owned()))).collect()
+        site_indexes.filter_map(|index| Some((index, self.merger.get_failure(index)?.clone()))).collect()
     }
 }

@@ -29,8 +29,7 @@ pub(crate) async fn execute_annotation(
     let count_plan = Arc::new(plan.plan_loci(target, Some(summed), &directory.tuning)?);
     let mut answer = run_plan(count_plan.clone(), directory, &count_context, permit, sink, Vec::new()).await?;
 
-    let sites = answer.sites.iter().enumerate();
-    let failures: SiteFailures = sites.filter_map(|(index, site)| Some((index, site.failure.clone()?))).collect();
+    let failures = answer.list_failures();
     let mut variants = vec![VariantAnswer::default(); plan.target.loci.len()];
     let (is_exact, counted_variants) = (count_plan.find_exact_sums(&failures), take_variants(&mut answer));
     for ((index, variant), _) in counted_indexes.into_iter().zip(counted_variants).zip(is_exact).filter(|entry| entry.1)

@@ -29,6 +29,7 @@ mod request;
 mod result_size;
 mod round;
 mod row_buffer;
+mod site_error;
 
 pub use config::QueryConfig;
 pub use engine::{
@@ -40,3 +41,4 @@ pub use outages::SiteOutages;
 pub use request::{
     AnnotationRecord, DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_annotation_record, decode_request,
 };
+pub use site_error::FailureClass;

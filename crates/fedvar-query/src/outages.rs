@@ -1,4 +1,5 @@
-//! The sites that background work has found to be down. It keeps thousands of waiting queries and watches from asking them.
+//! The sites that background work has found to be down. It keeps thousands of waiting queries and watches from asking
+//! them again. Each asks a site once regardless, so no caller's failures can hide a site from another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +8,9 @@ use fedvar_protocol::Name;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// After this many consecutive failures, only one caller at a time asks a site. One failure can be that of a file.
+use crate::FailureClass;
+
+/// After this many consecutive failures, only one caller at a time asks a site.
 const MAX_FAILURE_COUNT: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// An outage that nobody has probed for this long is no longer known.
@@ -32,16 +35,20 @@ impl SiteOutages {
         !self.0.lock().get(site).is_some_and(Outage::is_blocking)
     }
 
-    /// Returns the sites that the caller must not ask. It becomes the probe of each of `needed_sites` whose turn it is.
-    pub fn list_blocked_sites(&self, needed_sites: &[Name]) -> BTreeSet<Name> {
+    pub(crate) fn has_outage(&self, site: &Name) -> bool {
+        self.0.lock().get(site).is_some_and(|outage| outage.failure_count >= MAX_FAILURE_COUNT)
+    }
+
+    /// Returns those of `failed_sites` that the caller must not ask again. It becomes the probe of each whose turn it is.
+    pub fn list_blocked_sites(&self, failed_sites: &[Name]) -> BTreeSet<Name> {
         let (mut outages, now) = (self.0.lock(), Instant::now());
         outages.retain(|_, outage| now < outage.next_probe_time + MAX_IDLE_DURATION);
         let mut blocked_sites = BTreeSet::new();
-        for (site, outage) in outages.iter_mut().filter(|(_, outage)| outage.failure_count >= MAX_FAILURE_COUNT) {
-            if !outage.is_blocking() && needed_sites.contains(site) {
-                outage.next_probe_time = now + PROBE_INTERVAL;
-            } else {
-                blocked_sites.insert(site.clone());
+        for site in failed_sites {
+            match outages.get_mut(site).filter(|outage| outage.failure_count >= MAX_FAILURE_COUNT) {
+                Some(outage) if outage.is_blocking() => _ = blocked_sites.insert(site.clone()),
+                Some(outage) => outage.next_probe_time = now + PROBE_INTERVAL,
+                None => {}
             }
         }
         blocked_sites
@@ -51,7 +58,16 @@ impl SiteOutages {
         self.0.lock().remove(site);
     }
 
-    pub fn record_failure(&self, site: &Name) {
+    pub fn record_failure(&self, site: &Name, class: FailureClass) {
+        match class {
+            FailureClass::Outage => self.record_outage(site),
+            // A probe that meets an unusable file must not keep the callers behind it waiting.
+            FailureClass::UnusableData => self.record_answer(site),
+            FailureClass::Skipped | FailureClass::Unfinished => {}
+        }
+    }
+
+    fn record_outage(&self, site: &Name) {
         let (mut outages, next_probe_time) = (self.0.lock(), Instant::now() + PROBE_INTERVAL);
         let failure_count = outages.get(site).map_or(0, |outage| outage.failure_count).saturating_add(1);
         outages.insert(site.clone(), Outage { failure_count, next_probe_time });

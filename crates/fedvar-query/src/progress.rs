@@ -74,7 +74,7 @@ impl Progress {
             status.progress.task_count - merger.count_missing_tasks(site_index) as u64;
         status.has_hit = merger.get_summed_hits(site_index).has_hit()
             || self.plan.sites[site_index].datasets.clone().any(|index| merger.get_hit_counts(index).has_hit());
-        status.failure = merger.get_failure(site_index).map(str::to_owned);
+        status.failure = merger.get_failure(site_index).map(|error| error.reason.clone());
         let has_ended = status.failure.is_some() || status.is_complete();
         status.duration = has_ended.then(|| status.duration.unwrap_or_else(|| self.start_time.elapsed()));
     }

@@ -1,6 +1,6 @@
 //! One run of a query with `wait_for_sites`: the parts that earlier runs stored, and those that it adds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::merge::{Merger, compute_site_fingerprints};
 use crate::plan::Plan;
+use crate::site_error::{FailureClass, SiteError};
 use crate::{ErrorKind, QueryError};
 
 /// The code of the error with which a round ends if a site has yet to answer.
@@ -36,9 +37,7 @@ pub(crate) struct RoundState {
     /// The parts that have stood for their sites in a whole pass.
     pub restored_part_count: u64,
     pub answered_sites: BTreeSet<Name>,
-    /// The sites that were asked and gave no answer.
-    pub failed_sites: BTreeSet<Name>,
-    pub awaited_sites: BTreeSet<Name>,
+    pub awaited_sites: BTreeMap<Name, FailureClass>,
     pub last_failure_time: Option<Instant>,
 }
 
@@ -47,7 +46,7 @@ pub(crate) struct Round {
     pub time_unix_ms: u64,
     /// The query's timeout has passed, so a site that gives no part in this round is incomplete.
     pub is_final: bool,
-    /// The sites that are known to be down. In the final round, those that have failed the previous one.
+    /// The sites that have failed the previous round, and are not asked in this one.
     pub blocked_sites: BTreeSet<Name>,
     /// See [`fedvar_protocol::tuning::QueryTuning::ends_from_stored_parts`].
     pub ends_from_stored_parts: bool,
@@ -89,15 +88,16 @@ impl Round {
 }
 
 impl Pass<'_> {
-    /// Returns each site that is not to be asked, with the reason.
-    pub fn list_skipped_sites(&self, merger: &Merger) -> Vec<(usize, String)> {
+    /// Returns each site that is not to be asked, with its error.
+    pub fn list_skipped_sites(&self, merger: &Merger) -> Vec<(usize, SiteError)> {
         let sites = self.plan.sites.iter().enumerate().filter(|&(index, _)| !merger.is_complete(index));
         let skipped_sites = sites.filter(|(_, planned)| self.round.blocked_sites.contains(&planned.site.id));
         let describe_site = |is_paused| match is_paused {
             true => "the site is paused by its steward, and did not answer within timeout_s",
             false => "the site did not answer within timeout_s",
         };
-        skipped_sites.map(|(index, planned)| (index, describe_site(planned.site.paused).into())).collect()
+        let build_error = |is_paused| SiteError::new(FailureClass::Skipped, describe_site(is_paused));
+        skipped_sites.map(|(index, planned)| (index, build_error(planned.site.paused))).collect()
     }
 
     /// Call it when a site fails.
@@ -120,8 +120,9 @@ impl Pass<'_> {
             let site = planned.site.id.clone();
             if !merger.is_complete(index) {
                 needs_round = true;
-                state.failed_sites.extend((!self.round.blocked_sites.contains(&site)).then(|| site.clone()));
-                state.awaited_sites.insert(site);
+                state
+                    .awaited_sites
+                    .insert(site, merger.get_failure(index).map(|error| error.class).unwrap_or_default());
             } else if !self.is_restored[index] && !planned.tasks.is_empty() {
                 state.parts.retain(|part| (&part.site, part.is_frequency_pass) != (&site, is_frequency_pass(plan)));
                 state.answered_sites.insert(site.clone());

@@ -243,7 +243,7 @@ impl Evaluation<'_> {
                 }
                 self.progress.pending_sites.insert(id.clone());
                 if error.is_none() && scope.site_ids.contains(id) {
-                    outages.record_failure(id);
+                    outages.record_failure(id, fedvar_query::FailureClass::Unfinished);
                     failed_sites.insert(id.clone());
                 }
             }

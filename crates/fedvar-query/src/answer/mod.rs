@@ -39,6 +39,7 @@ use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Timing;
 use crate::request::as_json;
+use crate::site_error::{FailureClass, SiteError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredDocument {
@@ -128,6 +129,9 @@ pub(crate) struct SiteAnswer {
     pub id: Name,
     /// Set if the site is incomplete, and then its datasets have no hits and no decision.
     pub failure: Option<String>,
+    /// That of `failure`. Only the executor has it.
+    #[serde(skip)]
+    pub failure_class: FailureClass,
     /// Without `other_datasets`.
     pub datasets: SmallVec<[DatasetAnswer; 1]>,
     #[serde(default)]
@@ -228,6 +232,12 @@ impl StoredDocument {
 impl Answer {
     pub fn has_incomplete_site(&self) -> bool {
         self.sites.iter().any(|site| site.failure.is_some())
+    }
+
+    /// Returns the index and the error of each incomplete site.
+    pub fn list_failures(&self) -> Vec<(usize, SiteError)> {
+        let build_error = |site: &SiteAnswer| Some(SiteError::new(site.failure_class, site.failure.clone()?));
+        self.sites.iter().enumerate().filter_map(|(index, site)| Some((index, build_error(site)?))).collect()
     }
 
     /// `variants` holds one answer for each locus of a variant target. A site that is still running is incomplete.

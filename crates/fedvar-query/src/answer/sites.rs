@@ -8,6 +8,7 @@ use itertools::Either;
 use super::{DatasetAnswer, DatasetHits, OtherDatasets, SiteAnswer, TargetAnswer};
 use crate::merge::{Merger, VariantTotals, sum_dataset_counts};
 use crate::plan::Plan;
+use crate::site_error::{FailureClass, SiteError};
 
 impl SiteAnswer {
     pub(super) fn has_hit(&self) -> bool {
@@ -110,8 +111,10 @@ impl<'a> SiteBuilder<'a> {
             if self.merger.is_complete(site_index) {
                 return self.build_complete_site(site_index);
             }
-            let failure = self.merger.get_failure(site_index).unwrap_or("the site is still being read");
-            SiteAnswer { failure: Some(failure.to_owned()), ..describe_unread_site(self.plan, site_index) }
+            let error = self.merger.get_failure(site_index).cloned();
+            let SiteError { class, reason } =
+                error.unwrap_or_else(|| SiteError::new(FailureClass::Unfinished, "the site is still being read"));
+            SiteAnswer { failure: Some(reason), failure_class: class, ..describe_unread_site(self.plan, site_index) }
         };
         (0..self.plan.sites.len()).map(build_site).collect()
     }

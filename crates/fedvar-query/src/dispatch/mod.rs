@@ -41,6 +41,7 @@ use self::site_health::MIN_CONFIRMING_READER_COUNT;
 pub(crate) use self::site_health::SiteHealth;
 use self::site_load::SiteLoad;
 use crate::plan::{Plan, TaskBuilder};
+use crate::site_error::{FailureClass, SiteError};
 
 /// How often open calls are checked. Most queries end before their first check, and at 50 ms the
 /// checks took a third of an overloaded coordinator's CPU.
@@ -57,7 +58,7 @@ const MAX_ATTEMPT_COUNT: u8 = 4;
 
 pub(crate) enum Event {
     Output { task_index: usize, min_margin: u64, output: TaskOutput },
-    SiteFailed { site_index: usize, reason: String },
+    SiteFailed { site_index: usize, error: SiteError },
     DatasetRetired,
     TooLarge(SizeFailure),
 }
@@ -129,8 +130,8 @@ pub(crate) struct Dispatcher<'a> {
     next_call_id: u64,
     responses: SelectAll<Abortable<BoxStream<'static, CallItem>>>,
     next_check: Pin<Box<Sleep>>,
-    /// By site index, the last reason for which a task was sent again.
-    last_errors: BTreeMap<usize, String>,
+    /// By site index, the last error for which a task was sent again.
+    last_errors: BTreeMap<usize, TaskError>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -166,8 +167,27 @@ impl<'a> Dispatcher<'a> {
         self.tasks[task_indexes].iter_mut().for_each(|task| task.is_needed = false);
     }
 
-    pub fn get_last_error(&self, site_index: usize) -> Option<&str> {
-        self.last_errors.get(&site_index).map(String::as_str)
+    /// Returns the error of a site whose tasks have not ended, with `reason` before the last error of one of them.
+    pub fn explain_timeout(&self, site_index: usize, reason: String) -> SiteError {
+        let last_error = self.last_errors.get(&site_index);
+        let reason = match last_error {
+            Some(TaskError::WorkerUnavailable(WorkerFailure::NoReader)) => {
+                format!("{reason}; last error: no worker holds a read permit for the site")
+            }
+            Some(error) => format!("{reason}; last error: {error}"),
+            None => reason,
+        };
+        SiteError::new(self.classify_error(site_index, last_error), reason)
+    }
+
+    fn classify_error(&self, site_index: usize, error: Option<&TaskError>) -> FailureClass {
+        let group = self.table.get_group(&self.plan.sites[site_index].site.id);
+        FailureClass::classify_error(error, group.is_some_and(|group| group.health.is_open()))
+    }
+
+    fn report_site_failure(&self, site_index: usize, error: &TaskError) -> Event {
+        let error = SiteError::new(self.classify_error(site_index, Some(error)), error.to_string());
+        Event::SiteFailed { site_index, error }
     }
 
     /// Starts the queued tasks, and returns after one response, one check or the deadline. Cancel safe.
@@ -221,8 +241,7 @@ impl<'a> Dispatcher<'a> {
                 Some(worker) if self.is_deferrable(attempt) => self.defer_attempt(worker, attempt),
                 Some(worker) => assignments.push((worker, attempt)),
                 None => {
-                    let create_message = || "no worker holds a read permit for the site".to_owned();
-                    self.last_errors.entry(self.get_site_index(attempt)).or_insert_with(create_message);
+                    self.last_errors.entry(self.get_site_index(attempt)).or_insert(WorkerFailure::NoReader.into());
                     self.delay_attempt(attempt, CHECK_INTERVAL / 2);
                 }
             }
@@ -331,20 +350,19 @@ impl<'a> Dispatcher<'a> {
         task.site_failure_count = task.site_failure_count.saturating_add(site_failure_count);
         let is_site_unavailable = site_failure_count > 0
             && usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
-        let reason = error.to_string();
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
             TaskError::InvalidData(DataFailure::TooLarge(failure)) => events.push(Event::TooLarge(failure)),
             TaskError::InvalidData(_) => {
                 let dataset = &self.plan.get_task_dataset(attempt.task_index as usize).dataset;
                 self.directory.hot_blocks.remove_dataset(dataset.version);
-                events.push(Event::SiteFailed { site_index, reason })
+                events.push(self.report_site_failure(site_index, &error))
             }
             TaskError::SiteUnavailable(_) if is_site_unavailable => {
-                events.push(Event::SiteFailed { site_index, reason })
+                events.push(self.report_site_failure(site_index, &error))
             }
             TaskError::SiteUnavailable(_) | TaskError::WorkerUnavailable(_) => {
-                self.last_errors.insert(site_index, reason);
+                self.last_errors.insert(site_index, error);
                 if task.attempt_count > 0 {
                     return;
                 }

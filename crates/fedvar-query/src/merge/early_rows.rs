@@ -7,6 +7,7 @@ use fedvar_protocol::task::Selection;
 
 use super::{DatasetMerge, Merger, TaskRows};
 use crate::plan::PlannedTask;
+use crate::site_error::{FailureClass, SiteError};
 
 pub(crate) struct SecondPass {
     /// The contig index and the position of each row that starts before its region, in ascending order.
@@ -53,7 +54,7 @@ impl MergeCheckpoint {
         self.results.into_iter().for_each(|(dataset_index, results)| merger.restore_results(dataset_index, results));
         for site_index in 0..merger.plan.sites.len() {
             if merger.is_complete(site_index) && !self.site_indexes.contains(&site_index) {
-                merger.fail_site(site_index, reason.into());
+                merger.fail_site(site_index, SiteError::new(FailureClass::Unfinished, reason));
             }
         }
     }

@@ -32,6 +32,7 @@ pub(crate) use self::reuse::CompleteDatasets;
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
 use crate::plan::{Plan, Work};
+use crate::site_error::SiteError;
 
 #[derive(Serialize, Deserialize)]
 struct DatasetMerge {
@@ -73,7 +74,7 @@ pub(crate) struct Merger<'a> {
     batches: Vec<Option<Box<TaskRows>>>,
     datasets: Vec<DatasetMerge>,
     /// By site index.
-    failures: Vec<Option<String>>,
+    failures: Vec<Option<SiteError>>,
     /// The datasets that lack a result, at sites that have not failed.
     open_dataset_count: usize,
 }
@@ -208,11 +209,11 @@ impl<'a> Merger<'a> {
         self.batches.get_mut(tasks).unwrap_or_default().fill(None);
     }
 
-    /// Makes a site incomplete and discards its results. The first `reason` is kept.
-    pub fn fail_site(&mut self, site_index: usize, reason: String) {
+    /// Makes a site incomplete and discards its results. The first `error` is kept.
+    pub fn fail_site(&mut self, site_index: usize, error: SiteError) {
         let datasets = self.plan.sites[site_index].datasets.clone();
         self.open_dataset_count -= datasets.clone().filter(|&dataset_index| self.is_open(dataset_index)).count();
-        self.failures[site_index].get_or_insert(reason);
+        self.failures[site_index].get_or_insert(error);
         datasets.for_each(|dataset_index| self.reset_dataset(dataset_index));
     }
 
@@ -235,8 +236,8 @@ impl<'a> Merger<'a> {
         self.open_dataset_count
     }
 
-    pub fn get_failure(&self, site_index: usize) -> Option<&str> {
-        self.failures[site_index].as_deref()
+    pub fn get_failure(&self, site_index: usize) -> Option<&SiteError> {
+        self.failures[site_index].as_ref()
     }
 
     pub fn get_min_margin(&self, dataset_index: usize) -> u64 {

@@ -8,7 +8,7 @@ mod access;
 mod schedule;
 mod storage;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,13 +24,13 @@ use tokio::time::Instant;
 pub(super) use self::schedule::Schedule;
 use super::QueryEngine;
 use super::takeover::compute_age;
-use crate::QueryError;
 use crate::answer::render_running_document;
 use crate::merge::Merger;
 use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, SMALL_PLAN_TIMEOUT};
 use crate::progress::Progress;
 use crate::request::{StoredRequest, decode_request, decode_versioned};
 use crate::round::{AWAITED_SITES_CODE, Round, RoundState};
+use crate::{FailureClass, QueryError};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A round just before the query's timeout must not take a healthy site for one that is down.
@@ -58,17 +58,18 @@ fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
     )))
 }
 
-/// The sites that the previous round of a query lacked.
-struct AwaitedSites {
-    all: BTreeSet<Name>,
-    /// Those that are known to be down.
-    blocked: BTreeSet<Name>,
+/// The sites that the previous round of a query lacked, and that the next one does not ask.
+struct BlockedSites {
+    /// Those in an outage, unless the round is the probe.
+    regular_round: BTreeSet<Name>,
+    /// Those that would only delay the partial answer.
+    final_round: BTreeSet<Name>,
 }
 
 /// How a round left a query that has not ended.
 #[derive(Default)]
 struct RoundEnd {
-    awaited_sites: BTreeSet<Name>,
+    awaited_sites: BTreeMap<Name, FailureClass>,
     has_timed_out: bool,
     /// The time that the last of those sites took to fail. A slow site that has answered does not add to it.
     failure_duration: Duration,
@@ -150,15 +151,15 @@ impl QueryEngine {
         Ok(Some(render_running_document(record.id.to_string(), &progress).await))
     }
 
-    /// Runs one round, with `timeout_factor` times the default timeout, in which `awaited_sites` have yet to answer.
+    /// Runs one round, with `timeout_factor` times the default timeout.
     async fn run_round(
         &self,
         record: &QueryRecord,
         timeout_factor: u32,
-        awaited_sites: AwaitedSites,
+        blocked_sites: BlockedSites,
     ) -> Result<RoundEnd, QueryError> {
         let result =
-            AssertUnwindSafe(self.run_planned_round(record, timeout_factor, awaited_sites)).catch_unwind().await;
+            AssertUnwindSafe(self.run_planned_round(record, timeout_factor, blocked_sites)).catch_unwind().await;
         match result.unwrap_or_else(|_| Err(QueryError::internal("a round of the query has panicked"))) {
             Err(error) if !error.is_transient() => self.fail_query(record, error).await.map(|_| RoundEnd::default()),
             result => result,
@@ -169,7 +170,7 @@ impl QueryEngine {
         &self,
         record: &QueryRecord,
         timeout_factor: u32,
-        awaited_sites: AwaitedSites,
+        blocked_sites: BlockedSites,
     ) -> Result<RoundEnd, QueryError> {
         let (results, catalog, start_time) = (&self.0.results, self.0.ledger.read_catalog().await?, Instant::now());
         results.check_not_erased(&record.sites)?;
@@ -181,8 +182,7 @@ impl QueryEngine {
         let is_final = remaining_time.is_zero();
         let timeout =
             if is_final { timeout / timeout_factor } else { timeout.min(remaining_time.max(MIN_ROUND_TIMEOUT)) };
-        // A registration can have discarded the part of a healthy site, which the final round therefore asks again.
-        let blocked_sites = if is_final { awaited_sites.all } else { awaited_sites.blocked };
+        let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
         let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
         let query = self.admit_query(record.id, stored_request, plan, age)?;
         let round = query.round.get_or_init(|| round);
@@ -196,7 +196,7 @@ impl QueryEngine {
         drop(query);
         self.0.metrics.restored_parts.inc_by(state.restored_part_count);
         state.answered_sites.iter().for_each(|site| self.0.outages.record_answer(site));
-        state.failed_sites.iter().for_each(|site| self.0.outages.record_failure(site));
+        state.awaited_sites.iter().for_each(|(site, &class)| self.0.outages.record_failure(site, class));
         let has_timed_out = start_time.elapsed() >= timeout * 9 / 10;
         let failure_duration = state.last_failure_time.map_or(Duration::ZERO, |time| time - start_time);
         let Some(error) = error else { return Ok(RoundEnd::default()) };

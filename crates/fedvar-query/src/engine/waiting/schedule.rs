@@ -12,9 +12,9 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::{AwaitedSites, QueryEngine, RoundEnd, get_timeout};
+use super::{BlockedSites, QueryEngine, RoundEnd, get_timeout};
 use crate::engine::takeover::{SCAN_INTERVAL_PER_QUERY, compute_age};
-use crate::{QueryError, SiteOutages, decode_request};
+use crate::{FailureClass, QueryError, SiteOutages, decode_request};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +23,8 @@ const MAX_CONCURRENT_ROUND_COUNT: usize = 256;
 /// The rounds of one user, so that slow ones leave room for those of others.
 const MAX_USER_ROUND_COUNT: usize = 32;
 const MAX_TIMEOUT_FACTOR: u32 = 64;
+/// The interval between the rounds of a query that meets an unusable file doubles up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
 
 /// What other tasks share with the scheduler.
 #[derive(Default)]
@@ -60,6 +62,9 @@ struct Entry {
     owner: Name,
     deadline: Instant,
     timeout_factor: u32,
+    /// The previous round has used its whole timeout.
+    has_timed_out: bool,
+    backoff_exponent: u32,
     /// Its time in the queues of `awaited_sites`, or else in the general one. It is `None` during a round.
     due_time: Option<Instant>,
     awaited_sites: Box<[Name]>,
@@ -69,6 +74,14 @@ impl Entry {
     /// Returns its time in the general queue, where a query that waits for sites is due at its deadline.
     fn get_latest_time(&self, due_time: Instant) -> Instant {
         if self.awaited_sites.is_empty() { due_time } else { self.deadline }
+    }
+
+    fn list_blocked_sites(&self, outages: &SiteOutages) -> BlockedSites {
+        let slow_sites = self.awaited_sites.iter().filter(|site| self.has_timed_out || outages.has_outage(site));
+        BlockedSites {
+            final_round: slow_sites.cloned().collect(),
+            regular_round: outages.list_blocked_sites(&self.awaited_sites),
+        }
     }
 }
 
@@ -114,6 +127,8 @@ impl Queues {
             owner: query.owner.clone(),
             deadline,
             timeout_factor: 1,
+            has_timed_out: false,
+            backoff_exponent: 0,
             due_time: None,
             awaited_sites: Box::default(),
         };
@@ -144,9 +159,13 @@ impl Queues {
             .inspect_err(|error| tracing::debug!(query_id = %id, %error, "a round will be repeated"))
             .unwrap_or_default();
         // A site that fails late, as at a corrupt block, is busy with this query for at most half of the time.
-        let delay = self.min_round_interval.max(end.failure_duration);
+        let delay = (self.min_round_interval * (1 << entry.backoff_exponent)).max(end.failure_duration);
+        let has_unusable_data = end.awaited_sites.values().any(|&class| class == FailureClass::UnusableData);
+        entry.backoff_exponent =
+            if has_unusable_data { MAX_BACKOFF_EXPONENT.min(entry.backoff_exponent + 1) } else { 0 };
+        entry.has_timed_out = end.has_timed_out;
         entry.timeout_factor = (entry.timeout_factor << u32::from(end.has_timed_out)).min(MAX_TIMEOUT_FACTOR);
-        entry.awaited_sites = end.awaited_sites.into_iter().collect();
+        entry.awaited_sites = end.awaited_sites.into_keys().collect();
         self.dequeue_query(id);
         self.enqueue_query(id, Instant::now() + delay);
     }
@@ -229,12 +248,10 @@ impl QueryEngine {
                 // The next sync removes a query that has ended.
                 let Some(query) = self.0.results.find_running_query(id) else { continue };
                 let (engine, record, entry) = (self.clone(), QueryRecord::from(&*query), &queues.entries[&id]);
-                let (timeout_factor, blocked) =
-                    (entry.timeout_factor, self.0.outages.list_blocked_sites(&entry.awaited_sites));
-                let awaited_sites = AwaitedSites { all: entry.awaited_sites.iter().cloned().collect(), blocked };
+                let (timeout_factor, blocked_sites) = (entry.timeout_factor, entry.list_blocked_sites(&self.0.outages));
                 *queues.round_counts.entry(record.owner.clone()).or_default() += 1;
                 rounds.spawn(async move {
-                    let result = engine.run_round(&record, timeout_factor, awaited_sites).await;
+                    let result = engine.run_round(&record, timeout_factor, blocked_sites).await;
                     (id, record.owner, result)
                 });
             }
