@@ -206,7 +206,7 @@ def test_page_attributes_rows_and_pasted_text_to_their_own_list(page):
         expect(page.locator("#verdict h2 .state")).to_have_text(state)
     page.go_back()
     expect(page.locator("#list")).to_contain_text("Row 3,")
-    expect(page.get_by_label("Pasted variants")).to_have_value("17-101-A-G\n17-101-C-G")
+    expect(page.get_by_label("Pasted variants")).to_have_value("Variant\n17-101-A-G\n17-101-C-G")
     # Another tab lacks these notes.
     page.evaluate("for (const key in {...sessionStorage}) if (key.endsWith(':upload')) delete sessionStorage[key]")
     page.reload()

@@ -165,7 +165,7 @@ def test_cancel_survives_a_refresh_and_stops_both_queries(page, service, uses_mo
             page.get_by_role("button", name="Cancel").click(delay=1300)
         else:
             page.keyboard.press("Enter")
-        expect(page.locator("#verdict h2 .state")).to_have_text("Failed")
+        expect(page.locator("#verdict h2 .state")).to_have_text("Cancelled")
         expect(page.locator("#records")).to_contain_text("cancelled")
 
 

@@ -49,6 +49,26 @@ def test_confidential_client_signs_in_with_an_access_token(browser, tmp_path):
         expect(page.locator("header")).to_contain_text("oidc:alice")
 
 
+def test_sign_out_makes_the_provider_authenticate_again(browser, tmp_path):
+    with open_page(browser, tmp_path) as (page, _):
+        for expected in (False, True):
+            with page.expect_request("**/authorize?*") as request:
+                page.get_by_role("button", name="Sign in with your institution").click()
+            assert ("prompt=login" in request.value.url) == expected
+            expect(page.locator("header")).to_contain_text("oidc:alice")
+            page.evaluate("localStorage.setItem('last-seen-event:oidc:alice', '1')")
+            page.get_by_role("button", name="Sign out").click()
+            assert "alice" not in page.evaluate("JSON.stringify(localStorage)")
+
+
+def test_sign_in_uses_the_token_that_has_the_groups(browser, tmp_path):
+    with open_page(browser, tmp_path) as (page, provider):
+        provider.access_audience, provider.id_token_claims = "fedvar", {"groups": ["cardiology"]}
+        with page.expect_response("**/v1/identity") as response:
+            page.get_by_role("button", name="Sign in with your institution").click()
+        assert response.value.json()["groups"] == ["cardiology"]
+
+
 @pytest.mark.parametrize(
     ("overrides", "expected"),
     [

@@ -43,11 +43,13 @@ class ProviderHandler(BaseHTTPRequestHandler):
         form = dict(parse_qsl(self.rfile.read(int(self.headers["Content-Length"])).decode()))
         request = provider.requests.pop(form.get("code") or form["refresh_token"], None)
         is_valid = request is not None and self.headers["Authorization"] == provider.expected_authorization
+        # A client identifies itself exactly once.
+        is_valid &= ("client_id" in form) != ("Authorization" in self.headers)
         if is_valid and form["grant_type"] == "authorization_code":
             digest = hashlib.sha256(form["code_verifier"].encode()).digest()
             expected = {"code_challenge": base64.urlsafe_b64encode(digest).decode().rstrip("=")}
             expected |= {"code_challenge_method": "S256", "response_type": "code", "scope": "openid"}
-            expected |= {name: form[name] for name in ("client_id", "redirect_uri")}
+            expected |= {name: form[name] for name in ("client_id", "redirect_uri") if name in form}
             is_valid = expected.items() <= request.items()
         if not is_valid:
             return self.send_json({"error": "invalid_grant"}, 400)
@@ -55,7 +57,8 @@ class ProviderHandler(BaseHTTPRequestHandler):
         refresh_token = secrets.token_hex()
         provider.requests[refresh_token] = request
         claims = {"iss": provider.url, "sub": "alice", "exp": time.time() + 600, "aud": request["client_id"]}
-        tokens = {"access_token": "opaque", "id_token": jwt.encode(claims, provider.signing_key, "ES256")}
+        id_claims = claims | provider.id_token_claims
+        tokens = {"access_token": "opaque", "id_token": jwt.encode(id_claims, provider.signing_key, "ES256")}
         if provider.access_audience:
             tokens["access_token"] = jwt.encode(
                 claims | {"aud": provider.access_audience}, provider.signing_key, "ES256"
@@ -70,6 +73,7 @@ def start_provider():
         provider.key = ec.generate_private_key(ec.SECP256R1())
         provider.signing_key = jwt.Key.load(provider.key, "ES256")
         provider.requests, provider.grant_types, provider.response_overrides = {}, [], {}
+        provider.id_token_claims = {}
         provider.access_audience = provider.expected_authorization = None
         threading.Thread(target=provider.serve_forever, daemon=True).start()
         yield provider

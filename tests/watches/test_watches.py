@@ -266,6 +266,7 @@ def test_page_watches_an_answer_and_marks_its_new_events(members, browser):
         expect(page.locator("#events td")).to_contain_text(["new", "<b>case 1", FIRST, "1 → 2", "steward@example.org"])
         page.reload()
         expect(page.locator("#events tbody tr")).not_to_contain_text("new")
+        page.on("dialog", lambda dialog: dialog.accept())
         page.get_by_role("button", name="Delete").click()
         expect(page.locator("#events")).to_contain_text("None yet")
         assert members.client.list_watches() == []

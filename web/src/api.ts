@@ -16,6 +16,7 @@ export class ApiError extends Error {
     readonly status: number,
     message: string,
     readonly retryDelayMs = RETRY_DELAY_MS,
+    readonly code?: string,
   ) {
     super(message);
   }
@@ -75,7 +76,8 @@ export async function sendRequest(path: string, options: RequestOptions = {}): P
   if (response.status === 401 && !options.token) apiEvents.dispatchEvent(new Event("unauthorized"));
   const body = await response.json().catch(() => undefined);
   const message = body?.error?.message ?? `The service answered with status ${response.status}`;
-  throw new ApiError(response.status, message, Number(response.headers.get("Retry-After")) * 1000 || undefined);
+  const retryDelayMs = Number(response.headers.get("Retry-After")) * 1000 || undefined;
+  throw new ApiError(response.status, message, retryDelayMs, body?.error?.code);
 }
 
 // Repeats an idempotent request until it succeeds, is refused or is aborted.

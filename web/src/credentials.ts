@@ -6,6 +6,8 @@ const RENEWAL_MARGIN_MS = 30_000;
 const PROVIDER_TIMEOUT_MS = 15_000;
 // Every tab sees this key of the local storage change, also one that was frozen or discarded meanwhile.
 const SIGN_OUT_KEY = "sign-out-id";
+// Set from a sign-out until the provider has authenticated somebody, because it can keep the earlier user's session.
+const LOGIN_KEY = "requires-login";
 
 export interface Credentials {
   token: string;
@@ -38,7 +40,12 @@ export function storeCredentials(credentials: Credentials) {
   sessionStorage.setItem("credentials", JSON.stringify({ ...credentials, signOutId }));
 }
 
-export const invalidateAllCredentials = () => localStorage.setItem(SIGN_OUT_KEY, generateSecret());
+// It also removes all else that the local storage has of the user.
+export function invalidateAllCredentials() {
+  localStorage.clear();
+  localStorage.setItem(SIGN_OUT_KEY, generateSecret());
+  localStorage.setItem(LOGIN_KEY, "true");
+}
 
 // A code and a refresh token can be used only once, so these requests are not repeated.
 async function requestOnce<Body>(path: string, options?: RequestInit): Promise<Body> {
@@ -80,6 +87,7 @@ export async function redirectToProvider() {
   url.searchParams.set("redirect_uri", getRedirectUri());
   url.searchParams.set("state", request.state);
   url.searchParams.set("code_challenge", encodeBase64Url(new Uint8Array(digest)));
+  if (localStorage.getItem(LOGIN_KEY)) url.searchParams.set("prompt", "login");
   sessionStorage.setItem("authorization", JSON.stringify(request));
   location.assign(url);
 }
@@ -95,5 +103,7 @@ export async function completeAuthorization(): Promise<Credentials | undefined> 
   const code = response.get("code");
   if (!code) throw new Error(`The sign-in failed: ${response.get("error_description") ?? response.get("error")}`);
   const grant = { code, code_verifier: request.verifier, redirect_uri: getRedirectUri() };
-  return redeemGrant({ grant_type: "authorization_code", ...grant });
+  const credentials = await redeemGrant({ grant_type: "authorization_code", ...grant });
+  localStorage.removeItem(LOGIN_KEY);
+  return credentials;
 }

@@ -73,7 +73,8 @@ export function formatTarget(query: QueryRequest): string {
   const list = query.variants
     ? formatQuantity(query.variants.length, "variant")
     : formatQuantity(query.regions?.length, "region");
-  return `${abbreviateBases(query.variant ?? query.gene ?? query.region ?? query.target ?? list)} on ${query.assembly}`;
+  const name = abbreviateBases(query.variant ?? query.gene ?? query.region ?? query.target ?? list);
+  return `${[name, query.filter?.protein_change].filter(Boolean).join(" ")} on ${query.assembly}`;
 }
 
 function formatCondition(condition: unknown): string {
@@ -85,7 +86,7 @@ function formatCondition(condition: unknown): string {
 // Lists everything besides the target that changes what an answer means.
 export function listScope(query: QueryRequest): string[] {
   const conditions = [
-    query.filter,
+    { ...query.filter, protein_change: undefined },
     query.people,
     { sites: query.sites, without_sites: query.exclude_sites, datasets: query.datasets },
   ]

@@ -1,8 +1,10 @@
 // Hooks. Asynchronous work ends with its component, so that an old answer cannot replace a new one.
 
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { requestJson } from "./api";
+import { requestJson, sleep } from "./api";
 import { loadViewState, storeViewState } from "./view-state";
+
+const REFRESH_INTERVAL_MS = 10_000;
 
 type Task = (signal: AbortSignal) => Promise<void>;
 
@@ -32,13 +34,24 @@ export function useTask(): [TaskState, (task: Task) => void] {
   return [state, useRef(startTask).current];
 }
 
-// Returns the body at `path` once it has arrived.
-export function useResource<Body>(path: string | null | undefined): { body?: Body; error?: string } {
+// Runs `task` until `signal` aborts.
+export async function repeatTask(task: Task, signal: AbortSignal) {
+  for (; !signal.aborted; await sleep(REFRESH_INTERVAL_MS, signal)) await task(signal);
+}
+
+// Returns the body at `path` once it has arrived. With `isRefreshed`, it is loaded again and again.
+export function useResource<Body>(
+  path: string | null | undefined,
+  isRefreshed = false,
+): { body?: Body; error?: string } {
   const [loaded, setLoaded] = useState<{ path: string; body: Body }>();
   const [{ error }, startTask] = useTask();
   useEffect(() => {
-    if (path) startTask(async (signal) => setLoaded({ path, body: await requestJson<Body>(path, { signal }) }));
-  }, [path, startTask]);
+    const loadBody: Task = async (signal) => {
+      if (path) setLoaded({ path, body: await requestJson<Body>(path, { signal }) });
+    };
+    startTask(path && isRefreshed ? (signal) => repeatTask(loadBody, signal) : loadBody);
+  }, [path, isRefreshed, startTask]);
   return { body: loaded?.path === path ? loaded?.body : undefined, error };
 }
 
@@ -48,16 +61,14 @@ export function usePages<Page, Item>(
   getItems: (page: Page) => Item[],
   getCursor: (page: Page) => string | undefined,
 ) {
-  const { body, error } = useResource<Page>(path);
-  const [laterPages, setLaterPages] = useState<Page[]>([]);
-  const pages = body ? [body, ...laterPages] : [];
+  const [keptPages, setKeptPages] = useState<Page[]>([]);
+  // The first page is refreshed until a later one is loaded, which a new first page would not join.
+  const { body, error } = useResource<Page>(keptPages.length === 0 ? path : undefined, true);
+  const pages = keptPages.length === 0 && body ? [body] : keptPages;
   const cursor = pages.map(getCursor).at(-1);
   const loadPage = async (signal: AbortSignal) =>
-    setLaterPages([
-      ...laterPages,
-      await requestJson<Page>(`${path}&cursor=${encodeURIComponent(cursor ?? "")}`, { signal }),
-    ]);
-  return { items: pages.flatMap(getItems), isLoaded: Boolean(body), error, loadMore: cursor ? loadPage : undefined };
+    setKeptPages([...pages, await requestJson<Page>(`${path}&cursor=${encodeURIComponent(cursor ?? "")}`, { signal })]);
+  return { items: pages.flatMap(getItems), isLoaded: pages.length > 0, error, loadMore: cursor ? loadPage : undefined };
 }
 
 export function useEvent(target: EventTarget, type: string, listener: () => void) {

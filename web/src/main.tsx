@@ -44,10 +44,12 @@ function App() {
         <h1>fedvar</h1>
         {identity && (
           <nav>
-            <a href="#view=search">Search</a>
-            <a href="#view=recent">Recent</a>
             {identity.role !== "monitor" && (
-              <WatchesLink user={identity.user} isCurrent={readRoute().get("view") === "watches"} />
+              <>
+                <a href="#view=search">Search</a>
+                <a href="#view=recent">Recent</a>
+                <WatchesLink user={identity.user} isCurrent={readRoute().get("view") === "watches"} />
+              </>
             )}
             {identity.role !== "researcher" && <a href="#view=status">Status</a>}
             <a href="/openapi.json">API</a>

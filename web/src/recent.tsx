@@ -63,8 +63,8 @@ const COLUMNS: Column<Search>[] = [
   },
 ];
 
-// The page submits the record list of a search as soon as its count is acknowledged.
-const MAX_PAIR_INTERVAL_MS = 5000;
+// The page submits the record list of a search as soon as its count is acknowledged, which an election can delay.
+const MAX_PAIR_INTERVAL_MS = 60_000;
 const STATES_BY_SEVERITY = ["failed", "partial", "running"] as const;
 
 // A search for a region or a gene is a count and then a record list of the same target.

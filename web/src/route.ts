@@ -24,6 +24,12 @@ export function buildSearchLink(
   return `#${new URLSearchParams({ search: text, options })}`;
 }
 
+// Links to the question of `query` itself, whose target or whose list's entry is `target`.
+export function buildQuestionLink(target: string, query: QueryRequest): string {
+  const { filter, feature, padding, min_dosage, transcript } = query;
+  return buildSearchLink(target, query, { filter, feature, padding: padding ?? 0, min_dosage, transcript });
+}
+
 export function navigate(link: string, mode: "pushState" | "replaceState") {
   history[mode](null, "", link);
   window.dispatchEvent(new Event("hashchange"));

@@ -17,12 +17,13 @@ import { ActionButton, ErrorMessage } from "./widgets";
 
 const TOKEN_SOURCES = "Tokens come from this service's administrator, or from your institution's sign-in service.";
 const REFUSAL = `The token is not valid, or has expired. Paste it without quotation marks. ${TOKEN_SOURCES}`;
+const EXPIRY = "Your session has expired, or its token is no longer valid. Sign in again.";
 
-async function fetchIdentity(token: string, signal: AbortSignal): Promise<Identity> {
+async function fetchIdentity(token: string, refusal: string, signal: AbortSignal): Promise<Identity> {
   // A header cannot hold other characters.
-  if (!/^[!-~]+$/.test(token)) throw new Error(REFUSAL);
+  if (!/^[!-~]+$/.test(token)) throw new Error(refusal);
   return requestJson<Identity>("/v1/identity", { token, signal }).catch((error) => {
-    throw error instanceof ApiError && error.status === 401 ? new Error(REFUSAL) : error;
+    throw error instanceof ApiError && error.status === 401 ? new Error(refusal) : error;
   });
 }
 
@@ -49,7 +50,7 @@ export function useSession() {
       const token = newCredentials?.token ?? storedToken;
       if (token === undefined || token !== storedToken) sessionStorage.clear();
       if (token === undefined) return;
-      const identity = await fetchIdentity(token, signal);
+      const identity = await fetchIdentity(token, newToken === undefined ? EXPIRY : REFUSAL, signal);
       if (newCredentials) storeCredentials(newCredentials);
       setSession({ identity, token });
     });

@@ -2,13 +2,14 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { renderContact } from "./answer/sites";
-import { generateKey, requestJson, sendRequest } from "./api";
-import { abbreviateBases, formatCount, formatTarget, formatTime, listScope } from "./format";
-import { useResource, useTask } from "./hooks";
-import { buildSearchLink } from "./route";
+import { type ApiError, requestJson, sendRequest } from "./api";
+import { abbreviateBases, formatCount, formatNames, formatTarget, formatTime, listScope } from "./format";
+import { repeatTask, useResource, useTask } from "./hooks";
+import { buildQuestionLink } from "./route";
 import { type Column, Table } from "./table";
 import type {
   Catalog,
+  QueryDocument,
   QueryRequest,
   SiteDocument,
   SiteList,
@@ -39,22 +40,31 @@ async function fetchPages<Page extends { next_cursor?: string | null }>(
 export function WatchesLink({ user, isCurrent }: { user: string; isCurrent: boolean }) {
   const cursor = localStorage.getItem(buildSeenKey(user));
   const path = `/v1/watch-events?${new URLSearchParams(cursor ? { cursor } : {})}`;
-  const newCount = useResource<WatchEventPage>(isCurrent ? undefined : path).body?.events.length;
+  const newCount = useResource<WatchEventPage>(isCurrent ? undefined : path, true).body?.events.length;
   return <a href="#view=watches">Watches {newCount ? <span class="badge">{formatCount(newCount)} new</span> : null}</a>;
 }
 
-export function WatchForm({ query }: { query: QueryRequest }) {
+export function WatchForm({ document: { id, query } }: { document: QueryDocument }) {
   const [label, setLabel] = useState("");
   const [isStored, setStored] = useState(false);
+  const [{ isRunning, error }, startTask] = useTask();
   const storeWatch = async (signal: AbortSignal) => {
-    const regions = query.gene || query.variant ? undefined : query.regions;
+    const regions = query.gene || query.variant || query.region ? undefined : query.regions;
     const options = { kind: "count", regions, group_by: undefined, wait_for_sites: undefined };
     const body = new Blob([JSON.stringify({ query: { ...query, ...options }, label: label.trim() || undefined })]);
-    await sendRequest("/v1/watches", { method: "POST", body, headers: { "Idempotency-Key": generateKey() }, signal });
+    // One answer has one watch, whatever its label.
+    const headers = { "Idempotency-Key": `watch-${id}` };
+    await sendRequest("/v1/watches", { method: "POST", body, headers, signal }).catch((cause: ApiError) => {
+      if (cause.code !== "idempotency_key_reused") throw cause;
+    });
     setStored(true);
   };
+  const submitForm = (event: Event) => {
+    event.preventDefault();
+    if (!isRunning) startTask(storeWatch);
+  };
   return (
-    <div id="watch" class="row actions" aria-live="polite">
+    <form id="watch" class="row actions" aria-live="polite" onSubmit={submitForm}>
       {isStored ? (
         <span>
           New carriers will be listed under <a href="#view=watches">Watches</a>.
@@ -68,10 +78,13 @@ export function WatchForm({ query }: { query: QueryRequest }) {
             value={label}
             onInput={(event) => setLabel(event.currentTarget.value)}
           />
-          <ActionButton label="Watch" action={storeWatch} />
+          <button type="submit" aria-busy={isRunning}>
+            Watch
+          </button>
+          <ErrorMessage error={error} />
         </>
       )}
-    </div>
+    </form>
   );
 }
 
@@ -84,10 +97,15 @@ interface EventItem {
 }
 
 function renderTarget(query: QueryRequest, entry?: string | null) {
-  const target = entry ?? query.variant ?? query.gene ?? query.region;
+  const target = entry ?? query.variant ?? query.gene ?? query.region ?? query.target;
   const text = entry ? abbreviateBases(entry) : formatTarget(query);
-  const options = entry ? undefined : { filter: query.filter, feature: query.feature };
-  return target ? <a href={buildSearchLink(target, query, options)}>{text}</a> : text;
+  if (target) return <a href={buildQuestionLink(target, query)}>{text}</a>;
+  return (
+    <details>
+      <summary>{text}</summary>
+      {formatNames((query.variants ?? query.regions ?? []).map(abbreviateBases))}
+    </details>
+  );
 }
 
 // Returns the site's own contact, or else those of its datasets.
@@ -135,19 +153,21 @@ export function WatchesView({ user }: { user: string }) {
   const sites = useResource<SiteList>("/v1/sites").body?.sites;
   const datasets = useResource<Pick<Catalog, "datasets">>("/v1/datasets").body?.datasets;
   useEffect(() => {
-    startTask(async (signal) => {
+    const cursor = localStorage.getItem(buildSeenKey(user));
+    const loadContent = async (signal: AbortSignal) => {
       const events = (await fetchPages<WatchEventPage>("/v1/watch-events", {}, signal)).flatMap((page) => page.events);
       const watches = (await fetchPages<WatchList>("/v1/watches", { owner: user }, signal)).flatMap(
         (page) => page.watches,
       );
       // The event that was seen last can have been deleted with its watch, so the service tells which follow it.
-      const cursor = localStorage.getItem(buildSeenKey(user));
       const path = `/v1/watch-events?${new URLSearchParams({ limit: "1", ...(cursor && { cursor }) })}`;
       const [firstNew] = (await requestJson<WatchEventPage>(path, { signal })).events;
       setContent({ watches, events, firstNewIndex: events.findIndex(({ id }) => id === firstNew?.id) });
       const lastId = events.at(-1)?.id;
-      if (lastId) localStorage.setItem(buildSeenKey(user), lastId);
-    });
+      // Nobody sees the events of a hidden tab.
+      if (lastId && !document.hidden) localStorage.setItem(buildSeenKey(user), lastId);
+    };
+    startTask((signal) => repeatTask(loadContent, signal));
   }, [user, startTask]);
   if (!content) return <ErrorMessage error={error} />;
 
@@ -158,8 +178,13 @@ export function WatchesView({ user }: { user: string }) {
     const isNew = content.firstNewIndex >= 0 && index >= content.firstNewIndex;
     return watch ? [{ event, watch, site, contacts: contactsBySite.get(event.site) ?? [], isNew }] : [];
   });
-  const deleteWatch = async (id: string, signal: AbortSignal) => {
-    await sendRequest(`/v1/watches/${encodeURIComponent(id)}`, { method: "DELETE", signal });
+  const deleteWatch = async ({ id, label, query }: WatchDocument, signal: AbortSignal) => {
+    if (!confirm(`Delete the watch "${label ?? formatTarget(query)}" and its events?`)) return;
+    await sendRequest(`/v1/watches/${encodeURIComponent(id)}`, { method: "DELETE", signal }).catch(
+      (cause: ApiError) => {
+        if (cause.status !== 404) throw cause;
+      },
+    );
     setContent((current) => current && { ...current, watches: current.watches.filter((watch) => watch.id !== id) });
   };
   const columns: Column<WatchDocument>[] = [
@@ -180,11 +205,12 @@ export function WatchesView({ user }: { user: string }) {
     {
       title: "Action",
       getValue: () => undefined,
-      render: ({ id }) => <ActionButton key={id} label="Delete" action={(signal) => deleteWatch(id, signal)} />,
+      render: (watch) => <ActionButton key={watch.id} label="Delete" action={(signal) => deleteWatch(watch, signal)} />,
     },
   ];
   return (
     <>
+      <ErrorMessage error={error} />
       <Card id="events" title="New carriers" takesFocus>
         {events.length > 0 ? <Table columns={EVENT_COLUMNS} items={events.toReversed()} /> : "None yet."}
       </Card>

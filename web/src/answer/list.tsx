@@ -64,7 +64,7 @@ function listColumns(query: QueryRequest, rowTitle: string): Column<Item>[] {
     );
   }
   const columns: Column<Item>[] = [
-    { title: rowTitle, getValue: (item) => item.rowNumber, isSecondary: true },
+    { title: rowTitle, getValue: (item) => item.rowNumber, isName: true },
     { title: "Variant", getValue: ({ entry }) => entry.variant ?? entry.input, render: renderVariant },
     {
       title: "Verdict",
@@ -103,7 +103,8 @@ export function ListCard({
 }) {
   const [pattern, setPattern] = useStoredState(`${id}:pattern`, "");
   const [verdict, setVerdict] = useStoredState(`${id}:verdict`, "");
-  const columns = useMemo(() => listColumns(query, upload ? "Row" : "Entry"), [query, upload]);
+  const rowTitle = upload ? "Row" : "Entry";
+  const columns = useMemo(() => listColumns(query, rowTitle), [query, rowTitle]);
   const items = useMemo(() => {
     const [uncarriedIndexes, matchesText] = [new Set(upload?.uncarriedIndexes), createTextMatcher(pattern)];
     return entries
@@ -112,11 +113,12 @@ export function ListCard({
         rowNumber: upload?.rowNumbers?.[index] ?? index + 1,
         isUncarried: uncarriedIndexes.has(index),
       }))
+      .filter(({ entry }) => !verdict || getVerdict(entry) === verdict)
       .filter(
-        ({ entry }) =>
-          (!verdict || getVerdict(entry) === verdict) && matchesText(`${entry.input} ${entry.variant ?? ""}`),
+        (item) =>
+          !pattern || matchesText([item.entry.input, item.entry.variant, formatNotes(item, rowTitle)].join(" ")),
       );
-  }, [entries, upload, pattern, verdict]);
+  }, [entries, upload, pattern, verdict, rowTitle]);
   return (
     <Card id="list" title="Variants">
       <div class="row">

@@ -8,7 +8,7 @@ const REASONS: Record<string, string> = {
   no_genotypes: "Nobody is genotyped for this target.",
   related_variants: "A related variant may be the same allele.",
   filtered:
-    "The filter leaves the variant out, so its carriers were not counted. Reset the filter, and allow all calls, to count them.",
+    'An option leaves out a carrier or a variant that can be the target. Reset the filters, and clear "PASS only" and "High-quality calls", to count them.',
   unverified_datasets: "A dataset that was not read whole may hold the target.",
   unknown_values: "A carrier's values in the selected columns are unknown or hidden.",
   invalid_variants: "Some entries of the list have an error.",

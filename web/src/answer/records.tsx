@@ -13,7 +13,7 @@ import {
 import { useResource, useStoredState, useTask } from "../hooks";
 import { buildSearchLink } from "../route";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
-import type { Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
+import type { Catalog, Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
 import { Card, ErrorMessage, Select } from "../widgets";
 import { formatConsequence } from "./consequences";
 import { listCoverageNotes } from "./notes";
@@ -41,11 +41,14 @@ function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
   for (const { contig } of rows)
     if (!contigOffsets.has(contig)) contigOffsets.set(contig, contigOffsets.size * CONTIG_STRIDE);
   const renderVariant = (row: Row) => (
-    <a href={buildSearchLink(formatVariant(row), scope)}>
-      {row.contig}:{formatCount(row.position)}
-      {row.alt.startsWith("<") && row.end > row.position && `-${formatCount(row.end)}`}{" "}
-      {abbreviateBases(`${row.ref}>${row.alt}`)}
-    </a>
+    <>
+      <a href={buildSearchLink(formatVariant(row), scope)}>
+        {row.contig}:{formatCount(row.position)}
+        {row.alt.startsWith("<") && row.end > row.position && `-${formatCount(row.end)}`}{" "}
+        {abbreviateBases(`${row.ref}>${row.alt}`)}
+      </a>
+      <div class="narrow muted">{[!scope.gene && row.gene, formatChange(row)].filter(Boolean).join(" ")}</div>
+    </>
   );
   return [
     { title: "Variant", getValue: (row) => (contigOffsets.get(row.contig) ?? 0) + row.position, render: renderVariant },
@@ -65,7 +68,12 @@ function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
       render: (row) => formatPercent(row.allele_frequency),
       isSecondary: true,
     },
-    { title: "Homozygous", getValue: (row) => row.homozygous_count, isSecondary: true },
+    {
+      title: "Homozygous",
+      getValue: (row) => row.homozygous_count,
+      render: (row) => formatCount(row.homozygous_count),
+      isSecondary: true,
+    },
     { title: "Without a call", getValue: (row) => row.missing_sample_count, isSecondary: true },
     { title: "Sites", getValue: (row) => row.site_count, isSecondary: true },
   ];
@@ -93,7 +101,9 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
     const isShown = (row: Row) =>
       (!rowClass || classifications.some(({ classifyRow }) => classifyRow(row) === rowClass)) &&
       (!pattern ||
-        matchesText([formatVariant(row), row.hgvs_c, row.hgvs_p, formatConsequence(row.consequence)].join(" ")));
+        matchesText(
+          [formatVariant(row), row.gene, row.hgvs_c, row.hgvs_p, formatConsequence(row.consequence)].join(" "),
+        ));
     const shownRows = rows.slice(0, MAX_TABLE_ROW_COUNT).filter(isShown);
     return [shownRows, shownRows.concat(rows.slice(MAX_TABLE_ROW_COUNT).filter(isShown))];
   }, [rows, pattern, rowClass, classifications]);
@@ -138,11 +148,16 @@ function listRecordNotes({ uncounted_datasets: ids, ...result }: QueryResult, sh
 }
 
 // `shownNotes` are the coverage notes of the verdict above the card.
-export function RecordsCard({ document, scope, shownNotes }: RecordsProps & { shownNotes: string[] }) {
+export function RecordsCard({
+  document,
+  scope,
+  shownNotes,
+  catalog,
+}: RecordsProps & { shownNotes: string[]; catalog: Catalog }) {
   const result = document.state === "running" ? undefined : document.result;
   return (
     <Card id="records" title="Variants">
-      {document.query !== scope && <PartialWarning document={document} />}
+      {document.query !== scope && <PartialWarning document={document} catalog={catalog} />}
       {document.state === "running" && <p>Reading the sites.</p>}
       <ErrorMessage error={document.error?.message} />
       {result && listRecordNotes(result, shownNotes).map((note) => <p key={note}>{note}</p>)}

@@ -10,7 +10,8 @@ import { Card } from "../widgets";
 const MIN_REPORTED_AGE_S = 2;
 const COLLAPSED_SITE_COUNT = 12;
 
-export function PartialWarning({ document }: { document: QueryDocument }) {
+export function PartialWarning({ document, catalog }: { document: QueryDocument; catalog: Catalog }) {
+  const names = new Map(catalog.sites.map(({ id, name }) => [id, name && `${name} (${id})`]));
   const sites = document.sites.filter(({ state }) => state === "incomplete");
   if (sites.length === 0) return null;
   return (
@@ -20,7 +21,7 @@ export function PartialWarning({ document }: { document: QueryDocument }) {
       </strong>
       {sites.map(({ id, reason }) => (
         <p key={id}>
-          {id}: {reason}
+          {names.get(id) ?? id}: {reason}
         </p>
       ))}
     </div>
@@ -113,7 +114,7 @@ export function renderContact({ contact = "None given; ask the administrator" }:
 
 const CONTACT_COLUMNS: Column<Contact>[] = [
   { title: "Dataset", getValue: (entry) => entry.dataset },
-  { title: "Site", getValue: (entry) => entry.site, isSecondary: true },
+  { title: "Site", getValue: (entry) => entry.site, isName: true },
   { title: "Description", getValue: (entry) => entry.description, isSecondary: true, isOptional: true },
   { title: "Carriers", getValue: (entry) => entry.carrierCount, isOptional: true },
   { title: "Contact", getValue: (entry) => entry.contact, render: renderContact },

@@ -14,7 +14,7 @@ import {
   listScope,
 } from "../format";
 import { useFocusIfLost } from "../hooks";
-import { buildSearchLink } from "../route";
+import { buildQuestionLink, buildSearchLink } from "../route";
 import { loadUploadNotes } from "../search/upload";
 import { type Column, Table } from "../table";
 import type { Catalog, Counts, GroupResult, QueryDocument, QueryRequest, QueryResult } from "../types";
@@ -98,7 +98,8 @@ function describeProgress({ query, interim }: QueryDocument): string {
 }
 
 // Returns the card's style and its title. A running query and a plain list have no verdict of their own.
-function selectHeading({ state, query, result }: QueryDocument): [string, string] {
+function selectHeading({ state, query, result, error }: QueryDocument): [string, string] {
+  if (error?.code === "cancelled") return ["list", "Cancelled"];
   const name = state === "running" || !result ? state : (result.verdict ?? "inconclusive");
   if (state === "running" || !result?.variants || query.combine)
     return [name, name.charAt(0).toUpperCase() + name.slice(1)];
@@ -157,7 +158,8 @@ interface AnswerProps {
 }
 
 export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerProps) {
-  const records = documents.find((document) => document.query.kind === "records");
+  const hasDosageCondition = Boolean(documents[0]?.query.min_dosage);
+  const records = documents.find((document) => document.query.kind === "records" && !hasDosageCondition);
   // A dataset can be registered between the count and the record list.
   const isCountOutdated = documents[0]?.result?.verdict === "absent" && records?.result?.verdict === "present";
   const first = isCountOutdated ? records : documents[0];
@@ -168,6 +170,7 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
   const { query, state } = first;
   const result = state === "running" ? undefined : first.result;
   const notes = result ? listCoverageNotes(result) : [];
+  const target = query.gene ?? query.region;
   const [style, title] = selectHeading(first);
   const scope = [upload?.fileName ?? [], listScope(query)].flat();
   const valueColumns = (query.group_by ?? []).map((title) => ({
@@ -191,7 +194,15 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
         {state === "running" && <p>{describeProgress(first)}</p>}
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
-        <PartialWarning document={first} />
+        {result && hasDosageCondition && (
+          <p>
+            No variants are listed under this condition.{" "}
+            {target && (
+              <a href={buildQuestionLink(target, { ...query, min_dosage: undefined })}>List those of all carriers</a>
+            )}
+          </p>
+        )}
+        <PartialWarning document={first} catalog={catalog} />
         <StaleWarning document={first} />
         {documents.some((document) => document.state === "partial") && (
           <button type="button" onClick={onWait}>
@@ -203,11 +214,11 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
             {note}
           </p>
         ))}
-        {first.matching === "trimmed" && (
+        {result && first.matching === "trimmed" && (
           <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
         )}
-        <Actions documents={documents} />
-        {result && <WatchForm query={query} />}
+        <Actions documents={hasDosageCondition ? [first] : documents} />
+        {result && <WatchForm document={first} />}
       </section>
       {result?.groups && result.verdict !== "inconclusive" && (
         <Card id="groups" title="Groups">
@@ -216,7 +227,7 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
       )}
       {first.sites.length > 0 && <SitesCard document={first} catalog={catalog} />}
       {result?.variants && <ListCard id={first.id} entries={result.variants} query={query} upload={upload} />}
-      {records && <RecordsCard document={records} scope={query} shownNotes={notes} />}
+      {records && <RecordsCard document={records} scope={query} shownNotes={notes} catalog={catalog} />}
       {result && <ContactsCard result={result} catalog={catalog} />}
     </>
   );

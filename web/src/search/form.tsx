@@ -55,7 +55,13 @@ function FilterFields(props: FieldProps) {
   const columns = catalog.columns.filter((column) => column.dataset_count > 0);
   const changeFilter = (fields: QueryRequest["filter"]) =>
     onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
-  const conditions = listScope({ ...form, feature: undefined, pass_only: false, calls: undefined });
+  const conditions = listScope({
+    ...form,
+    padding: form.feature && form.padding,
+    feature: undefined,
+    pass_only: false,
+    calls: undefined,
+  });
   const resetFilters = () =>
     onChange({
       filter: undefined,
@@ -82,12 +88,14 @@ function FilterFields(props: FieldProps) {
           options={CONSEQUENCE_FILTERS}
           onChange={(value) => changeFilter({ consequences: splitValues(value) })}
         />
-        <Select
-          label="Bases around exons"
-          value={String(form.padding ?? DEFAULT_PADDING)}
-          options={PADDINGS}
-          onChange={(value) => onChange({ padding: Number(value) })}
-        />
+        {form.feature && (
+          <Select
+            label="Bases around exons"
+            value={String(form.padding ?? DEFAULT_PADDING)}
+            options={PADDINGS}
+            onChange={(value) => onChange({ padding: Number(value) })}
+          />
+        )}
         <Select
           label="Carrier frequency at most"
           value={String(form.filter?.max_carrier_frequency ?? "")}

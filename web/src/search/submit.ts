@@ -6,6 +6,9 @@ import type { Catalog, QueryDocument, QueryRequest } from "../types";
 // It includes the splice sites.
 export const DEFAULT_PADDING = 2;
 
+const DOSAGE_REFUSAL =
+  '"Two alleles or more" needs a gene or a region. Choose "One allele or more"; a variant\'s answer has its homozygous carriers.';
+
 function submitQuery(request: QueryRequest, signal: AbortSignal): Promise<QueryDocument> {
   const headers = { "Idempotency-Key": generateKey() };
   return requestJson("/v1/queries?wait=0.25", {
@@ -22,7 +25,9 @@ export async function submitSearch(
   catalog: Catalog,
   signal: AbortSignal,
 ): Promise<QueryDocument[]> {
-  const isCount = form.kind !== "exists";
+  // Only a count can apply these conditions, so it also answers whether anybody meets them.
+  const combine = form.variants ? form.combine : undefined;
+  const isCount = form.kind !== "exists" || Boolean(combine ?? form.min_dosage);
   const assembly = catalog.assemblies.find(({ id }) => id === form.assembly);
   const feature = form.target ? form.feature : undefined;
   const request: QueryRequest = {
@@ -32,22 +37,20 @@ export async function submitSearch(
     padding: feature && (form.padding ?? DEFAULT_PADDING),
     include_consequences: assembly?.has_annotation && assembly.matching === "normalized",
     group_by: isCount ? form.group_by : undefined,
-    combine: isCount && form.variants ? form.combine : undefined,
-    min_dosage: isCount && !form.variants ? form.min_dosage : undefined,
+    combine,
     include_datasets: !form.variants,
   };
   // Only the service can tell whether the text is a gene.
   const first = await submitQuery(request, signal).catch((error: Error) => {
+    if (error.message.startsWith("min_dosage requires")) throw new Error(DOSAGE_REFUSAL);
     if (error.message !== "feature and padding require gene") throw error;
     [request.feature, request.padding] = [undefined, undefined];
     return submitQuery(request, signal);
   });
-  if (form.kind !== "records" || first.query.variant || first.query.variants) return [first];
+  // A record list cannot select people by their alleles, and would contradict the count.
+  if (form.kind !== "records" || form.min_dosage || first.query.variant || first.query.variants) return [first];
   return [
     first,
-    await submitQuery(
-      { ...request, kind: "records", group_by: undefined, min_dosage: undefined, include_datasets: false },
-      signal,
-    ),
+    await submitQuery({ ...request, kind: "records", group_by: undefined, include_datasets: false }, signal),
   ];
 }

@@ -8,6 +8,8 @@ import { createParser, type Parser } from "./parser";
 // What the page knows about a list beyond its query.
 export interface UploadNotes {
   fileName: string;
+  // It returns to the form with the answer.
+  pastedText?: string;
   rowNumbers?: number[];
   // The entries that no sample of the VCF file carries.
   uncarriedIndexes?: number[];
@@ -33,6 +35,10 @@ export interface Upload {
   parser: Parser;
   roles: ColumnRoles;
 }
+
+const PASTED_FILE_NAME = "Pasted list";
+// The tab's storage holds about 5 MB.
+const MAX_KEPT_TEXT_SIZE = 1 << 20;
 
 const isBed = (file: File) => /\.bed(\.gz|\.txt)?$/i.test(file.name);
 
@@ -66,14 +72,18 @@ export async function parseUpload({ file, parser, roles }: Upload, assembly: str
 }
 
 // Throws the refusal of the list, if there is one.
-export function buildTarget(file: File, { list, refusal }: ParsedList): [Partial<QueryRequest>, UploadNotes] {
+export async function buildTarget(
+  file: File,
+  { list, refusal }: ParsedList,
+): Promise<[Partial<QueryRequest>, UploadNotes]> {
   if (!list) throw new Error(refusal);
   if (isBed(file)) return [{ regions: list.entries }, { fileName: file.name }];
   const notes = { fileName: file.name, rowNumbers: list.row_numbers, uncarriedIndexes: list.uncarried_indexes };
-  return [{ variants: list.entries }, notes];
+  const isKept = file.name === PASTED_FILE_NAME && file.size <= MAX_KEPT_TEXT_SIZE;
+  return [{ variants: list.entries }, { ...notes, pastedText: isKept ? await file.text() : undefined }];
 }
 
-export const createPastedFile = (text: string) => new File([text], "Pasted list");
+export const createPastedFile = (text: string) => new File([text], PASTED_FILE_NAME);
 
 export const storeUploadNotes = (queryId: string, notes: UploadNotes) => storeViewState(`${queryId}:upload`, notes);
 

@@ -41,7 +41,8 @@ function restoreForm(
   input?: string | null,
 ): QueryRequest {
   const { protein_change: proteinChange, ...filter } = query.filter ?? {};
-  const hasEverything = documents.length > 1 || (query.kind === "count" && (query.variant || query.variants));
+  const hasEverything =
+    documents.length > 1 || (query.kind === "count" && (query.variant || query.variants || query.min_dosage));
   const kind = hasEverything ? "records" : query.kind;
   const [target, feature] = [
     query.variant
@@ -49,14 +50,14 @@ function restoreForm(
       : proteinChange
         ? (input ?? `${query.transcript}:${proteinChange}`)
         : (query.gene ?? query.region),
-    query.feature === "gene" || proteinChange ? undefined : query.feature,
+    (query.feature === "gene" && !query.padding) || proteinChange ? undefined : query.feature,
   ];
   const variants = result?.variants?.map((entry) => entry.input) ?? query.variants;
   const list = target ? {} : { variants, regions: query.regions };
   return {
     ...pickSearchOptions(query),
     filter: omitEmptyFields(filter),
-    padding: feature && query.padding,
+    padding: feature && (query.padding ?? 0),
     combine: query.combine,
     min_dosage: query.min_dosage,
     kind,
@@ -65,6 +66,12 @@ function restoreForm(
     ...list,
   };
 }
+
+// The parser does not read the entries that it makes of compared notations and of invalid rows.
+const formatEditableList = (entries?: string[] | null) =>
+  entries && entries.length <= MAX_EDITED_ENTRY_COUNT && !entries.some((entry) => / ALSO=|^row \d+ \(/.test(entry))
+    ? entries.join("\n")
+    : "";
 
 function selectDefaultAssembly({ assemblies, datasets }: Catalog): string {
   const countDatasets = (id: string) => datasets.filter(({ assembly }) => assembly === id).length;
@@ -125,9 +132,8 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
       if (loaded[0] && summary) {
         const restored = restoreForm(loaded[0], loaded, summary.input);
         setForm(restored);
-        if (restored.variants && restored.variants.length <= MAX_EDITED_ENTRY_COUNT)
-          setPastedText(restored.variants.join("\n"));
         restoredNotes.current = loadUploadNotes(loaded[0].id);
+        setPastedText(restoredNotes.current?.pastedText ?? formatEditableList(restored.variants));
       }
       setEarlierTime(loaded[0]?.state === "running" ? undefined : summary?.submitted_at);
       setDocuments(loaded);
@@ -155,7 +161,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     const [isTable, isSent] = [parsed.columns.length > 1, Boolean(shownTable && parsed.list)];
     setTable(isTable ? { ...upload, parsed, isSent } : undefined);
     if (isTable && !isSent) return;
-    const [target, notes] = buildTarget(file, parsed);
+    const [target, notes] = await buildTarget(file, parsed);
     await sendSearch({ ...form, target: undefined, ...NO_LIST, ...target }, notes, signal);
   }
 
@@ -178,6 +184,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     const [first] = documents;
     if (!first) return;
     const request = { ...restoreForm(first, documents), wait_for_sites: true };
+    setDocuments([]);
     startTask((signal) => sendSearch(request, loadUploadNotes(first.id), signal));
   }
 

@@ -5,6 +5,7 @@
 
 use anyhow::Context;
 use axum::http::StatusCode;
+use fedvar_protocol::catalog::{Role, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use url::Url;
@@ -92,7 +93,9 @@ impl OidcVerifier {
             }
         };
         let client_id = self.get_client_id();
-        let body = Serializer::new(String::new()).extend_pairs(fields).append_pair("client_id", client_id).finish();
+        // A provider can refuse a client that identifies itself twice (RFC 6749, sections 2.3 and 4.1.3).
+        let public_client = self.config.oidc_client_secret_file.is_none().then_some(("client_id", client_id));
+        let body = Serializer::new(String::new()).extend_pairs(fields).extend_pairs(public_client).finish();
         let mut request = (create_client()?.post(self.load_endpoints().await?.token_url.clone()))
             .header("Content-Type", "application/x-www-form-urlencoded")
             .body(body);
@@ -107,23 +110,32 @@ impl OidcVerifier {
         read_document(if response.status().is_client_error() { response } else { response.error_for_status()? }).await
     }
 
-    /// Returns the provider's access token if this service accepts it, and otherwise its ID token.
+    /// Returns the provider's access token or its ID token: the accepted one that has the user's groups and role.
     pub async fn redeem_grant(&self, grant: &SignInGrant, now_s: u64) -> ApiResult<SignInTokens> {
         let _permit = self.grant_permits.try_acquire().map_err(|_| ApiError::busy("too many sign-ins are running"))?;
         let response = self.send_grant(grant).await.map_err(report_outage)?;
         let mut cause = response["error_description"].as_str().or(response["error"].as_str()).map(str::to_owned);
-        for token in ["access_token", "id_token"].iter().filter_map(|name| response[name].as_str()) {
+        let (mut accepted_tokens, mut omission) = (Vec::new(), None);
+        for token in ["id_token", "access_token"].iter().filter_map(|name| response[name].as_str()) {
             match self.verify_token(token, hash_token(token), now_s).await {
-                Ok(verified) => {
-                    return Ok(SignInTokens {
-                        token: token.to_owned(),
-                        expires_in_s: verified.expires_at_unix_s.saturating_sub(now_s),
-                        refresh_token: response["refresh_token"].as_str().map(str::to_owned),
-                    });
-                }
-                Err(error) => cause = Some(error.to_string()),
+                Ok(verified) => accepted_tokens.push((token, verified)),
+                // The other token would sign the user in without their groups.
+                Err(error) if error.code == "too_many_groups" => omission = Some(error),
+                Err(error) => _ = cause.get_or_insert(error.to_string()),
             }
         }
+        accepted_tokens.retain(|(_, verified)| omission.is_none() || !verified.principal.groups.is_empty());
+        let count_claims = |token: &Token| (token.principal.groups.len(), token.principal.role != Role::Researcher);
+        // Of two equal tokens, this is the last.
+        if let Some((token, verified)) = accepted_tokens.into_iter().max_by_key(|(_, verified)| count_claims(verified))
+        {
+            return Ok(SignInTokens {
+                token: token.to_owned(),
+                expires_in_s: verified.expires_at_unix_s.saturating_sub(now_s),
+                refresh_token: response["refresh_token"].as_str().map(str::to_owned),
+            });
+        }
+        let cause = omission.map(|error| error.to_string()).or(cause);
         Err(refuse_grant(format!("the sign-in failed: {}", cause.as_deref().unwrap_or("the provider sent no token"))))
     }
 }
