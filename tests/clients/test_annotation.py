@@ -93,6 +93,8 @@ def test_values_equal_those_of_single_queries(service, tmp_path, input_name, out
         for variants in RECORDS.values()
     ]
     assert {result.get("verdict") for row in results for result in row} == {"present", "absent", "inconclusive", None}
+    for result in (result for row in results for result in row if result.get("verdict") == "inconclusive"):
+        result.update(carrier_count=None, allele_count=None, allele_frequency=None, homozygous_count=None)
     for key, field in FIELDS.items():
         expected = [",".join(format_value(result.get(field)) for result in row) or "." for row in results]
         assert read_field(output, key) == expected
@@ -243,6 +245,11 @@ def test_unsorted_file_of_several_batches_survives_a_coordinator(tmp_path):
                 federation.clear_fault()
                 assert process.wait(300) == 0
     expected = [str(0 if position % 7 else 1 + position % 2) for position in positions]
+    verdicts = read_field(tmp_path / "out.bcf", "FEDVAR_VERDICT")
+    # Only the positions outside the dataset's records are uncovered.
+    for index in (index for index, verdict in enumerate(verdicts) if verdict == "inconclusive"):
+        assert not 7 <= positions[index] <= 49_994
+        expected[index] = "."
     assert read_field(tmp_path / "out.bcf", "FEDVAR_AC") == expected
 
 

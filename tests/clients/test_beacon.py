@@ -143,14 +143,16 @@ def test_uncovered_dataset_is_not_a_miss(service):
 
 
 @pytest.mark.parametrize("granularity", ["boolean", "count", "record"])
-def test_incomplete_query_is_an_error_or_a_bare_hit(service, granularity):
+def test_incomplete_query_is_an_error_or_a_hit_without_totals(service, granularity):
     miss = query_variants(service, assemblyId="degraded", start=104, end=105, requestedGranularity=granularity)
     assert "responseSummary" not in miss
     assert miss["error"]["errorCode"] == 503 and "down" in miss["error"]["errorMessage"]
     hit = query_variants(service, assemblyId="degraded", start=100, end=105, requestedGranularity=granularity)
     assert hit["responseSummary"] == {"exists": True}
-    assert (hit["meta"]["returnedGranularity"], hit["info"]["incompleteSites"]) == ("boolean", ["down"])
-    assert "response" not in hit and "carrierCount" not in hit["info"]
+    assert hit["info"]["incompleteSites"] == ["down"] and "carrierCount" not in hit["info"]
+    dataset_ids = [result_set["id"] for result_set in hit.get("response", {}).get("resultSets", [])]
+    expected = ("record", ["online"]) if granularity == "record" else ("boolean", [])
+    assert (hit["meta"]["returnedGranularity"], dataset_ids) == expected
 
 
 @pytest.mark.parametrize(

@@ -37,10 +37,10 @@ def match_variant(federation, contig, position, **changes):
     ("contig", "position", "expected"),
     [
         ("1", 100, [1, 3, 0, 0]),
-        ("chrX", 4_000_000, [0, 1, 1, 0]),
+        ("chrX", 4_000_000, [1, 1, 0, 0]),
         ("1", 101, [0, 0, 0, 0]),
-        ("2", 300, [0, 0, 0, 1]),
-        ("1", 400, [1, 1, 0, 2]),
+        ("2", 300, [0, 1, 0, 0]),
+        ("1", 400, [1, 3, 0, 0]),
     ],
 )
 def test_match_counts_people_by_zygosity(federation, contig, position, expected):
@@ -60,6 +60,19 @@ def test_match_counts_people_by_zygosity(federation, contig, position, expected)
     assert parse_qs(urlsplit(handover["url"]).fragment)["search"][0].endswith(f":{position}:A:G")
 
 
+def test_match_has_the_exact_zygosities_in_its_info(federation):
+    assert match_variant(federation, "chrX", 4_000_000).json()["info"]["hemizygousCount"] == 1
+    assert match_variant(federation, "1", 400).json()["info"]["unknownZygosityCarrierCount"] == 2
+    assert match_variant(federation, "2", 300).json()["info"]["carrierCount"] is None
+
+
+def test_filter_with_an_unknown_field_is_refused(federation):
+    parameters = {"referenceName": "1", "start": [99], "end": [100]}
+    query = {"requestParameters": parameters, "filters": [{"id": "status", "value": "case", "excluded": True}]}
+    response = federation.service.send_request("POST", "/beacon/v2/g_variants", {"query": query})
+    assert response.status == 400 and "excluded" in response.json()["error"]["errorMessage"]
+
+
 def test_match_is_an_error_unless_it_is_conclusive(federation):
     assert match_variant(federation, "1", 200, alternateBases=None).status == 400
     assert match_variant(federation, "1", 200, alternateBases="G,T").status == 400
@@ -74,6 +87,8 @@ def test_match_is_an_error_unless_it_is_conclusive(federation):
             assert match_variant(federation, "1", 101).status == 503
             document = match_variant(federation, "1", 100).json()
             assert (document["responseSummary"]["total"], document["info"]["incompleteSites"]) == (4, ["b"])
+            frequencies = list_frequencies(federation, referenceName="1", start=99, end=100)
+            assert {dataset: len(records) for dataset, records in frequencies.items()} == {"lab": 1, "other": 1}
         finally:
             federation.run_command("dataset", "remove", "late")
 

@@ -122,11 +122,12 @@ impl<'a> Columns<'a> {
 }
 
 /// Returns the name under which a contig is sent. The two mitochondrial sequences have other positions, so the
-/// declared length selects an accession, which the service checks.
-pub fn resolve_contig_name(name: &str, declared_length: Option<u64>) -> &str {
+/// declared length, or else hg19's own name under a header that names hg19, selects an accession, which the service checks.
+pub fn resolve_contig_name(name: &str, declared_length: Option<u64>, is_hg19: bool) -> &str {
     match declared_length.filter(|_| ContigKey::new(name).is_mitochondrial()) {
         Some(HG19_MITOCHONDRIAL_LENGTH) => HG19_MITOCHONDRIAL_ACCESSION,
         Some(16_569) => "NC_012920.1",
+        _ if is_hg19 && name.eq_ignore_ascii_case("chrM") => HG19_MITOCHONDRIAL_ACCESSION,
         _ => name,
     }
 }

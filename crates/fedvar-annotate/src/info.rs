@@ -52,7 +52,7 @@ const FIELDS: [Field; 6] = [
         key: "FEDVAR_HOMOZYGOUS",
         type_name: "Integer",
         description: "Carriers with two or more copies and no other allele",
-        append_value: |annotation, output| append_number(annotation.homozygous_count, output),
+        append_value: |annotation, output| append_number(annotation.homozygous_count?, output),
     },
     Field {
         key: "FEDVAR_PEOPLE",

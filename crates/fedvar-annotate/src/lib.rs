@@ -18,6 +18,7 @@ mod requests;
 mod scan;
 mod sorter;
 mod store;
+mod upload_limiter;
 
 pub use output::OutputFormat;
 pub use requests::{AnnotatedFile, Summary, fetch_batch};

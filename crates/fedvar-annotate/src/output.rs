@@ -100,11 +100,12 @@ impl AnnotatedFile {
         let (summary, mut metadata) = (&self.summary, self.options.list_parameters());
         metadata.push(("state", if summary.incomplete_reasons.is_empty() { "complete" } else { "partial" }.into()));
         metadata.push(("matching", if summary.is_trimmed { "trimmed" } else { "normalized" }.into()));
-        let site_lists = [
+        let id_lists = [
             ("incomplete_sites", summary.incomplete_reasons.keys().join(",")),
             ("stale_sites", summary.stale_ages_s.keys().join(",")),
+            ("unconsulted_datasets", summary.unconsulted_reasons.keys().join(",")),
         ];
-        metadata.extend(site_lists.into_iter().filter(|(_, ids)| !ids.is_empty()));
+        metadata.extend(id_lists.into_iter().filter(|(_, ids)| !ids.is_empty()));
         metadata
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use compact_str::CompactString;
 use fedvar_api::annotation::{AnnotationBatch, AnnotationCheck, AnnotationOptions, MAX_BATCH_SIZE};
-use fedvar_api::query::Matching;
+use fedvar_api::query::{Matching, Verdict};
 use fedvar_client::{Client, Method, Request};
 use fedvar_genome::assembly_names::find_conflict;
 use fedvar_tables::annotation::decode_batch;
@@ -17,6 +17,7 @@ use indicatif::ProgressBar;
 
 use crate::ScannedFile;
 use crate::alleles::resolve_contig_name;
+use crate::upload_limiter::UploadLimiter;
 
 /// The batches of a genome are about 10 million bases long.
 const BATCH_LENGTH: usize = 16_000;
@@ -37,12 +38,15 @@ const MIN_COMPARED_COUNT: u64 = 100;
 pub struct Summary {
     pub annotated_count: u64,
     pub partial_count: u64,
+    pub inconclusive_count: u64,
     /// By error code, the alleles without values.
     pub error_counts: BTreeMap<CompactString, u64>,
     /// The first reason of each site that was incomplete in some batch.
     pub incomplete_reasons: BTreeMap<String, String>,
     /// By site, the highest `data_age_s`.
     pub stale_ages_s: BTreeMap<String, u64>,
+    /// By ID, why a dataset is in no count.
+    pub unconsulted_reasons: BTreeMap<String, String>,
     /// Some contig has no reference, so the spellings of an indel in a repeat differ.
     pub is_trimmed: bool,
 }
@@ -54,6 +58,7 @@ impl Summary {
                 Ok(annotation) => {
                     self.annotated_count += 1;
                     self.partial_count += u64::from(annotation.is_partial);
+                    self.inconclusive_count += u64::from(annotation.verdict == Verdict::Inconclusive);
                 }
                 Err(code) => *self.error_counts.entry(code.clone()).or_default() += 1,
             }
@@ -64,6 +69,9 @@ impl Summary {
         for site in &status.stale_sites {
             let age_s = self.stale_ages_s.entry(site.id.clone()).or_default();
             *age_s = site.data_age_s.max(*age_s);
+        }
+        for dataset in &status.unconsulted_datasets {
+            self.unconsulted_reasons.entry(dataset.id.clone()).or_insert_with(|| dataset.format_reason());
         }
         self.is_trimmed |= status.matching == Matching::Trimmed;
     }
@@ -109,7 +117,7 @@ struct Batch {
 
 impl ScannedFile {
     async fn check_options(&self, client: &Client, options: &AnnotationOptions) -> Result<()> {
-        if let Some(conflict) = self.identify_assembly().and_then(|stated| find_conflict(stated, &options.assembly)) {
+        if let Some(conflict) = self.stated_assembly.name.and_then(|stated| find_conflict(stated, &options.assembly)) {
             return Err(conflict).context("the file's header contradicts the assembly");
         }
         let find_length = |name: &String| Some((name.clone(), *self.header.contig_lengths.get(name)?));
@@ -121,9 +129,9 @@ impl ScannedFile {
     }
 
     fn iter_batches(&self) -> impl Iterator<Item = io::Result<Batch>> {
-        let names = self.contig_names.iter();
-        let names =
-            Vec::from_iter(names.map(|name| resolve_contig_name(name, self.header.contig_lengths.get(name).copied())));
+        let names = Vec::from_iter(self.contig_names.iter().map(|name| {
+            resolve_contig_name(name, self.header.contig_lengths.get(name).copied(), self.stated_assembly.is_hg19)
+        }));
         let mut variants = self.variants.iter_sorted();
         std::iter::from_fn(move || {
             let mut batch = Batch::default();
@@ -155,14 +163,16 @@ impl ScannedFile {
         let coordinator_count = client.get_coordinator_count();
         let client = client.with_retry_timeout(RETRY_TIMEOUT);
         let clients = Vec::from_iter((0..coordinator_count).map(|offset| client.with_coordinator_offset(offset)));
+        let concurrency = CONCURRENT_BATCH_COUNT * coordinator_count;
+        let limiter = UploadLimiter::new(concurrency);
         let send_batch = async |(batch, client): (io::Result<Batch>, &Client)| {
             let Batch { text, indexes } = batch?;
-            anyhow::Ok((indexes, fetch_batch(client, &options, text).await?))
+            anyhow::Ok((indexes, limiter.send_request(|| fetch_batch(client, &options, text.clone())).await?))
         };
         let mut summary = Summary::default();
         {
             let batches = stream::iter(self.iter_batches().zip(clients.iter().cycle()));
-            let mut responses = batches.map(send_batch).buffer_unordered(CONCURRENT_BATCH_COUNT * coordinator_count);
+            let mut responses = batches.map(send_batch).buffer_unordered(concurrency);
             while let Some((indexes, batch)) = responses.try_next().await? {
                 summary.add_batch(&batch);
                 summary.check_reference(&options.assembly, BATCH_LENGTH as u64)?;

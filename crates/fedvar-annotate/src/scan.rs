@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use fedvar_genome::assembly_names::identify_vcf_assembly;
+use anyhow::{Context, Result, anyhow};
+use fedvar_lists::{ListError, StatedAssembly, identify_header_assembly};
 use indicatif::ProgressBar;
 
 use crate::alleles::{Allele, Columns};
@@ -26,6 +26,7 @@ pub struct ScannedFile {
     /// The index of each chunk's first variant, and then the number of variants.
     pub(crate) first_indexes: Vec<u64>,
     pub(crate) invalid_allele_count: u64,
+    pub stated_assembly: StatedAssembly,
 }
 
 #[derive(Default)]
@@ -34,6 +35,8 @@ struct ScannedChunk {
     runs: Vec<(String, Vec<SentVariant>)>,
     invalid_allele_count: u64,
     undeclared_ids: BTreeSet<(LineKind, Vec<u8>)>,
+    /// A genotype of a BCF file has a phased first allele.
+    has_leading_phase: bool,
 }
 
 impl ScannedChunk {
@@ -58,6 +61,9 @@ fn scan_chunk(chunk: &Chunk, header: &Header, format: OutputFormat) -> Result<Sc
             if header.is_bcf { bcf::format_site(record, header, &mut site_text)? } else { split_terminator(record).0 };
         let Some(columns) = Columns::parse(line)? else { return Ok(()) };
         scanned.add_variants(&columns);
+        if format != OutputFormat::Bcf && header.is_bcf && header.has_leading_phase && !scanned.has_leading_phase {
+            scanned.has_leading_phase = bcf::has_leading_phase(record, header)?;
+        }
         if format == OutputFormat::Bcf && !header.is_bcf {
             let ids = bcf::list_ids(&columns).filter(|&(kind, id)| header.find_definition(kind, id).is_none());
             scanned.undeclared_ids.extend(ids.map(|(kind, id)| (kind, id.to_vec())));
@@ -77,9 +83,15 @@ impl ScannedFile {
         let (mut variants, store) = (VariantSorter::new(create_file()?), AnnotationStore(create_file()?));
         let input = InputFile::open(path, temporary_directory)?;
         let (mut header, reader) = input.read_header(progress)?;
+        let stated_assembly = identify_header_assembly(header.list_lines()).map_err(|error| match error {
+            ListError::AmbiguousAssembly(first, second) => {
+                anyhow!("its header names assemblies {first} and {second}; state the right one in ##reference alone")
+            }
+            error => error.into(),
+        })?;
         let (mut contig_names, mut contig_indexes) = (Vec::new(), BTreeMap::new());
         let (mut first_indexes, mut index, mut invalid_allele_count) = (vec![0], 0, 0);
-        let mut undeclared_ids = BTreeSet::new();
+        let (mut undeclared_ids, mut has_leading_phase) = (BTreeSet::new(), false);
         let add_chunk = |chunk: ScannedChunk| {
             for (name, run) in chunk.runs {
                 let contig_index = *contig_indexes.entry(name).or_insert_with_key(|name: &String| {
@@ -94,19 +106,27 @@ impl ScannedFile {
             first_indexes.push(index);
             invalid_allele_count += chunk.invalid_allele_count;
             undeclared_ids.extend(chunk.undeclared_ids);
+            has_leading_phase |= chunk.has_leading_phase;
             Ok(())
         };
         reader.map_chunks(|chunk| scan_chunk(chunk, &header, format), add_chunk)?;
         variants.write_run()?;
+        // htslib before 1.22 never phases a first allele, whatever the version in the header.
+        header.has_leading_phase &= has_leading_phase || !header.is_bcf;
         for (kind, id) in undeclared_ids {
             header.append_line(&kind.format_default_line(&String::from_utf8_lossy(&id)));
         }
-        Ok(Self { input, header, format, contig_names, variants, store, first_indexes, invalid_allele_count })
-    }
-
-    /// Returns the assembly that the header states, by its contigs' lengths or by name.
-    pub fn identify_assembly(&self) -> Option<&'static str> {
-        identify_vcf_assembly(Vec::from_iter(self.header.list_lines()).iter().map(AsRef::as_ref))
+        Ok(Self {
+            input,
+            header,
+            format,
+            contig_names,
+            variants,
+            store,
+            first_indexes,
+            invalid_allele_count,
+            stated_assembly,
+        })
     }
 
     /// Returns the number of variants that will be sent.

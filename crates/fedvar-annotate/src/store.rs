@@ -22,7 +22,7 @@ fn encode_entry(annotation: Annotation) -> Entry {
         annotation.is_partial.into(),
         annotation.carrier_count.unwrap_or(UNKNOWN_COUNT),
         annotation.allele_count.unwrap_or(UNKNOWN_COUNT),
-        annotation.homozygous_count,
+        annotation.homozygous_count.unwrap_or(UNKNOWN_COUNT),
         annotation.sample_count,
         frequency_bits as u32,
         (frequency_bits >> 32) as u32,
@@ -36,7 +36,7 @@ fn decode_entry(entry: Entry) -> Option<Annotation> {
         carrier_count: (carrier_count != UNKNOWN_COUNT).then_some(carrier_count),
         allele_count: (allele_count != UNKNOWN_COUNT).then_some(allele_count),
         allele_frequency: Some(f64::from_bits(u64::from(high) << 32 | u64::from(low))).filter(|value| !value.is_nan()),
-        homozygous_count,
+        homozygous_count: (homozygous_count != UNKNOWN_COUNT).then_some(homozygous_count),
         sample_count,
         is_partial: partial_flag != 0,
     })

@@ -6,7 +6,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::query::{Calls, Matching, QueryKind, QueryRequest, SiteDetail, StaleSite, Verdict};
+use crate::query::{Calls, Matching, QueryKind, QueryRequest, SiteDetail, StaleSite, UnconsultedDataset, Verdict};
 
 /// The most variants of one request.
 pub const MAX_BATCH_LENGTH: usize = 25_000;
@@ -74,14 +74,14 @@ pub struct AnnotationCheck {
     pub contig_lengths: BTreeMap<String, u64>,
 }
 
-/// The fields of these names in a variant's `count`.
+/// The fields of these names in a variant's `count`. An inconclusive variant has only `sample_count`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Annotation {
     pub verdict: Verdict,
     pub carrier_count: Option<u32>,
     pub allele_count: Option<u32>,
     pub allele_frequency: Option<f64>,
-    pub homozygous_count: u32,
+    pub homozygous_count: Option<u32>,
     pub sample_count: u32,
     /// An incomplete site has the variant's contig, and is in no count.
     pub is_partial: bool,
@@ -93,6 +93,8 @@ pub struct AnnotationStatus {
     pub matching: Matching,
     pub incomplete_reasons: BTreeMap<String, String>,
     pub stale_sites: Vec<StaleSite>,
+    #[serde(default)]
+    pub unconsulted_datasets: Vec<UnconsultedDataset>,
 }
 
 /// The response to one request.

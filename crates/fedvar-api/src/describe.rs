@@ -69,10 +69,12 @@ impl QueryRequest {
         self.site_detail.unwrap_or_default() == SiteDetail::All
     }
 
-    /// Returns the single target of an echoed request, or the name of its list.
-    pub fn get_target_name(&self) -> &str {
+    /// Returns the single target, with the protein change of a gene, or the name of the list.
+    pub fn get_target_name(&self) -> String {
         let list_name = if self.variants.is_some() { "variants" } else { "regions" };
-        [&self.variant, &self.gene, &self.region].into_iter().find_map(Option::as_deref).unwrap_or(list_name)
+        let name = [&self.variant, &self.gene, &self.region, &self.target].into_iter().find_map(Option::as_deref);
+        let change = self.filter.as_ref().and_then(|filter| filter.protein_change.as_deref());
+        Vec::from_iter([name.unwrap_or(list_name)].into_iter().chain(change)).join(" ")
     }
 
     /// Returns the name and the value of each given field that changes what the answer for the target means.

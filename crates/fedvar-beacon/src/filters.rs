@@ -9,6 +9,9 @@ use serde_json::{Value, json};
 
 use crate::BeaconError;
 
+/// Any other field, such as `excluded`, could change who is selected.
+const FILTER_FIELDS: [&str; 7] = ["id", "operator", "value", "includeDescendantTerms", "similarity", "scope", "label"];
+
 #[derive(Clone, Debug)]
 pub(crate) enum Filter {
     /// An ID that names no column.
@@ -52,6 +55,7 @@ impl Filter {
 
     fn parse_object(filter: &Value) -> Option<Self> {
         let id = filter["id"].as_str()?;
+        filter.as_object()?.keys().all(|name| FILTER_FIELDS.contains(&name.as_str())).then_some(())?;
         let operator = filter.get("operator").map_or(Some("="), Value::as_str)?;
         let has_default = |name: &str, default: Value| filter.get(name).is_none_or(|value| *value == default);
         if !has_default("includeDescendantTerms", true.into()) || !has_default("similarity", "exact".into()) {

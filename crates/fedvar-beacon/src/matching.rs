@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest, ZygosityCounts};
+use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest};
 use fedvar_genome::text::abbreviate_text;
 use serde_json::{Value, json};
 use url::form_urlencoded;
 
 use crate::framework::{API_VERSION, GENOMIC_VARIANT};
-use crate::response::ConclusiveAnswer;
+use crate::response::{ConclusiveAnswer, add_counts};
 use crate::{Beacon, BeaconError};
 
 const PARAMETERS: [&str; 5] = ["assemblyId", "referenceName", "start", "referenceBases", "alternateBases"];
@@ -40,26 +40,25 @@ pub fn translate_match_request(query_string: &str) -> Result<QueryRequest, Beaco
 impl Beacon {
     /// `document` is the terminal one of a [`translate_match_request`], and `origin` that of the page.
     pub fn build_match_response(&self, document: &QueryDocument, origin: &str) -> Result<Value, BeaconError> {
-        let ConclusiveAnswer { result, info, .. } = ConclusiveAnswer::new(document, None)?;
-        let (exists, carrier_count) = (result.exists == Some(true), result.carrier_count.flatten().unwrap_or(0));
-        let [homozygous_count, hemizygous_count, half_call_count] =
-            [result.homozygous_count, result.hemizygous_count, result.unknown_zygosity_carrier_count]
-                .map(Option::unwrap_or_default);
-        let zygosity = ZygosityCounts::new(carrier_count - half_call_count, homozygous_count, hemizygous_count);
-        // seqr shows only the counts, so a hit that cannot be counted must not look like a miss. It has at least one carrier.
-        let uncounted_hit_count = u64::from(exists && carrier_count == 0);
+        let ConclusiveAnswer { result, mut info, .. } = ConclusiveAnswer::new(document, None)?;
+        add_counts(&mut info, result);
+        let exists = result.exists == Some(true);
+        // A hit that cannot be counted has at least one carrier.
+        let carrier_count = result.carrier_count.flatten().unwrap_or(0).max(exists.into());
+        // seqr displays only the first two sets, and its own node puts every carrier into one of them.
+        let homozygous_count = result.homozygous_count.into_iter().chain(result.hemizygous_count).sum::<u64>();
         let counts = [
-            ("Homozygous", zygosity.homozygous_count),
-            ("Heterozygous", zygosity.heterozygous_count),
-            ("Hemizygous", zygosity.hemizygous_count),
-            ("Unknown", half_call_count + uncounted_hit_count),
+            ("Homozygous", homozygous_count),
+            ("Heterozygous", carrier_count - homozygous_count),
+            ("Hemizygous", 0),
+            ("Unknown", 0),
         ];
         let result_sets = counts.map(|(name, count)| {
             let id = format!("{} {name}", self.beacon_id);
             json!({"id": id, "exists": count > 0, "resultsCount": count, "results": [], "setType": GENOMIC_VARIANT.id})
         });
         let route = form_urlencoded::Serializer::new(String::new())
-            .append_pair("search", document.query.get_target_name())
+            .append_pair("search", &document.query.get_target_name())
             .append_pair("options", &json!({"assembly": document.query.assembly}).to_string())
             .finish();
         Ok(json!({
@@ -73,7 +72,7 @@ impl Beacon {
                 "beaconId": self.beacon_id,
                 "returnedSchemas": [{"entityType": GENOMIC_VARIANT.id, "schema": GENOMIC_VARIANT.schema_id}],
             },
-            "responseSummary": {"exists": exists, "total": carrier_count + uncounted_hit_count},
+            "responseSummary": {"exists": exists, "total": carrier_count},
             "response": {"resultSets": result_sets},
             "info": info,
         }))

@@ -1,4 +1,4 @@
-//! Beacon responses. Beacon has no partial state, so an incomplete answer is a bare hit or an error.
+//! Beacon responses. Beacon has no partial state, so an incomplete answer is a hit without totals, or an error.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -78,13 +78,15 @@ impl Beacon {
         let ConclusiveAnswer { result, is_complete, info } =
             ConclusiveAnswer::new(&answer.main, answer.carriers.as_ref())?;
         let exists = result.exists == Some(true);
-        let granularity = request.granularity.filter(|_| is_complete).unwrap_or_default();
+        // A portal reads only the result sets, and those of the complete sites are exact.
+        let granularity =
+            request.granularity.filter(|&level| is_complete || level == Granularity::Record).unwrap_or_default();
         let mut response = json!({
             "meta": self.build_meta(request, granularity, Some(&GENOMIC_VARIANT)),
             "responseSummary": {"exists": exists},
             "info": info,
         });
-        if granularity != Granularity::Boolean {
+        if granularity != Granularity::Boolean && is_complete {
             response["responseSummary"]["numTotalResults"] = json!(result.variant_count.unwrap_or(exists.into()));
             // A dataset that allows counts and not rows would make the two denominators differ. Either query
             // can also have been planned again on a later catalog.
@@ -95,13 +97,14 @@ impl Beacon {
                 add_counts(&mut response["info"], counts);
             }
         }
-        if granularity == Granularity::Record || is_complete && request.get_result_sets() != ResultSets::None {
+        if granularity == Granularity::Record || request.get_result_sets() != ResultSets::None {
             let is_included = |dataset: &&DatasetResult| match request.get_result_sets() {
                 ResultSets::Hit => dataset.exists,
                 ResultSets::Miss => !dataset.exists,
                 selection => selection == ResultSets::All,
             };
-            let datasets = result.datasets.iter().flatten().filter(is_included);
+            let is_exact = |dataset: &&DatasetResult| !answer.main.incomplete_sites.contains(&dataset.site);
+            let datasets = result.datasets.iter().flatten().filter(is_exact).filter(is_included);
             response["response"]["resultSets"] =
                 datasets.map(|dataset| build_result_set(request, answer, dataset)).collect::<Result<_, _>>()?;
         }
@@ -180,7 +183,7 @@ fn describe_inconclusive_result(result: &QueryResult) -> String {
 }
 
 /// Adds the counts that the kind and the target of `result` have.
-fn add_counts(info: &mut Value, result: &QueryResult) {
+pub(crate) fn add_counts(info: &mut Value, result: &QueryResult) {
     for (name, value) in [
         ("carrierCount", result.carrier_count.map(Value::from)),
         ("alleleCount", result.allele_count.map(Value::from)),

@@ -21,6 +21,8 @@ use crate::{BodySink, ClientError};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many successive attempts that receive a part of a body, and no more than an earlier one, renew the retry timeout.
+const MAX_STALL_COUNT: u32 = 5;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const FIRST_BUSY_JITTER: Duration = Duration::from_secs(1);
@@ -184,21 +186,29 @@ impl Client {
 
     /// Repeats `request` as [`Self::fetch_bytes`] does, until `sink` has a whole response body.
     pub async fn fetch_body(&self, request: &Request, sink: &mut dyn BodySink) -> Result<(), ClientError> {
-        let chunk_count = AtomicUsize::new(0);
+        let (mut max_received_size, mut stall_count) = (0, 0);
         let mut deadline = None;
         let mut backoff = INITIAL_BACKOFF;
         let mut attempt_count = 0;
         loop {
+            let received_size = AtomicUsize::new(0);
             let url_index = self.url_index.load(Ordering::Relaxed);
             let result = tokio::select! {
                 biased;
-                result = self.send_attempt(&self.urls[url_index], request, sink, &chunk_count) => result,
-                error = self.wait_until_unresponsive(&self.urls[url_index], &chunk_count), if self.urls.len() > 1 => Err(error),
+                result = self.send_attempt(&self.urls[url_index], request, sink, &received_size) => result,
+                error = self.wait_until_unresponsive(&self.urls[url_index], &received_size), if self.urls.len() > 1 => Err(error),
             };
             let error = match result {
                 Err(error) if error.is_retryable() => error,
                 result => return result,
             };
+            // An interrupted download is a new failure, unless its attempts keep ending before an earlier one did.
+            let received_size = received_size.into_inner();
+            if received_size > 0 {
+                stall_count = if received_size > max_received_size { 0 } else { stall_count + 1 };
+                max_received_size = max_received_size.max(received_size);
+                deadline = deadline.filter(|_| stall_count > MAX_STALL_COUNT);
+            }
             let next_index = (url_index + 1) % self.urls.len();
             let _ = self.url_index.compare_exchange(url_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
             attempt_count += 1;
@@ -219,16 +229,16 @@ impl Client {
     }
 
     /// A paused coordinator keeps its connections open, so only a probe tells it from one with a long request.
-    async fn wait_until_unresponsive(&self, base_url: &Url, chunk_count: &AtomicUsize) -> ClientError {
+    async fn wait_until_unresponsive(&self, base_url: &Url, received_size: &AtomicUsize) -> ClientError {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let probe = Request { timeout: PROBE_TIMEOUT, ..Request::new(Method::GET, &["healthz"]) };
             // A download that saturates the link can delay the probe.
-            let previous_count = chunk_count.load(Ordering::Relaxed);
+            let previous_size = received_size.load(Ordering::Relaxed);
             match Box::pin(self.send_attempt(base_url, &probe, &mut Vec::new(), &AtomicUsize::new(0))).await {
                 Err(ClientError::Transport { url, source })
                     if source.kind() == io::ErrorKind::TimedOut
-                        && chunk_count.load(Ordering::Relaxed) == previous_count =>
+                        && received_size.load(Ordering::Relaxed) == previous_size =>
                 {
                     return ClientError::Transport { url, source };
                 }
@@ -237,13 +247,13 @@ impl Client {
         }
     }
 
-    /// Adds each chunk that arrives to `chunk_count`.
+    /// Adds the size of each chunk of a successful response to `received_size`.
     async fn send_attempt(
         &self,
         base_url: &Url,
         request: &Request,
         sink: &mut dyn BodySink,
-        chunk_count: &AtomicUsize,
+        received_size: &AtomicUsize,
     ) -> Result<(), ClientError> {
         let mut url = base_url.clone();
         url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().extend(&request.path_segments);
@@ -275,7 +285,7 @@ impl Client {
             sink.restart_body().map_err(ClientError::Output)?;
             let mut tail = Vec::new();
             while let Some(chunk) = apply_timeout(request.timeout, response.chunk()).await.map_err(wrap_error)? {
-                chunk_count.fetch_add(1, Ordering::Relaxed);
+                received_size.fetch_add(chunk.len(), Ordering::Relaxed);
                 tail.extend_from_slice(&chunk);
                 let content = tail.drain(..tail.len().saturating_sub(marker.len()));
                 sink.write_chunk(content.as_slice()).map_err(ClientError::Output)?;

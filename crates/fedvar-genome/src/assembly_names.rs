@@ -63,26 +63,6 @@ pub fn parse_contig_header(line: &str) -> Option<(&str, Option<u64>)> {
     Some((find_header_field(value, "ID=")?, find_header_field(value, "length=").and_then(|length| length.parse().ok())))
 }
 
-/// Returns the assembly of a VCF file from its `##` lines. Contig lengths take precedence over names.
-pub fn identify_vcf_assembly<'a>(header_lines: impl IntoIterator<Item = &'a str>) -> Option<&'static str> {
-    let mut named_assembly = None;
-    for line in header_lines {
-        if let Some(assembly) = parse_contig_header(line).and_then(|(id, length)| identify_contig_assembly(id, length))
-        {
-            return Some(assembly);
-        }
-        let Some((key, value)) = line.trim_start_matches('"').split_once('=') else { continue };
-        let name = match key {
-            "##contig" => find_header_field(value, "assembly=").unwrap_or_default(),
-            "##reference" | "##assembly" | "##genome_build" | "##fedvar_assembly" => value,
-            _ => continue,
-        };
-        // The last name of a path is the file's own.
-        named_assembly = named_assembly.or(list_named_assemblies(name).pop());
-    }
-    named_assembly
-}
-
 /// An `assembly_id` that names no known assembly conflicts with none.
 pub fn find_conflict(stated: &'static str, assembly_id: &str) -> Option<AssemblyConflict> {
     let expected = list_named_assemblies(assembly_id).pop()?;

@@ -14,6 +14,8 @@ declare_patterns! {
     BASES = "^[acgt]+$";
     /// `T`, `C/T`, or the GWAS Catalog's `rs12-T`.
     ALLELE_CELL = "^(?:([acgt]+) ?[/>] ?|rs[0-9]+-)?([acgt]+)$";
+    /// As VEP writes the bases that a variant replaces, or those around an insertion.
+    LOCATION_RANGE = "^[^ :]+:([0-9]+)-([0-9]+)$";
     SPELLED_ALLELES = "[0-9](?: (?:[.]|rs[0-9]+) )?{separator}*([acgt]+){separator}+([acgt]+)(?:$| [(])";
 }
 
@@ -24,8 +26,12 @@ pub(crate) struct StatedAlleles {
     alternate: Option<String>,
     /// Those of [`Role::Allele`], each of which can be REF or ALT.
     unordered: Vec<String>,
-    /// A cell is `-`, as MAF and VEP write the empty allele of an indel.
-    has_empty_allele: bool,
+    /// REF is `-`, as MAF and VEP write the empty allele of an indel.
+    has_empty_reference: bool,
+    /// Another allele is `-`.
+    has_empty_alternate: bool,
+    /// The length of the range in a column titled `Location`.
+    location_length: Option<usize>,
     /// ALT is text that selects no allele of an rsID, such as `C,G`.
     has_other_alternate: bool,
 }
@@ -41,16 +47,22 @@ impl StatedAlleles {
                 is_bases => Ok(is_bases.then(|| cell.to_ascii_uppercase())),
             };
             (alleles.reference, alleles.alternate) = (parse_bases(reference)?, parse_bases(&alternate)?);
-            alleles.has_empty_allele = reference == "-" || alternate == "-";
+            (alleles.has_empty_reference, alleles.has_empty_alternate) = (reference == "-", alternate == "-");
             alleles.has_other_alternate = alleles.alternate.is_none() && !is_missing(&alternate);
         }
         for (_, cell) in layout.list_cells(row).filter(|(column, _)| column.role == Some(Role::Allele)) {
             match ALLELE_CELL.capture_groups(cell) {
                 Some([_, allele]) => alleles.unordered.push(allele.to_ascii_uppercase()),
                 None if is_variant_like(cell) => return Err(RowError::InvalidNotation),
-                None => alleles.has_empty_allele |= cell == "-",
+                None => alleles.has_empty_alternate |= cell == "-",
             }
         }
+        let measure_range = |cell| {
+            let [start, end] = LOCATION_RANGE.capture_groups(cell)?.map(|text| text.parse::<usize>().ok());
+            end?.checked_sub(start?)?.checked_add(1)
+        };
+        let mut locations = layout.list_cells(row).filter(|(column, _)| column.normalized_title == "location");
+        alleles.location_length = locations.find_map(|(_, cell)| measure_range(cell));
         Ok(alleles)
     }
 
@@ -61,8 +73,16 @@ impl StatedAlleles {
     /// Returns `identifier` with the alleles that select one of its variants.
     pub fn add_to_identifier(&self, identifier: &str) -> Result<String, RowError> {
         // An annotator gives an indel the rsID of any variant at its position.
-        if self.has_other_alternate || self.has_empty_allele && !self.is_empty() {
+        if self.has_other_alternate || (self.has_empty_reference || self.has_empty_alternate) && !self.is_empty() {
             return Err(RowError::InvalidAlternate);
+        }
+        if self.has_empty_alternate && !self.has_empty_reference {
+            return Ok(format!("{identifier}:-"));
+        }
+        if let ([allele], None, Some(length)) = (&self.unordered[..], &self.reference, self.location_length)
+            && length != allele.len()
+        {
+            return if length == 2 { Ok(format!("{identifier}:-:{allele}")) } else { Err(RowError::InvalidAlternate) };
         }
         // MAF has both alleles of the genotype.
         let unordered = self.unordered.iter().filter(|&allele| Some(allele) != self.reference.as_ref());

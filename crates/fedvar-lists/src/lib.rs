@@ -25,6 +25,7 @@ mod join;
 mod layout;
 mod names;
 mod notation;
+mod notes;
 mod parts;
 mod pattern;
 mod regions;
@@ -43,10 +44,12 @@ pub use self::error::ListError;
 pub use self::join::{JoinError, RecordKey, join_documents, order_records};
 pub use self::layout::ColumnPreview;
 pub use self::names::AssemblyNames;
+pub use self::notes::{StatedAssembly, identify_header_assembly};
 pub use self::parts::{PartLimits, PartSchedule, split_list};
 pub use self::role::{ColumnRoles, Role};
 pub use self::search_text::is_table_row;
 pub use self::text::{ListReader, ListText};
+pub use self::titles::is_context_title;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ListLimits {

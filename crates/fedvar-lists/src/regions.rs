@@ -1,5 +1,6 @@
 //! Region lists from BED.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use fedvar_syntax::bed_line::{parse_bed_line, split_bed_fields};
@@ -10,7 +11,7 @@ use crate::notation::parse_position;
 use crate::pattern::declare_patterns;
 use crate::row::{clean_cell, is_missing};
 use crate::statements::{ASSEMBLY_CELL, MAX_POSITION_OFFSET, RowAssemblies, Statements};
-use crate::titles::{ONE_BASED, ZERO_BASED};
+use crate::titles::{ASSEMBLY_VALUE, ONE_BASED, ZERO_BASED, can_title_assemblies};
 use crate::{ListError, ListParser, ListText, TargetList};
 
 declare_patterns! {
@@ -21,6 +22,7 @@ declare_patterns! {
 pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<TargetList, ListError> {
     let (mut statements, names) = (Statements::new(parser, text), NameLookup::new(parser.names.as_ref()));
     let has_feature_names = text.content.lines().any(has_feature_name);
+    let mut assembly_indexes = BTreeSet::new();
     for (line, line_number) in text.content.lines().zip(1..) {
         let create_error = |cause: &str| ListError::InvalidBed { line_number, cause: cause.into() };
         let mut cells = split_bed_fields(line).map(clean_cell);
@@ -29,7 +31,9 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
             if ONE_BASED.is_match(&note) && !ZERO_BASED.is_match(&note) {
                 return Err(ListError::OneBased(line_number));
             }
-            statements.add_note(&note);
+            statements.notes.add_note(&note);
+            let indexes = split_bed_fields(line).positions(|title| can_title_assemblies(&clean_cell(title)));
+            assembly_indexes.extend(indexes);
             continue;
         };
         let contig = clean_cell(contig);
@@ -40,7 +44,9 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
         let mut assemblies = RowAssemblies::default();
         for (index, cell) in cells.enumerate().skip(3) {
             let is_feature_name = index == 3 && has_feature_names && NUMBERED_NAME.is_match(&cell);
-            if !is_feature_name && !is_other_locus(&cell, &positions) {
+            if assembly_indexes.contains(&index) && ASSEMBLY_VALUE.is_match(&cell) {
+                assemblies.declare_assembly(&cell);
+            } else if !is_feature_name && !is_other_locus(&cell, &positions) {
                 assemblies.scan_cell(&cell);
             }
         }

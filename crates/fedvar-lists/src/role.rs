@@ -101,6 +101,11 @@ impl ColumnRoles {
         Ok(())
     }
 
+    /// Returns the roles of all `parts`.
+    pub fn concatenate(parts: Vec<Self>) -> Self {
+        Self(parts.into_iter().flat_map(|part| part.0).collect())
+    }
+
     pub(crate) fn find_role(&self, index: usize, title: &str) -> Option<Role> {
         self.0.iter().rfind(|(name, _)| is_column_name(name, index, title)).map(|&(_, role)| role)
     }

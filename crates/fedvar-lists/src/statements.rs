@@ -6,12 +6,12 @@ use itertools::Itertools;
 use crate::assembly::AssemblySet;
 use crate::layout::Layout;
 use crate::notation::{Notation, NotationKind, parse_position};
+use crate::notes::{Notes, names_only_hg19};
 use crate::pattern::declare_patterns;
 use crate::role::Role;
 use crate::row::Row;
 use crate::{ListError, ListLimits, ListParser, ListText, TargetList};
 
-const MAX_PATH_DEPTH: usize = 64;
 /// The notations of one indel differ in their position.
 pub(crate) const MAX_POSITION_OFFSET: u64 = 100;
 
@@ -19,13 +19,9 @@ declare_patterns! {
     pub(crate) ASSEMBLY_CELL = "^[(\\[]?{assemblies}(?: [(]{assembly})?[)\\]]?$";
     /// Unlike `B37`, such a word names no sample.
     DISTINCT_ASSEMBLY = "grc[hm]|hg ?[13]|hs3[78]|chm13|build|ncbi|assembly|gc[af]_";
-    DECLARATION = "^#* ?(?:{assembly_key}|reference|contig)(?: ?[=:]| version)";
-    TRACK_DATABASE = "(?:^| )db=([^ ]+)";
     SPECIES = "^(?:human|homo.?sapiens|primary.?assembly)$";
     PERSON_IDENTIFIER = "^hg ?3[67]$";
     SUBSTITUTION = "[0-9](?: (?:[.]|rs[0-9]+) )?{separator}*[acgt]{separator}+[acgt]$";
-    HG19_NAME = "hg[ _-]?19";
-    CAMBRIDGE_ASSEMBLY_NAME = "grch ?37|hs37d5|{before}(?:b37|g1k){after}|rcrs";
     MITOCHONDRIAL_VARIANT = "^(?:(?:chr)?mt?|nc_012920){after}";
     HG19_MITOCHONDRIAL_VARIANT = "^chrm{separator}+(?:g[.] ?)?[0-9]";
 }
@@ -43,6 +39,11 @@ pub(crate) struct RowAssemblies {
 }
 
 impl RowAssemblies {
+    /// `cell` is under the title of a column of assemblies.
+    pub fn declare_assembly(&mut self, cell: &str) {
+        self.declared |= parse_assembly_cell(cell);
+    }
+
     pub fn scan_cell(&mut self, cell: &str) {
         let is_distinct = DISTINCT_ASSEMBLY.is_match(cell);
         if ASSEMBLY_CELL.is_match(cell) && (is_distinct || !cell.contains(char::is_uppercase)) {
@@ -53,24 +54,12 @@ impl RowAssemblies {
     }
 }
 
-/// Among adjacent notes, only those of the highest priority count.
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
-enum Priority {
-    #[default]
-    Comment,
-    Declaration,
-    Coordinate,
-}
-
 pub(crate) struct Statements<'a> {
     query_assembly: &'a str,
     pub expected: AssemblySet,
     /// The list names GRCh37 only as hg19, whose chrM has other positions.
     is_hg19: bool,
-    /// From the notes of the list, without those of the current block.
-    noted: AssemblySet,
-    /// From the adjacent notes since the last valid row.
-    block: (Priority, AssemblySet),
+    pub notes: Notes,
     /// From the cells of any row. They apply to the rows that state none, as merged cells do.
     shared: AssemblySet,
     /// The assemblies under whose title some row has its own position.
@@ -92,9 +81,8 @@ impl<'a> Statements<'a> {
         Self {
             query_assembly,
             expected: AssemblySet::from_text(query_assembly),
-            is_hg19: HG19_NAME.is_match(&text.content) && !CAMBRIDGE_ASSEMBLY_NAME.is_match(&text.content),
-            noted: AssemblySet::default(),
-            block: Default::default(),
+            is_hg19: names_only_hg19(&text.content),
+            notes: Notes::default(),
             shared: AssemblySet::default(),
             matched: AssemblySet::default(),
             lifted: AssemblySet::default(),
@@ -103,31 +91,6 @@ impl<'a> Statements<'a> {
             assemblies: Vec::new(),
             entry_size: 0,
             limits: text.limits,
-        }
-    }
-
-    pub fn add_note(&mut self, text: &str) {
-        self.add_to_block(Priority::Coordinate, AssemblySet::from_contig_header(text));
-        let database = TRACK_DATABASE.capture_group(text).unwrap_or_default();
-        self.add_to_block(Priority::Declaration, AssemblySet::from_text(database));
-        // The last name of a path is the file's own.
-        let parts = text.rsplitn(if text.contains(' ') { 1 } else { MAX_PATH_DEPTH }, '/');
-        let named = parts.map(AssemblySet::from_text).find(|assemblies| !assemblies.is_empty());
-        let priority = if DECLARATION.is_match(text) { Priority::Declaration } else { Priority::Comment };
-        self.add_to_block(priority, named.unwrap_or_else(|| AssemblySet::from_accession(text)));
-    }
-
-    /// `text` has the titles of the queried columns.
-    pub fn add_titles(&mut self, text: &str) {
-        self.add_to_block(Priority::Coordinate, AssemblySet::from_text(text));
-        self.add_note(text);
-    }
-
-    fn add_to_block(&mut self, priority: Priority, assemblies: AssemblySet) {
-        if !assemblies.is_empty() && priority > self.block.0 {
-            self.block = (priority, assemblies);
-        } else if priority == self.block.0 {
-            self.block.1 |= assemblies;
         }
     }
 
@@ -229,7 +192,7 @@ impl<'a> Statements<'a> {
         }
         if let Some(assemblies) = assemblies {
             self.shared |= assemblies.named;
-            self.noted |= std::mem::take(&mut self.block).1;
+            self.notes.finish_block();
         }
         self.list.entries.push(entry);
         self.list.row_numbers.push(row_number);
@@ -275,13 +238,9 @@ impl<'a> Statements<'a> {
     }
 
     fn check_notes(&self) -> Result<AssemblySet, ListError> {
-        let noted = self.noted | self.block.1;
-        let mut names = noted.list_names();
-        match (names.next(), names.next(), self.expected.list_names().next()) {
-            (Some(first), Some(second), _) => Err(ListError::AmbiguousAssembly(first, second)),
-            (Some(stated), _, Some(expected)) if stated != expected => {
-                Err(ListError::OtherAssembly { stated, expected })
-            }
+        let noted = self.notes.find_assembly()?;
+        match noted.list_names().next().zip(self.expected.list_names().next()) {
+            Some((stated, expected)) if stated != expected => Err(ListError::OtherAssembly { stated, expected }),
             _ => Ok(noted),
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::mem::take;
 
+use encoding_rs::WINDOWS_1252;
 use flate2::write::MultiGzDecoder;
 
 use crate::row::METADATA;
@@ -42,11 +43,12 @@ impl ListText {
     }
 }
 
-/// Takes UTF-8, or UTF-16 with a byte order mark, which can be gzip-compressed, in chunks of any size.
+/// Takes UTF-8, Windows-1252, or UTF-16 with a byte order mark, which can be gzip-compressed, in chunks of any size.
 pub struct ListReader {
     first_bytes: Vec<u8>,
     last_bytes: Vec<u8>,
     inflater: MultiGzDecoder<Vec<u8>>,
+    /// Without a byte order mark it is that of Windows-1252, which loses no byte.
     decoder: encoding_rs::Decoder,
     /// The text after the last line break.
     line: String,
@@ -63,7 +65,7 @@ impl ListReader {
             first_bytes: Vec::new(),
             last_bytes: Vec::new(),
             inflater: MultiGzDecoder::new(Vec::new()),
-            decoder: encoding_rs::UTF_8.new_decoder(),
+            decoder: WINDOWS_1252.new_decoder(),
             line: String::new(),
             follows_carriage_return: false,
             size: 0,
@@ -139,6 +141,12 @@ impl ListReader {
         self.line_count += 1;
         if self.line_count > self.text.limits.size / MIN_MEAN_LINE_SIZE {
             return Err(ListError::TooLarge(self.text.limits));
+        }
+        if self.decoder.encoding() == WINDOWS_1252
+            && !self.line.is_ascii()
+            && let Ok(line) = String::from_utf8(WINDOWS_1252.encode(&self.line).0.into_owned())
+        {
+            self.line = line;
         }
         let (line, text) = (self.line.trim_start_matches('\u{feff}'), &mut self.text);
         text.is_vcf |= line.starts_with(VCF_TITLES);

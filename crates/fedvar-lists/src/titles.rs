@@ -117,6 +117,8 @@ declare_patterns! {
     NOTATION_NAME = "^(?:[cp][.]?|cdna|dna|coding|protein)[)]$";
     /// Such a title can also be that of a frequency or of a sample.
     GENOME_TITLE = "^genome(?:id|name)?$";
+    VAGUE_ASSEMBLY_TITLE = "build|assembl|grch|^hg$|^coord|(?:genome|ref|reference|hg)(?:version|used)";
+    pub(crate) ASSEMBLY_VALUE = "^(?:{assemblies}|1[89]|3[678](?:[.](?:0|p[0-9]+))?|hg ?[0-9]{2}|mm[0-9]{1,2}|grc.*)$";
     START_TITLE = "^(?:chrom)?start(?:pos|position)?$";
     pub(crate) ONE_BASED = "{before}(?:1|one)[ _-]?(?:based?|index(?:ed)?){after}";
     pub(crate) ZERO_BASED = "{before}(?:0|zero)(?:[ _-]?(?:based|indexed)|-(?:base|index|start|origin)){after}|interbase\
@@ -130,6 +132,23 @@ pub(crate) fn normalize_title(title: &str) -> String {
 
 pub(crate) fn is_genome_title(title: &str) -> bool {
     GENOME_TITLE.is_match(&normalize_title(title))
+}
+
+/// Returns whether a bare `37` under `title` is an assembly.
+pub(crate) fn can_title_assemblies(title: &str) -> bool {
+    let name = normalize_title(title);
+    match find_title_role(title, &name) {
+        Some(role) => role == Role::Assembly,
+        None => VAGUE_ASSEMBLY_TITLE.is_match(&name),
+    }
+}
+
+/// Returns whether a column with `title` can state the assembly or the end of a row's coordinates.
+pub fn is_context_title(title: &str) -> bool {
+    let role = find_title_role(title, &normalize_title(title));
+    matches!(role, Some(Role::End | Role::Length | Role::Svlen))
+        || can_title_assemblies(title)
+        || is_genome_title(title)
 }
 
 fn find_title_role(title: &str, name: &str) -> Option<Role> {

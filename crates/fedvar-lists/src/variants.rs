@@ -10,6 +10,7 @@ use crate::entry::{EntryBuilder, RowEntries};
 use crate::layout::Layout;
 use crate::names::NameLookup;
 use crate::notation::{MENTION, NotationKind, parse_position};
+use crate::notes::FIELD_DEFINITION;
 use crate::pattern::declare_patterns;
 use crate::role::Role;
 use crate::row::{METADATA, Row, read_rows};
@@ -19,8 +20,6 @@ use crate::transcript::ListTranscripts;
 use crate::{ListError, ListParser, ListText, TargetList};
 
 declare_patterns! {
-    /// Such a line of a VCF header says nothing about the positions.
-    FIELD_DEFINITION = "^##(?:info|format|filter|alt)=";
     COMMAND_LINE = "^##[a-z0-9_.-]*(?:command|cmd)";
     VARIANT_COMMENT = "^#+ ?(?:(?:was|formerly|previously|excluded):? )?([^ ]+)(?: (?:in |on )?[(]?{assembly}[)]?)?$";
 }
@@ -105,12 +104,12 @@ impl RowReader<'_> {
     /// The title of a column without a role can be a remark, such as `All on hg19`.
     fn read_titles(&mut self, row: &Row) {
         let queried_titles = self.layout.join_queried_cells(row);
-        self.statements.add_titles(&queried_titles);
+        self.statements.notes.add_titles(&queried_titles);
         for (column, title) in self.layout.list_cells(row).filter(|(column, _)| !column.is_ignored()) {
             // It can also describe only its own column, so it never confirms the query's assembly.
             let can_be_remark = column.role.is_none() && column.assemblies != self.statements.expected;
             if can_be_remark || column.role == Some(Role::Assembly) {
-                self.statements.add_note(title);
+                self.statements.notes.add_note(title);
             }
             if column.role.is_none() && !column.normalized_title.contains("start") {
                 self.check_origin(row.number, title);
@@ -121,7 +120,7 @@ impl RowReader<'_> {
 
     fn read_note(&mut self, row_number: u64, text: &str) {
         if !FIELD_DEFINITION.is_match(text) {
-            self.statements.add_note(text);
+            self.statements.notes.add_note(text);
             self.check_origin(row_number, text);
         }
     }

@@ -191,3 +191,12 @@ fn refusal_prints_the_option_to_complete() {
     assert!(describe_refusal("Finding=variant").contains("\"Finding\", which is the title or the number of no column"));
     assert!("Result=varaint".parse::<fedvar_lists::ColumnRoles>().is_err());
 }
+
+#[test]
+fn windows_1252_gives_the_entries_of_utf_8() {
+    let text = "Chr,Position (GRCh\u{a0}37),Ref,Alt,cDNA,Patient\n17,101,A,G,NM_000001.2:c.\u{2013}7A>G,M\u{fc}ller\n";
+    for content in [text.as_bytes(), &encoding_rs::WINDOWS_1252.encode(text).0] {
+        let list = ListParser::default().parse_variants(&ListText::from_bytes(content, ListLimits::LOCAL).unwrap());
+        assert_eq!(list.unwrap().entries, ["17-101-A-G ALSO=NM_000001.2:c.-7A>G (GRCh37)"]);
+    }
+}

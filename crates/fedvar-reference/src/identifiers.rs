@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use fedvar_genome::assembly_names::{
     HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH, find_conflict, identify_contig_assembly,
-    identify_vcf_assembly, parse_contig_header,
+    parse_contig_header,
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -68,9 +68,10 @@ impl Identifiers {
         ensure!(!entries.is_empty(), "no record has an rsID in ID or in INFO/RS");
         entries.sort_unstable();
         entries.shrink_to_fit();
+        // A catalog's header can name the assembly from which it was lifted as well.
         let stated_assembly = first_contig
             .and_then(|contig| identify_contig_assembly(&contig, None))
-            .or_else(|| identify_vcf_assembly(header_lines.iter().map(String::as_str)));
+            .or_else(|| fedvar_lists::identify_header_assembly(&header_lines).ok()?.name);
         let has_hg19_mitochondrial_contig =
             header_lines.iter().filter_map(|line| parse_contig_header(line)).any(|(name, base_count)| {
                 ContigKey::new(name).is_mitochondrial() && base_count == Some(HG19_MITOCHONDRIAL_LENGTH)

@@ -33,7 +33,7 @@ pub fn encode_batch(batch: &AnnotationBatch) -> Result<Vec<u8>, ArrowError> {
         ("carrier_count", build_counts(|row| row.carrier_count)),
         ("allele_count", build_counts(|row| row.allele_count)),
         ("allele_frequency", Arc::new(Float64Array::from_iter(annotations().map(|row| row?.allele_frequency)))),
-        ("homozygous_count", build_counts(|row| Some(row.homozygous_count))),
+        ("homozygous_count", build_counts(|row| row.homozygous_count)),
         ("sample_count", build_counts(|row| Some(row.sample_count))),
         (
             "is_partial",
@@ -88,7 +88,7 @@ fn convert_table(table: &RecordBatch) -> Option<AnnotationBatch> {
                     carrier_count,
                     allele_count,
                     allele_frequency,
-                    homozygous_count: homozygous_count?,
+                    homozygous_count,
                     sample_count: sample_count?,
                     is_partial: is_partial?,
                 }),

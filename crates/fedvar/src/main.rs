@@ -33,7 +33,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Federated, in-place genomic variant query service.
 #[derive(Parser)]
-#[command(version, args_override_self = true)]
+#[command(version)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -27,9 +27,9 @@ impl Destination {
         let Some(path) = path else { return Ok(Self::StandardOutput(ResumableWriter::new(io::stdout()).into())) };
         let path = std::path::absolute(path)?;
         ensure!(!path.exists() || path.is_file(), "{} is not a regular file", path.display());
-        let file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(path.parent().unwrap_or(&path));
+        // A patient's file that is replaced must not become readable by others.
+        let permissions = path.metadata().map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+        let file = tempfile::Builder::new().permissions(permissions).tempfile_in(path.parent().unwrap_or(&path));
         Ok(Self::File { file: file.with_context(|| format!("cannot create {}", path.display()))?, path })
     }
 

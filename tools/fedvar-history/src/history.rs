@@ -192,7 +192,7 @@ pub struct AnnotationRecord {
     pub carrier_count: Option<u32>,
     pub allele_count: Option<u32>,
     pub allele_frequency: Option<f64>,
-    pub homozygous_count: u32,
+    pub homozygous_count: Option<u32>,
     pub sample_count: u32,
     pub is_partial: bool,
 }

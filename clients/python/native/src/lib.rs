@@ -94,6 +94,11 @@ mod _native {
     }
 
     #[pyfunction]
+    fn is_context_title(title: &str) -> bool {
+        fedvar_lists::is_context_title(title)
+    }
+
+    #[pyfunction]
     fn split_list(entry_sizes: Vec<usize>, max_entry_count: usize, max_size: usize) -> Vec<(usize, usize)> {
         let ranges = fedvar_lists::split_list(entry_sizes, PartLimits { entry_count: max_entry_count, size: max_size });
         ranges.into_iter().map(|range| (range.start, range.end)).collect()

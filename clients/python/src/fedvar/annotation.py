@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import json
-import re
+import warnings
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 from urllib.parse import urlencode
 
 from urllib3.exceptions import ProtocolError
 
 from fedvar.errors import ApiError, PartialAnnotationError
+from fedvar.frame_variants import list_variants
 from fedvar.transport import Transport
 
 if TYPE_CHECKING:
@@ -23,17 +25,9 @@ BATCH_SIZE = 2 << 20
 CONCURRENT_BATCH_COUNT = 6
 # A batch can wait this long for its turn, and by default it can run as long.
 BATCH_TIMEOUT_S = 600
-MAX_VARIANT_LENGTH = 100_000
 # From this many rows on, a REF that mostly contradicts the reference shows another assembly.
 MIN_COMPARED_COUNT = 100
 
-# The names that a column of each role can have, in lower case.
-DEFAULT_COLUMNS = {
-    "contig": ("contig", "chrom", "#chrom", "chr", "chromosome"),
-    "position": ("position", "pos"),
-    "ref": ("ref", "reference"),
-    "alt": ("alt", "alternate"),
-}
 # The added column for each column of the response.
 ADDED_COLUMNS = {
     "verdict": "fedvar_verdict",
@@ -45,12 +39,6 @@ ADDED_COLUMNS = {
     "is_partial": "fedvar_partial",
     "error": "fedvar_error",
 }
-# Only such rows are sent, because any other can hold a name.
-VARIANT_PATTERN = re.compile(
-    r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$)"
-    r"(?:[ACGTNRYSWKMBDHV.]+|[ACGTN]*(?:<[\w:]+>|[][][!-~]+:\d+[][])[ACGTN]*)(?: END=\d+)?",
-    re.IGNORECASE | re.ASCII,
-)
 
 
 class AnnotationOptions(TypedDict, total=False):
@@ -62,48 +50,6 @@ class AnnotationOptions(TypedDict, total=False):
     pass_only: bool
     calls: Literal["all", "high_quality"]
     timeout_s: float
-
-
-def find_columns(names: Sequence[Any], columns: Mapping[str, str]) -> dict[str, Any]:
-    """Returns the column of each role. Only `columns` can give `end`."""
-    if unknown_roles := sorted(set(columns.values()) - {*DEFAULT_COLUMNS, "end"}):
-        raise ValueError(f"columns has the roles {unknown_roles}; expected contig, position, ref, alt or end")
-    names_by_role = {role: name for name, role in columns.items()}
-    for role, default_names in DEFAULT_COLUMNS.items():
-        candidates = [name for name in names if str(name).lower() in default_names]
-        if role in names_by_role:
-            continue
-        if len(candidates) != 1:
-            raise ValueError(f'{len(candidates)} columns are named like "{role}"; pass columns={{"NAME": "{role}"}}')
-        names_by_role[role] = candidates[0]
-    return names_by_role
-
-
-def format_cell(value: object) -> str:
-    """pandas stores the integers of a column with an empty cell as floats."""
-    if isinstance(value, float):
-        return str(int(value)) if value.is_integer() else ""
-    return "" if value is None else str(value)
-
-
-def list_variants(frame: Any, columns: Mapping[str, str]) -> list[tuple[str, int, str, int]]:
-    """Returns the contig, the position, the text and the row index of each row that is a variant, sorted."""
-    names = find_columns(getattr(frame, "column_names", None) or list(frame.columns), columns)
-
-    def read_cells(role: str) -> Iterator[str]:
-        if role not in names:
-            return iter([""] * len(frame))
-        column = frame[names[role]]
-        return map(format_cell, column.to_pylist() if hasattr(column, "to_pylist") else column.to_list())
-
-    variants = []
-    rows = zip(*map(read_cells, (*DEFAULT_COLUMNS, "end")), strict=True)
-    for index, (contig, position, reference, alternate, end) in enumerate(rows):
-        suffix = f" END={end}" if end.isdigit() and alternate.endswith(">") else ""
-        text = f"{contig}-{position}-{reference}-{alternate}{suffix}"
-        if position.isdigit() and len(text) <= MAX_VARIANT_LENGTH and VARIANT_PATTERN.fullmatch(text):
-            variants.append((contig, int(position), text, index))
-    return sorted(variants)
 
 
 def split_batches(texts: Sequence[str]) -> Iterator[bytes]:
@@ -139,11 +85,21 @@ def fetch_batches(transport: Transport, texts: Sequence[str], options: Mapping[s
         path, headers = f"/v1/annotations?{parameters}", {"Content-Type": "text/plain"}
         return transport.send_request("POST", path, read_table, body, headers, read_timeout_s=timeout_s)
 
-    executor = ThreadPoolExecutor(CONCURRENT_BATCH_COUNT)
-    try:
-        return list(executor.map(fetch_batch, split_batches(texts)))
-    finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+    bodies, tables, concurrency = list(split_batches(texts)), list[pyarrow.Table](), CONCURRENT_BATCH_COUNT
+    while len(tables) < len(bodies):
+        executor = ThreadPoolExecutor(concurrency)
+        try:
+            for table in executor.map(fetch_batch, bodies[len(tables) :]):
+                tables.append(table)
+        except ApiError as error:
+            # The uploads share one link, and a coordinator refuses a slow one.
+            if error.status != HTTPStatus.REQUEST_TIMEOUT or concurrency == 1:
+                raise
+            concurrency //= 2
+            executor.shutdown(cancel_futures=True)
+        finally:
+            executor.shutdown(wait=False, cancel_futures=True)
+    return tables
 
 
 def join_batches(batches: Sequence[pyarrow.Table], row_indexes: Sequence[int], row_count: int) -> pyarrow.Table:
@@ -194,16 +150,24 @@ def append_columns(frame: Any, table: pyarrow.Table) -> Any:
 def annotate_frame(
     transport: Transport, frame: Any, columns: Mapping[str, str], allow_partial: bool, options: Mapping[str, Any]
 ) -> Any:
-    variants = list_variants(frame, columns)
-    batches = fetch_batches(transport, [text for _, _, text, _ in variants], options)
-    table = join_batches(batches, [index for *_, index in variants], len(frame))
+    variants = list_variants(transport, frame, columns, options["assembly"])
+    batches = fetch_batches(transport, [variant.text for variant in variants], options)
+    table = join_batches(batches, [variant.row_index for variant in variants], len(frame))
     check_reference(table, options["assembly"])
     statuses = [json.loads(batch.schema.metadata[b"fedvar.status"]) for batch in batches]
     reasons = {site: reason for status in statuses for site, reason in status["incomplete_reasons"].items()}
+    unconsulted = {dataset["id"]: dataset for status in statuses for dataset in status["unconsulted_datasets"]}
     annotated = append_columns(frame, table)
     if hasattr(annotated, "attrs"):
         stale_sites = {site["id"]: site for status in statuses for site in status["stale_sites"]}
-        annotated.attrs.update(incomplete_sites=sorted(reasons), stale_sites=list(stale_sites.values()))
+        annotated.attrs.update(
+            incomplete_sites=sorted(reasons),
+            stale_sites=list(stale_sites.values()),
+            unconsulted_datasets=list(unconsulted.values()),
+        )
+    if unconsulted:
+        descriptions = ", ".join(f"{dataset['id']} ({dataset['reason']})" for dataset in unconsulted.values())
+        warnings.warn(f"these datasets were not consulted: {descriptions}", stacklevel=3)
     if reasons and not allow_partial:
         raise PartialAnnotationError(annotated, reasons)
     return annotated

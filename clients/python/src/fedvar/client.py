@@ -116,9 +116,9 @@ class Client:
     ) -> Frame:
         """Returns a copy of a pandas, Polars or Arrow table with the totals of each row's variant. It needs pyarrow.
 
-        The contig, the 1-based position, REF and one ALT are found by their usual names. `columns` gives these roles,
-        or `end` for symbolic alleles, to others, as in `{"Start": "position"}`. No other column is sent, and the
-        service stores no variant.
+        The contig, the 1-based position, REF and one ALT are found by their usual names, and so are the assembly
+        and the end of a symbolic allele. `columns` gives roles to others, as in `{"Start": "position"}`. No other
+        column is sent, and the service stores no variant.
         """
         all_options = {"assembly": assembly, **options}
         return cast("Frame", annotate_frame(self._transport, frame, columns or {}, allow_partial, all_options))

@@ -35,11 +35,17 @@ class VariantList(list[str]):
 def read_list(
     transport: Transport, path: str | os.PathLike[str], assembly: str | None, columns: ColumnRoles, *, is_bed: bool
 ) -> tuple[list[str], list[int]]:
+    with open(path, "rb") as file:
+        return parse_list(transport, iter(partial(file.read, CHUNK_SIZE), b""), assembly, columns, is_bed=is_bed)
+
+
+def parse_list(
+    transport: Transport, chunks: Iterable[bytes], assembly: str | None, columns: ColumnRoles, *, is_bed: bool
+) -> tuple[list[str], list[int]]:
     """Returns the entries and their row numbers. It downloads the assembly's names only if the parser needs them."""
     roles = columns if isinstance(columns, str) else [(str(column), role) for column, role in columns.items()]
     try:
-        with open(path, "rb") as file:
-            list_file = _native.ListFile(iter(partial(file.read, CHUNK_SIZE), b""), assembly, roles)
+        list_file = _native.ListFile(chunks, assembly, roles)
         while (entries := list_file.parse_entries(is_bed)) is None:
             parameters = urlencode({"assembly": assembly} if assembly else {})
             list_file.set_names(transport.send_request("GET", f"/v1/names?{parameters}", b"".join))

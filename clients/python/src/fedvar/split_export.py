@@ -32,6 +32,9 @@ class ExportPart:
 def join_metadata(entries: Sequence[tuple[str, str]], document: dict[str, Any]) -> dict[str, str]:
     """Returns the metadata `entries` of all parts, with the values of the joined `document` where parts can differ."""
     result = document["result"]
+    if "unconsulted_datasets" not in result:
+        # Only a list of one part keeps `site_detail`.
+        return dict(entries)
 
     def format_ids(*kinds: str) -> dict[str, str]:
         return {f"{kind}_datasets": " ".join(result.get(f"{kind}_datasets", [])) for kind in kinds}

@@ -26,6 +26,8 @@ Value = TypeVar("Value")
 CONNECT_TIMEOUT_S = 3.0
 READ_TIMEOUT_S = 15.0
 MAX_BUSY_JITTER_S = 8.0
+# How many successive attempts that receive a part of a body, and no more than an earlier one, renew the retry timeout.
+MAX_STALL_COUNT = 5
 PROBE_INTERVAL_S = 1.25
 PROBE_TIMEOUT_S = 1.5
 RETRIED_STATUSES = frozenset({429, 502, 503, 504})
@@ -47,6 +49,10 @@ class Transport:
         self._retry_timeout_s = retry_timeout_s
         self._ca_file = ca_file
         self._pools_by_process_id: dict[int, urllib3.PoolManager] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A result or its error can pass to another process, which opens its own connections."""
+        return self.__dict__ | {"_pools_by_process_id": {}}
 
     def _get_pool(self) -> urllib3.PoolManager:
         """A forked process that used an inherited connection would read the responses of other processes."""
@@ -98,9 +104,16 @@ class Transport:
         if read_timeout_s:
             send = partial(send, timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_S, read=read_timeout_s))
         deadline: float | None = None
-        attempt_count = 0
+        attempt_count = received_size = max_received_size = stall_count = 0
         busy_jitter_s = MAX_BUSY_JITTER_S / 16
+
+        def count_bytes(chunk: bytes) -> bytes:
+            nonlocal received_size
+            received_size += len(chunk)
+            return chunk
+
         while True:
+            received_size = 0
             url_index = self._url_index
             url = self._urls[url_index]
             attempt_count += 1
@@ -113,7 +126,7 @@ class Transport:
                 if response.status < 300:
                     if response.headers.get(END_MARKER_HEADER) != all_headers.get(END_MARKER_HEADER):
                         raise ProtocolError(f"the header {END_MARKER_HEADER} is missing; a proxy must forward it")
-                    return read_body(chunks)
+                    return read_body(map(count_bytes, chunks))
                 error: Exception = parse_error(response.status, b"".join(chunks))
                 if response.status not in RETRIED_STATUSES:
                     raise error
@@ -124,6 +137,11 @@ class Transport:
             except HTTPError as cause:
                 error = UnavailableError(f"cannot reach coordinator {url}: {cause}")
             self._url_index = (url_index + 1) % len(self._urls)
+            # An interrupted download is a new failure, unless its attempts keep ending before an earlier one did.
+            if received_size:
+                stall_count = 0 if received_size > max_received_size else stall_count + 1
+                max_received_size = max(max_received_size, received_size)
+                deadline = deadline if stall_count > MAX_STALL_COUNT else None
             deadline = deadline or time.monotonic() + self._retry_timeout_s
             if delay_s and time.monotonic() + delay_s > deadline:
                 raise error

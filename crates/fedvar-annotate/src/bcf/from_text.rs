@@ -13,6 +13,8 @@ use crate::alleles::{Columns, split_entry, split_list};
 use crate::header::{Definition, FieldType, Header, LineKind};
 
 const MAX_SAMPLE_COUNT: usize = 0xff_ffff;
+/// The prefixes of the symbolic alleles whose SVLEN counts bases of the reference.
+const SPANNING_ALLELES: [&[u8]; 4] = [b"<DEL", b"<DUP", b"<INV", b"<CNV"];
 
 /// Returns the FORMAT column, and then those of the samples.
 fn split_samples<'a>(columns: &Columns<'a>) -> impl Iterator<Item = &'a [u8]> + use<'a> {
@@ -58,7 +60,7 @@ fn parse_genotype(text: &[u8], header: &Header) -> impl Iterator<Item = Option<i
     let is_separator = |byte: &u8| matches!(byte, b'/' | b'|');
     let (is_first_phased, text) = match text {
         [indicator, alleles @ ..] if is_separator(indicator) => (*indicator == b'|', alleles),
-        _ => (header.has_leading_phase && !text.contains(&b'/'), text),
+        _ => (header.has_leading_phase && !text.contains(&b'/') && !matches!(text, b"" | b"."), text),
     };
     let later_phases = text.iter().filter(move |byte| is_separator(byte)).map(|&byte| byte == b'|');
     text.split(is_separator).zip([is_first_phased].into_iter().chain(later_phases)).map(|(allele, is_phased)| {
@@ -158,10 +160,27 @@ fn encode_samples(columns: &Columns<'_>, header: &Header, output: &mut Vec<u8>) 
     Ok(keys.len())
 }
 
+/// Returns `rlen`: the longest span that REF, END, SVLEN or a sample's LEN gives (VCF 4.5, section 6.3.1).
+fn measure_span(columns: &Columns<'_>, position: i32) -> i64 {
+    let alternates = || split_list(columns.alternates, b',');
+    let end_span =
+        columns.find_info("END").and_then(|text| Some(text.parse::<i64>().ok()?.saturating_sub(position.into())));
+    let has_span = |allele: &[u8]| SPANNING_ALLELES.iter().any(|prefix| allele.starts_with(prefix));
+    let lengths = columns.find_info("SVLEN").into_iter().flat_map(|text| text.split(',')).zip(alternates());
+    let spans =
+        lengths.filter(|(_, allele)| has_span(allele)).filter_map(|(text, _)| text.parse::<i64>().ok()?.checked_abs());
+    let mut cells = split_samples(columns).map(|cell| cell.split(|&byte| byte == b':'));
+    let is_block = alternates().any(|allele| matches!(allele, b"<*>" | b"<NON_REF>"));
+    let key_index = cells.next().filter(|_| is_block).and_then(|mut keys| keys.position(|key| key == b"LEN"));
+    let block_length =
+        key_index.and_then(|index| cells.filter_map(|mut values| parse_number(values.nth(index)?)).max());
+    let spans = spans.chain(end_span).map(|span| span.saturating_add(1));
+    spans.chain(block_length).fold(columns.reference.len() as i64, i64::max)
+}
+
 pub fn encode_record(columns: &Columns<'_>, header: &Header, output: &mut Vec<u8>) -> Result<()> {
     let position: i32 =
         parse_number(columns.position).filter(|&position| position >= 0).context("POS is not a 31-bit number")?;
-    let end = columns.find_info("END").and_then(|text| text.parse::<i32>().ok()).filter(|&end| end >= position);
     let start = output.len();
     output.resize(start + PREFIX_SIZE, 0);
     write_text(if columns.id == b"." { b"" } else { columns.id }, output);
@@ -177,7 +196,7 @@ pub fn encode_record(columns: &Columns<'_>, header: &Header, output: &mut Vec<u8
     let prefix = Prefix {
         contig_index: get_definition(header, LineKind::Contig, columns.contig)?.index,
         start: position - 1,
-        length: end.map_or(columns.reference.len().try_into()?, |end| (end - position).saturating_add(1)),
+        length: measure_span(columns, position).try_into().unwrap_or(i32::MAX),
         quality_bits: parse_float_bits(columns.quality).context("QUAL is not a number")?,
         info_count: info_count.try_into().context("it has too many INFO entries")?,
         allele_count: alleles.count().try_into().context("it has too many alleles")?,

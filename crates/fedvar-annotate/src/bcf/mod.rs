@@ -7,7 +7,7 @@ mod values;
 use anyhow::{Context, Result};
 
 pub use self::from_text::{encode_record, list_ids};
-pub use self::to_text::{format_record, format_site};
+pub use self::to_text::{format_record, format_site, has_leading_phase};
 use self::values::Reader;
 use crate::header::{Header, LineKind};
 use crate::info::is_own_key;

@@ -95,13 +95,9 @@ pub fn format_site<'a>(record: &[u8], header: &Header, output: &'a mut Vec<u8>) 
     Ok(output)
 }
 
-/// Replaces `output` with the line of `record`, without a terminator, and returns it.
-pub fn format_record<'a>(record: &[u8], header: &Header, output: &'a mut Vec<u8>) -> Result<&'a [u8]> {
-    format_site(record, header, output)?;
+/// Returns the key and the values of all samples for each FORMAT field of `record`.
+fn read_sample_fields<'a>(record: &'a [u8], header: &'a Header) -> Result<Vec<(&'a str, Vector<'a>)>> {
     let ((prefix, _, mut samples), sample_count) = (split_record(record)?, header.sample_count);
-    if sample_count == 0 {
-        return Ok(output);
-    }
     ensure!(
         prefix.format_count == 0 || prefix.sample_count as usize == sample_count,
         "it has {} samples, and the header has {sample_count}",
@@ -109,16 +105,46 @@ pub fn format_record<'a>(record: &[u8], header: &Header, output: &'a mut Vec<u8>
     );
     let read_field =
         |_| Ok((header.get_id(LineKind::Format, samples.read_index()?)?, samples.read_vector(sample_count)?));
-    let fields = (0..prefix.format_count).map(read_field).collect::<Result<Vec<_>>>()?;
+    (0..prefix.format_count).map(read_field).collect()
+}
+
+fn select_sample<'a>(vectors: Vector<'a>, sample_index: usize, header: &Header) -> Vector<'a> {
+    let size = vectors.bytes.len() / header.sample_count;
+    Vector { bytes: &vectors.bytes[sample_index * size..][..size], ..vectors }
+}
+
+fn is_genotype(key: &str, vector: Vector<'_>) -> bool {
+    key == "GT" && vector.value_type != ValueType::Character
+}
+
+/// Returns whether the first allele of some called genotype of `record` is phased.
+pub fn has_leading_phase(record: &[u8], header: &Header) -> Result<bool> {
+    if header.sample_count == 0 {
+        return Ok(false);
+    }
+    let genotypes = read_sample_fields(record, header)?.into_iter().find(|&(key, vectors)| is_genotype(key, vectors));
+    let read_first_code = |index| select_sample(genotypes?.1, index, header).iter_integers().next();
+    Ok((0..header.sample_count).filter_map(read_first_code).any(|code| code > 1 && code & 1 == 1))
+}
+
+/// Replaces `output` with the line of `record`, without a terminator, and returns it.
+pub fn format_record<'a>(record: &[u8], header: &Header, output: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+    format_site(record, header, output)?;
+    if header.sample_count == 0 {
+        return Ok(output);
+    }
+    let fields = read_sample_fields(record, header)?;
     output.push(b'\t');
     append_list(&fields, b':', output, |(key, _), output| Ok(output.write_all(key.as_bytes())?))?;
-    for sample_index in 0..sample_count {
+    for sample_index in 0..header.sample_count {
         output.push(b'\t');
         append_list(&fields, b':', output, |&(key, vectors), output| {
-            let size = vectors.bytes.len() / sample_count;
-            let vector = Vector { bytes: &vectors.bytes[sample_index * size..][..size], ..vectors };
-            let is_genotype = key == "GT" && vector.value_type != ValueType::Character;
-            if is_genotype { append_genotype(vector, header, output) } else { append_values(vector, output) }
+            let vector = select_sample(vectors, sample_index, header);
+            if is_genotype(key, vector) {
+                append_genotype(vector, header, output)
+            } else {
+                append_values(vector, output)
+            }
         })?;
     }
     Ok(output)

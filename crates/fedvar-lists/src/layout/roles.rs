@@ -13,11 +13,10 @@ use crate::notation::{Notation, NotationKind, parse_position};
 use crate::pattern::declare_patterns;
 use crate::role::Role::{self, *};
 use crate::row::Row;
-use crate::titles::{find_title_roles, is_genome_title, normalize_title};
+use crate::titles::{ASSEMBLY_VALUE, can_title_assemblies, find_title_roles, is_genome_title, normalize_title};
 
 declare_patterns! {
     LOCATION_TITLE = "^(?:genomic)?(?:location|locus|coordinates?|start)$";
-    ASSEMBLY_VALUE = "^(?:{assemblies}|1[89]|3[678](?:[.](?:0|p[0-9]+))?|hg ?[0-9]{2}|mm[0-9]{1,2}|grc.*)$";
     UNTITLED_GENE_CHANGE = "^{gene} [cn]{edit}(?: [(]?{protein}[)]*)?$";
 }
 
@@ -115,6 +114,17 @@ impl Layout {
         for (index, column) in self.columns.iter_mut().enumerate().filter(|(_, column)| !column.is_explicit) {
             let has_cell = |is_match: fn(&str) -> bool| self.sample.iter().any(|row| is_match(row.get_cell(index)));
             if is_genome_title(&column.title) && has_cell(|cell| ASSEMBLY_VALUE.is_match(cell)) {
+                column.role = Some(Assembly);
+            }
+            // A named assembly counts in any column, and a bare number only where no other number shows another meaning.
+            let is_number = |cell: &str| cell.parse::<f64>().is_ok_and(f64::is_finite);
+            let mut numbers =
+                self.sample.iter().map(|row| row.get_cell(index)).filter(|cell| is_number(cell)).peekable();
+            if column.role.is_none()
+                && can_title_assemblies(&column.title)
+                && numbers.peek().is_some()
+                && numbers.all(|cell| ASSEMBLY_VALUE.is_match(cell))
+            {
                 column.role = Some(Assembly);
             }
             let is_lifted = match column.role {

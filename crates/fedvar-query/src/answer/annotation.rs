@@ -3,7 +3,7 @@
 use fedvar_api::annotation::{AnnotationBatch, AnnotationStatus};
 
 use super::counts::build_annotation;
-use super::render::list_stale_sites;
+use super::render::{list_stale_sites, list_unconsulted_datasets};
 use super::{Answer, TargetAnswer};
 use crate::plan::{Plan, TargetForm};
 
@@ -20,10 +20,12 @@ impl Answer {
             Err(failure) => Err(failure.code.into()),
         });
         let failures = self.sites.iter().filter_map(|site| Some((site.id.to_string(), site.failure.clone()?)));
+        let unconsulted = &plan.unconsulted_datasets;
         let status = AnnotationStatus {
             matching: plan.matching,
             incomplete_reasons: failures.collect(),
             stale_sites: list_stale_sites(self),
+            unconsulted_datasets: list_unconsulted_datasets(&unconsulted.reasons, &unconsulted.details),
         };
         AnnotationBatch { rows: rows.collect(), status }
     }

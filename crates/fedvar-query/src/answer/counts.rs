@@ -130,12 +130,15 @@ fn compute_variant_fields(totals: &VariantTotals, has_hit: bool, has_denominator
 pub(super) fn build_annotation(variant: &VariantAnswer, variant_text: &str) -> Annotation {
     let totals = &variant.totals;
     let (is_known, fields) = compute_variant_fields(totals, variant.has_hit(), !totals.lacks_denominator(variant_text));
+    let verdict = variant.decision.into();
+    // A filter by frequency would take the zeros of an inconclusive variant for a novel one.
+    let is_known = is_known && verdict != fedvar_api::query::Verdict::Inconclusive;
     Annotation {
-        verdict: variant.decision.into(),
+        verdict,
         carrier_count: is_known.then_some(totals.carrier_count as u32),
         allele_count: is_known.then_some(totals.allele_count as u32),
-        allele_frequency: fields.allele_frequency.flatten(),
-        homozygous_count: totals.homozygous_count as u32,
+        allele_frequency: fields.allele_frequency.flatten().filter(|_| is_known),
+        homozygous_count: is_known.then_some(totals.homozygous_count as u32),
         sample_count: variant.sample_count as u32,
         is_partial: variant.reasons.contains(Reason::IncompleteSites),
     }

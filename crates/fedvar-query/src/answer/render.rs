@@ -84,6 +84,18 @@ pub(super) fn list_stale_sites(answer: &Answer) -> Vec<StaleSite> {
     sites.map(|site| StaleSite { id: site.id.to_string(), data_age_s: site.data_age_s }).collect()
 }
 
+pub(super) fn list_unconsulted_datasets(
+    reasons: &[(Name, UnconsultedReason)],
+    details: &[Option<String>],
+) -> Vec<UnconsultedDataset> {
+    let render_dataset = |(index, (id, reason)): (usize, &(Name, _))| UnconsultedDataset {
+        id: id.to_string(),
+        reason: *reason,
+        detail: details.get(index).cloned().flatten(),
+    };
+    reasons.iter().enumerate().map(render_dataset).collect()
+}
+
 fn is_site_shown(request: &QueryRequest, has_hit: impl FnOnce() -> bool) -> bool {
     match request.site_detail.unwrap_or_default() {
         SiteDetail::All => true,
@@ -218,11 +230,6 @@ fn render_coverage(
             ..QueryResult::default()
         };
     }
-    let render_unconsulted = |(index, (id, reason)): (usize, &(Name, _))| UnconsultedDataset {
-        id: id.to_string(),
-        reason: *reason,
-        detail: details.get(index).cloned().flatten(),
-    };
     let format_id = |dataset: &DatasetAnswer| dataset.id.to_string();
     QueryResult {
         sample_count,
@@ -231,7 +238,7 @@ fn render_coverage(
         partly_covered_datasets: partly_covered.map(format_id).collect(),
         lifted_datasets: lifted.map(format_id).collect(),
         unverified_datasets: unverified.map(format_id).collect(),
-        unconsulted_datasets: Some(unconsulted_datasets.iter().enumerate().map(render_unconsulted).collect()),
+        unconsulted_datasets: Some(list_unconsulted_datasets(unconsulted_datasets, details)),
         ..QueryResult::default()
     }
 }

@@ -95,7 +95,7 @@ impl<T: OptionalCount> OptionalCount for Option<T> {
 
 /// In the order of the output. Programs can read columns by index, so a new one goes last.
 pub const COLUMNS: &[Column] = &[
-    declare("input").in_answer(|answer| Cell::from_text(answer.input)),
+    declare("input").in_answer(|answer| Cell::from_text(answer.input.clone())),
     declare("variant").in_answer(|answer| Cell::Text(answer.variant.map(Cow::from))),
     // A verdict belongs to the target, so a group has none.
     declare("verdict").in_answer(|answer| Cell::from_text(answer.get_verdict())).in_group(|_| Cell::Text(None)),

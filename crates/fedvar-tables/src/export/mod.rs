@@ -82,7 +82,8 @@ pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Res
 pub fn build_file_name(format: ExportFormat, document: &QueryDocument) -> String {
     const MAX_TARGET_LENGTH: usize = 60;
     let query = &document.query;
-    let words = query.get_target_name().split(|character: char| !character.is_ascii_alphanumeric());
+    let name = query.get_target_name();
+    let words = name.split(|character: char| !character.is_ascii_alphanumeric());
     let mut target = words.filter(|word| !word.is_empty()).join("-");
     target.truncate(MAX_TARGET_LENGTH);
     let feature = query.feature.filter(|&feature| feature != GeneFeature::Gene).map(GeneFeature::name);
@@ -111,7 +112,7 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         ("stale_sites", document.stale_sites.iter().map(|site| &site.id).join(" ")),
         ("query_id", document.id.clone()),
         ("assembly", query.assembly.clone()),
-        ("target", query.get_target_name().to_owned()),
+        ("target", query.get_target_name()),
         ("matching", if document.matching == Matching::Trimmed { "trimmed" } else { "normalized" }.to_owned()),
     ];
     // Without `combine`, each entry of a list has its own verdict.

@@ -15,7 +15,7 @@ pub type NamedCell<'a> = (&'static str, Cell<'a>);
 /// The answer for one target: the whole query, or one entry of `variants`.
 #[derive(Default)]
 pub struct Answer<'a> {
-    pub input: &'a str,
+    pub input: std::borrow::Cow<'a, str>,
     /// The normalized spelling, if the target is a valid variant.
     pub variant: Option<&'a str>,
     pub result: Option<&'a QueryResult>,
@@ -132,7 +132,7 @@ pub fn list_answers<'a>(query: &'a QueryRequest, result: &'a QueryResult) -> Vec
         Some(entries) => entries
             .iter()
             .map(|entry| Answer {
-                input: &entry.input,
+                input: entry.input.as_str().into(),
                 variant: entry.variant.as_deref(),
                 result: entry.result.as_ref(),
                 error: entry.error.as_ref().map(|error| error.message.as_str()),
@@ -140,7 +140,7 @@ pub fn list_answers<'a>(query: &'a QueryRequest, result: &'a QueryResult) -> Vec
             .collect(),
         None if result.records.is_some() => Vec::new(),
         None => vec![Answer {
-            input: query.get_target_name(),
+            input: query.get_target_name().into(),
             variant: query.variant.as_deref(),
             result: Some(result),
             error: None,

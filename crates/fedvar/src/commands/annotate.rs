@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Counts only the consortium's records whose FILTER is PASS or missing.
     #[arg(long)]
     pass_only: bool,
-    /// With high_quality, a call is missing unless it has GQ >= 20, DP >= 10 and an allele balance of at least 0.2.
+    /// With high_quality, a call is missing if its GQ is below 20, its DP below 10 or its allele balance below 0.2. A call without these fields counts.
     #[arg(long, value_name = "all|high_quality", value_parser = parse_api_name::<Calls>)]
     calls: Option<Calls>,
     /// After this time, the unfinished sites of a batch of variants are incomplete [default: by plan size].
@@ -57,6 +57,12 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     eprintln!("Annotated {} alleles.", summary.annotated_count);
     for (code, allele_count) in &summary.error_counts {
         eprintln!("warning: {allele_count} alleles have no values: {code}");
+    }
+    if summary.inconclusive_count > 0 {
+        eprintln!("warning: {} alleles are inconclusive, and have no counts", summary.inconclusive_count);
+    }
+    for (dataset_id, reason) in &summary.unconsulted_reasons {
+        eprintln!("warning: dataset {dataset_id} was not consulted: {reason}");
     }
     for (site_id, age_s) in &summary.stale_ages_s {
         eprintln!("warning: site {site_id} was down, and last confirmed its data {age_s} s earlier");
@@ -89,7 +95,7 @@ async fn annotate_file(arguments: Arguments) -> Result<Summary> {
     let scanned = scanned.with_context(|| format!("cannot read {}", arguments.input.display()))?;
 
     let is_registered = |name: &&str| registered.assemblies.iter().any(|assembly| assembly.id == *name);
-    let stated_assembly = scanned.identify_assembly().filter(is_registered).map(String::from);
+    let stated_assembly = scanned.stated_assembly.name.filter(is_registered).map(String::from);
     let options = AnnotationOptions {
         assembly: resolve_assembly(&client, arguments.assembly.or(stated_assembly)).await?,
         sites: arguments.sites.map(|ids| ids.join(",")),

@@ -23,6 +23,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
+// A launcher overrides an option of a node or a test run by appending it. Elsewhere, a repeated value would be lost input.
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists for each process")]
 pub enum Command {
@@ -43,24 +44,29 @@ pub enum Command {
     /// Manages tokens, assemblies and sites.
     Admin(admin::Arguments),
     /// Runs a cluster on this machine.
-    #[command(subcommand)]
+    #[command(subcommand, args_override_self = true)]
     Cluster(cluster::Arguments),
     /// Runs one coordinator, which serves the HTTP API.
+    #[command(args_override_self = true)]
     Coordinator(coordinator::Arguments),
     /// Runs one worker, which reads sites and decodes their files.
+    #[command(args_override_self = true)]
     Worker(worker::Arguments),
     /// Serves a directory by byte range, with a cap and injected latency and faults.
+    #[command(args_override_self = true)]
     Site(site::Arguments),
     /// Generates a synthetic federation.
+    #[command(args_override_self = true)]
     Synth(synth::Arguments),
     /// Drives load against a synthetic federation, and checks every answer.
+    #[command(args_override_self = true)]
     Bench(bench::Arguments),
     /// Writes the summary of a dataset or a file, which makes queries independent of the number of files and samples.
     Summarize(summarize::Arguments),
     /// Names the carriers of a variant, from a member's own summary and files. It uses no service.
     Carriers(carriers::Arguments),
     /// Records clients and sites while nodes fail under load, and checks the five promises.
-    #[command(subcommand)]
+    #[command(subcommand, args_override_self = true)]
     History(history::Arguments),
 }
 

@@ -51,8 +51,7 @@ enum Action {
 }
 
 fn format_target(query: &QueryRequest) -> String {
-    let name =
-        query.variants.as_ref().map_or(query.get_target_name().into(), |list| format!("{} variants", list.len()));
+    let name = query.variants.as_ref().map_or(query.get_target_name(), |list| format!("{} variants", list.len()));
     format!("{name} ({})", query.assembly)
 }
 

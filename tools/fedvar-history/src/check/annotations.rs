@@ -29,16 +29,19 @@ fn check_row(oracle: &Oracle, target: &VariantTarget, row: &AnnotationRecord, is
         _ => Verdict::Present,
     };
     let is_autosome = !matches!(oracle.model.contigs[contig_index].get_name(false), "X" | "Y");
-    let has_frequency = match (row.allele_frequency, counts.compute_allele_frequency(is_autosome)) {
-        (Some(actual), Some(expected)) => (actual - expected).abs() <= 1e-12 * expected,
-        (actual, expected) => actual == expected,
-    };
-    let actual_counts = [row.carrier_count, row.allele_count, Some(row.homozygous_count), Some(row.sample_count)];
-    let expected_counts = [counts.carrier_count, counts.allele_count, counts.homozygous_count, counts.count_samples()];
+    let has_counts = verdict != Verdict::Inconclusive;
+    let has_frequency =
+        match (row.allele_frequency, counts.compute_allele_frequency(is_autosome).filter(|_| has_counts)) {
+            (Some(actual), Some(expected)) => (actual - expected).abs() <= 1e-12 * expected,
+            (actual, expected) => actual == expected,
+        };
+    let actual_counts = [row.carrier_count, row.allele_count, row.homozygous_count];
+    let expected_counts = [counts.carrier_count, counts.allele_count, counts.homozygous_count];
     ensure!(
         (row.verdict, row.is_partial) == (verdict, is_partial)
             && has_frequency
-            && actual_counts == expected_counts.map(|count| Some(count as u32)),
+            && actual_counts == expected_counts.map(|count| has_counts.then_some(count as u32))
+            && u64::from(row.sample_count) == counts.count_samples(),
         "{} has {row:?}, expected {verdict:?} and {counts:?}",
         target.text
     );

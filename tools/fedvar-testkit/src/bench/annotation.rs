@@ -198,12 +198,14 @@ fn check_output(
         } else {
             "inconclusive"
         };
+        let format_value = |value: Option<String>| value.filter(|_| verdict != "inconclusive").unwrap_or(".".into());
+        let [carriers, alleles, homozygotes] = [counts.carrier_count, counts.allele_count, counts.homozygous_count]
+            .map(|count| format_value(Some(count.to_string())));
+        let frequency =
+            format_value(counts.compute_allele_frequency(is_autosome(contig)).map(|value| value.to_string()));
         let expected = format!(
-            "{verdict};FEDVAR_CARRIERS={};FEDVAR_AC={};FEDVAR_AF={};FEDVAR_HOMOZYGOUS={};FEDVAR_PEOPLE={}",
-            counts.carrier_count,
-            counts.allele_count,
-            counts.compute_allele_frequency(is_autosome(contig)).map_or(".".into(), |frequency| frequency.to_string()),
-            counts.homozygous_count,
+            "{verdict};FEDVAR_CARRIERS={carriers};FEDVAR_AC={alleles};FEDVAR_AF={frequency};\
+             FEDVAR_HOMOZYGOUS={homozygotes};FEDVAR_PEOPLE={}",
             counts.count_samples(),
         );
         check_equal(&columns[..5].join(" "), &entries, &expected.as_str())

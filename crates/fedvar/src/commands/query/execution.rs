@@ -1,11 +1,12 @@
 //! Runs a request with progress, as several queries if its list is longer than one query takes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, SiteState};
-use fedvar_client::{Client, generate_idempotency_key};
+use fedvar_client::{Client, ClientError, generate_idempotency_key};
 use fedvar_lists::{PartLimits, PartSchedule, split_list};
 
 use super::join::join_documents;
@@ -13,16 +14,26 @@ use crate::progress::create_progress_bar;
 
 /// A query that ends within this time shows no progress.
 const PROGRESS_DELAY: Duration = Duration::from_secs(1);
+const BUSY_STATUS: u16 = 429;
 
 /// Returns a complete or partial document. That of a split list has the IDs of its queries, separated by commas.
 pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<QueryDocument> {
     let entry_sizes = request.variants.iter().flatten().map(String::len);
     let ranges = split_list(entry_sizes, PartLimits::new(request.group_by.is_some()));
     let Some(variants) = request.variants.take_if(|_| request.combine.is_none() && ranges.len() > 1) else {
-        return run_query(client, &request).await;
+        return if request.wait_for_sites {
+            run_waiting_queries(client, [request]).await
+        } else {
+            run_query(client, &request).await
+        };
     };
     // The parts are joined by the IDs of their sites and datasets.
     request.site_detail = None;
+    if request.wait_for_sites {
+        let build_part =
+            |range: Range<usize>| QueryRequest { variants: Some(Vec::from(&variants[range])), ..request.clone() };
+        return run_waiting_queries(client, ranges.into_iter().map(build_part)).await;
+    }
     let (mut schedule, mut parts) = (PartSchedule::new(ranges.len()), BTreeMap::new());
     while let Some((index, skipped_sites)) = schedule.get_next_part() {
         request.variants = Some(variants[ranges[index].clone()].to_vec());
@@ -44,12 +55,43 @@ pub async fn fetch_answer(client: &Client, id: &str) -> Result<QueryDocument> {
     join_documents(parts)
 }
 
+async fn submit_query(client: &Client, request: &QueryRequest, key: &str) -> Result<QueryDocument, ClientError> {
+    client.submit_query(request, key, PROGRESS_DELAY).await
+}
+
 async fn run_query(client: &Client, request: &QueryRequest) -> Result<QueryDocument> {
-    let document = client.submit_query(request, &generate_idempotency_key(), PROGRESS_DELAY).await?;
-    if request.wait_for_sites && document.state == QueryState::Running {
-        eprintln!("The query goes on if you stop this command; `fedvar query --id {}` gets its answer.", document.id);
+    wait_with_progress(client, submit_query(client, request, &generate_idempotency_key()).await?).await
+}
+
+/// Submits all parts of a list before it waits, so that the printed ID covers each of them.
+async fn run_waiting_queries(
+    client: &Client,
+    requests: impl IntoIterator<Item = QueryRequest>,
+) -> Result<QueryDocument> {
+    let is_running = |document: &QueryDocument| document.state == QueryState::Running;
+    let mut documents = Vec::new();
+    for request in requests {
+        let key = generate_idempotency_key();
+        let document = loop {
+            match (submit_query(client, &request, &key).await, documents.iter().position(is_running)) {
+                (Err(error), Some(index)) if error.get_status() == Some(BUSY_STATUS) => {
+                    eprintln!("The rest of the list is not submitted yet, so keep this command running: {error}");
+                    documents[index] = wait_with_progress(client, documents[index].clone()).await?;
+                }
+                (result, _) => break result?,
+            }
+        };
+        documents.push(document);
     }
-    wait_with_progress(client, document).await
+    if documents.iter().any(is_running) {
+        let id = Vec::from_iter(documents.iter().map(|document| document.id.as_str())).join(",");
+        eprintln!("The query goes on if you stop this command; `fedvar query --id {id}` gets its answer.");
+    }
+    let mut parts = Vec::new();
+    for document in documents {
+        parts.push(wait_with_progress(client, document).await?);
+    }
+    join_documents(parts)
 }
 
 /// Returns a complete or partial document.

@@ -25,9 +25,9 @@ pub struct RequestArguments {
     variants_file: Option<PathBuf>,
     /// The roles of columns of --variants-file, by title or number, such as Result=variant,Specimen=ignore. The roles are
     /// variant, ignore, contig, position, ref, alt, locus, alleles, allele, gene, transcript, protein, rs_number, id, end,
-    /// length, svlen, info, assembly and lifted.
+    /// length, svlen, info, assembly and lifted. It can be repeated.
     #[arg(long, conflicts_with_all = ["target", "regions_file"], value_name = "COLUMN=ROLE,...")]
-    columns: Option<ColumnRoles>,
+    columns: Vec<ColumnRoles>,
     /// A BED file, whose union is queried; - is standard input.
     #[arg(long, group = "input", value_name = "FILE")]
     regions_file: Option<PathBuf>,
@@ -59,7 +59,7 @@ pub struct RequestArguments {
     /// Counts only records whose FILTER is PASS or missing.
     #[arg(long)]
     pass_only: bool,
-    /// With high_quality, a call is missing unless it has GQ >= 20, DP >= 10 and an allele balance of at least 0.2.
+    /// With high_quality, a call is missing if its GQ is below 20, its DP below 10 or its allele balance below 0.2. A call without these fields counts.
     #[arg(long, value_name = "all|high_quality", value_parser = parse_api_name::<fedvar_api::query::Calls>)]
     calls: Option<fedvar_api::query::Calls>,
     /// Counts only the people with this many alleles in the region or the gene. A hemizygous call counts as two.
@@ -99,8 +99,11 @@ impl RequestArguments {
         kind: QueryKind,
         assembly: String,
     ) -> Result<(QueryRequest, Vec<u64>)> {
-        let parser =
-            ListParser { assembly: Some(assembly.clone()), columns: self.columns.unwrap_or_default(), names: None };
+        let parser = ListParser {
+            assembly: Some(assembly.clone()),
+            columns: ColumnRoles::concatenate(self.columns),
+            names: None,
+        };
         let (variants, regions) = match (self.variants_file, self.regions_file) {
             (Some(path), _) => (Some(read_list(client, &path, parser, ListParser::parse_variants).await?), None),
             (_, Some(path)) => (None, Some(read_list(client, &path, parser, ListParser::parse_regions).await?)),
@@ -153,6 +156,7 @@ fn parse_people_conditions(text: &str) -> Result<BTreeMap<String, PeopleConditio
     if text.trim_start().starts_with('{') {
         return Ok(serde_json::from_str(text)?);
     }
+    ensure!(text.contains('='), "expected COLUMN=VALUE, COLUMN!=VALUE, COLUMN>=N or COLUMN<=N");
     let (start, values) = parse_people(text)?;
     let column = start.strip_suffix(['<', '>', '!']).unwrap_or(&start);
     let operator = format!("{}=", &start[column.len()..]);
@@ -212,6 +216,8 @@ fn parse_conditions(text: &str) -> Result<Map<String, Value>> {
         "variant_types" | "consequences" => text.split(',').map(str::trim).collect(),
         "ref" | "alt" | "protein_change" => text.into(),
         _ => {
+            // This error lists the known fields.
+            serde_json::from_value::<RowFilter>(Map::from_iter([(field.clone(), Value::Null)]).into())?;
             Value::Number(text.parse().with_context(|| format!("{field} {text:?} is not a number such as 50 or 0.01"))?)
         }
     };

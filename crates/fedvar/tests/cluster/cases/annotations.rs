@@ -22,10 +22,11 @@ pub async fn check_annotation_step(cluster: &TestCluster, assembly: &Value, step
     let expected = match document.map(|document| document.result.unwrap()) {
         Ok(result) => Ok(Annotation {
             verdict: result.verdict,
-            carrier_count: result.carrier_count.unwrap().map(|count| count as u32),
-            allele_count: result.allele_count.unwrap().map(|count| count as u32),
-            allele_frequency: result.allele_frequency.unwrap(),
-            homozygous_count: result.homozygous_count.unwrap() as u32,
+            carrier_count: result.exists.and(result.carrier_count.unwrap()).map(|count| count as u32),
+            allele_count: result.exists.and(result.allele_count.unwrap()).map(|count| count as u32),
+            allele_frequency: result.exists.and(result.allele_frequency.unwrap()),
+            homozygous_count: (result.exists.and(result.carrier_count.unwrap()))
+                .map(|_| json!(result.homozygous_count).as_u64().unwrap() as u32),
             sample_count: result.sample_count as u32,
             is_partial: false,
         }),

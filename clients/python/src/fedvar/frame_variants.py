@@ -1,0 +1,110 @@
+"""Reads the variants of a data frame's rows."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from fedvar._native import is_context_title
+from fedvar.list_files import parse_list
+from fedvar.transport import Transport
+
+MAX_VARIANT_LENGTH = 100_000
+# The rows that the list parser gets at a time.
+PARSED_ROW_COUNT = 500_000
+
+# The names that a column of each role can have, in lower case.
+DEFAULT_COLUMNS = {
+    "contig": ("contig", "chrom", "#chrom", "chr", "chromosome"),
+    "position": ("position", "pos"),
+    "ref": ("ref", "reference"),
+    "alt": ("alt", "alternate"),
+}
+CONTEXT_ROLES = ("end", "length", "svlen", "info", "assembly")
+# Only such rows are sent, because any other can hold a name.
+VARIANT_PATTERN = re.compile(
+    r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$)"
+    r"(?:[ACGTNRYSWKMBDHV.]+|[ACGTN]*(?:<[\w:]+>|[][][!-~]+:\d+[][])[ACGTN]*)",
+    re.IGNORECASE | re.ASCII,
+)
+
+
+class FrameVariant(NamedTuple):
+    contig: str
+    position: int
+    text: str
+    row_index: int
+
+
+def find_field_columns(names: Sequence[Any], columns: Mapping[str, str]) -> dict[Any, str]:
+    """Returns the columns of the contig, the position, REF and ALT with their roles, in that order."""
+    known_roles = [*DEFAULT_COLUMNS, *CONTEXT_ROLES, "ignore"]
+    if unknown_roles := sorted(set(columns.values()) - set(known_roles)):
+        raise ValueError(f"columns has the roles {unknown_roles}; expected one of {', '.join(known_roles)}")
+    if unknown_names := [name for name in columns if name not in names]:
+        raise ValueError(f"columns has the names {unknown_names}, which the frame lacks")
+    roles = {}
+    for role, default_names in DEFAULT_COLUMNS.items():
+        candidates = [name for name in columns if columns[name] == role] or [
+            name for name in names if name not in columns and str(name).lower() in default_names
+        ]
+        if len(candidates) != 1:
+            raise ValueError(f'{len(candidates)} columns are named like "{role}"; pass columns={{"NAME": "{role}"}}')
+        roles[candidates[0]] = role
+    return roles
+
+
+def format_cell(value: object) -> str:
+    """pandas stores the integers of a column with an empty cell as floats."""
+    if isinstance(value, float):
+        return str(int(value)) if value.is_integer() else ""
+    return "" if value is None else str(value)
+
+
+def read_cells(column: Any) -> list[str]:
+    return list(map(format_cell, column.to_pylist() if hasattr(column, "to_pylist") else column.to_list()))
+
+
+def apply_context(
+    transport: Transport,
+    variants: Sequence[FrameVariant],
+    cells: Mapping[Any, Sequence[str]],
+    roles: Mapping[Any, str],
+    assembly: str,
+) -> list[FrameVariant]:
+    """Returns `variants` with the ends and the assemblies that the list parser finds in the `cells` of each column."""
+
+    def format_row(row: Sequence[object]) -> str:
+        return "\t".join(" ".join(str(cell).replace('"', " ").split()) for cell in row) + "\n"
+
+    rows = [list(cells), *([column[variant.row_index] for column in cells.values()] for variant in variants)]
+    numbered_roles = {number: roles[name] for number, name in enumerate(cells, 1) if name in roles}
+    content = "".join(map(format_row, rows)).encode()
+    entries, row_numbers = parse_list(transport, [content], assembly, numbered_roles, is_bed=False)
+    # The titles are row 1.
+    return [variants[number - 2]._replace(text=entry) for entry, number in zip(entries, row_numbers, strict=True)]
+
+
+def list_variants(transport: Transport, frame: Any, columns: Mapping[str, str], assembly: str) -> list[FrameVariant]:
+    """Returns the rows that are variants, sorted."""
+    names = getattr(frame, "column_names", None) or list(frame.columns)
+    roles = find_field_columns(names, columns)
+    cells = {name: read_cells(frame[name]) for name in roles}
+    variants = []
+    for index, (contig, position, reference, alternate) in enumerate(zip(*cells.values(), strict=True)):
+        text = f"{contig}-{position}-{reference}-{alternate}"
+        if position.isdigit() and len(text) <= MAX_VARIANT_LENGTH and VARIANT_PATTERN.fullmatch(text):
+            variants.append(FrameVariant(contig, int(position), text, index))
+    roles |= {name: "info" for name in names if str(name).lower() == "info"} | dict(columns)
+    context_names = [
+        name
+        for name in names
+        if roles.get(name) in CONTEXT_ROLES or (name not in roles and is_context_title(str(name)))
+    ]
+    # The title of a column that the user names can state an assembly too.
+    if context_names or columns:
+        cells |= {name: read_cells(frame[name]) for name in context_names}
+        parts = [variants[start : start + PARSED_ROW_COUNT] for start in range(0, len(variants), PARSED_ROW_COUNT)]
+        variants = [variant for part in parts for variant in apply_context(transport, part, cells, roles, assembly)]
+    return sorted(variants)

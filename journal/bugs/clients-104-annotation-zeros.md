@@ -1,0 +1,11 @@
+# An annotation had a frequency of 0 for an inconclusive allele, and hid unconsulted datasets
+
+**Found** by an independent tester of 0.4. An MNV whose two SNVs 188 of 441 people carry got `FEDVAR_AF=0`.
+
+**Cause.** `build_annotation` kept the counts whatever the verdict, `homozygous_count` could not be null, and the status had no datasets.
+
+**Fix.** The service clears the four values, so that the command line, Python and the API agree. The status has `unconsulted_datasets`, which the header, standard error, `attrs` and a Python warning name. The warning exists because Polars and Arrow tables have no `attrs`.
+
+An annotation does not name a dataset with an uncounted hit beside counted ones: its first plan stops at a counted hit, which is what makes it fast.
+
+**Test.** `tests/clients/test_annotation_context.py`. The history check and the conformance suite now require the empty values.
