@@ -127,6 +127,6 @@ def test_cancelled_search_says_only_that(page, service):
 def test_phone_shows_the_changes_of_a_protein_target(page):
     page.set_viewport_size({"width": 390, "height": 800})
     expect(search_target(page, "ABC1 Thr3Ala").locator("h2 code")).to_have_text("ABC1 p.Thr3Ala on GRCh38")
-    expect(page.locator("#records").get_by_text("p.Thr3Ala").first).to_be_visible()
+    expect(page.locator("#records").get_by_role("cell", name="A>G p.Thr3Ala")).to_be_visible()
     expect(page.locator("#contacts").get_by_role("button", name="Site")).to_be_visible()
     assert page.evaluate("document.documentElement.scrollWidth") == 390

@@ -47,7 +47,7 @@ function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
         {row.alt.startsWith("<") && row.end > row.position && `-${formatCount(row.end)}`}{" "}
         {abbreviateBases(`${row.ref}>${row.alt}`)}
       </a>
-      <div class="narrow muted">{[!scope.gene && row.gene, formatChange(row)].filter(Boolean).join(" ")}</div>
+      <div class="narrow muted" data-text={[!scope.gene && row.gene, formatChange(row)].filter(Boolean).join(" ")} />
     </>
   );
   return [
