@@ -81,7 +81,7 @@ def kill_during_upgrade(deployment):
     directory = deployment.directory
     for has_started in [
         lambda: "migrating" in (directory / "c0.log").read_text(),
-        lambda: any(directory.glob("c?/results/*")),
+        lambda: any(directory.glob("c?/results/[0-9a-f]*")),
     ]:
         deployment.start_coordinators()
         deadline = time.monotonic() + 120

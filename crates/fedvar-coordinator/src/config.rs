@@ -37,6 +37,9 @@ pub struct CoordinatorConfig {
     /// Converts --data-directory into the only voter of a new cluster, and exits. Use it after a majority is lost.
     #[arg(long)]
     pub force_new_cluster: bool,
+    /// Lets --force-new-cluster convert the directory of a non-voter, which has no results and no audit log.
+    #[arg(long, requires = "force_new_cluster")]
+    pub allow_non_voter: bool,
     /// A file with the first admin token. Without the option, FEDVAR_ADMIN_TOKEN is used if it is set.
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,

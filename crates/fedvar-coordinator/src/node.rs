@@ -54,7 +54,7 @@ pub async fn run_coordinator(
     );
     if config.force_new_cluster {
         let rpc_address = config.rpc_address.unwrap_or(config.rpc_listen.to_string());
-        Ledger::force_new_cluster(&config.data_directory, &rpc_address).await?;
+        Ledger::force_new_cluster(&config.data_directory, &rpc_address, config.allow_non_voter).await?;
         tracing::warn!(
             rpc_address,
             "created a new cluster; start it without --force-new-cluster and with only its own address in --peers, \
@@ -162,6 +162,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_dire
     );
     shutdown_records.record_shutdown(state, !has_closed_registrations);
     state.grants.shut_down();
+    state.results.commit_wal().await;
     state.ledger.shut_down().await;
     result
 }

@@ -102,6 +102,13 @@ pub enum Command {
         id: QueryId,
     },
     ChangeRecords(RecordTransaction),
+    /// As [`fedvar_protocol::catalog::CatalogChange::PurgeHistory`], without a new catalog version.
+    PurgeHistory,
+    /// States that the purge at `purge_index` has removed the last data of the erased `sites` at every member.
+    FinishErasure {
+        sites: BitSet,
+        purge_index: u64,
+    },
 }
 
 impl Command {

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Proposal};
 use crate::disk::{Disk, FjallDisk};
-use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_voter_addresses};
+use crate::raft::{Entry, LogId, Membership, Vote, list_addresses, list_voter_addresses};
 use crate::repair::reinstatement::disable_reinstatement;
 use crate::state::State;
-use crate::stores::Stores;
+use crate::stores::{ADDRESS_KEY, Stores};
 use crate::{Ledger, LedgerError, LedgerResult, WallClock};
 
 /// The most time by which a query's `submitted_at` precedes the commit of its audit record.
@@ -30,32 +30,52 @@ pub struct Recovery {
     pub gap_end_unix_ms: u64,
 }
 
+/// Fails if `stores` may be those of a non-voter. Before release 0.5, a directory did not store its address.
+fn check_voter(stores: &Stores, rpc_address: &str) -> LedgerResult<()> {
+    let stored = stores.read_position()?.1;
+    let (members, voters) = (list_addresses(stored.membership()), list_voter_addresses(stored.membership()));
+    let addresses = stores.log.read_metadata::<String>(ADDRESS_KEY)?.into_iter().chain([rpc_address.into()]);
+    let cause = match addresses.into_iter().find(|address| members.contains(address)) {
+        Some(address) if !voters.contains(&address) => format!("coordinator {address} is a non-voter"),
+        None if members != voters => format!("this directory may be that of a non-voter of {:?}", &members - &voters),
+        _ => return Ok(()),
+    };
+    Err(LedgerError::InvalidRequest(format!(
+        "{cause}, which holds no results and no audit log; use a voter's directory, or if none has survived, repeat \
+         this with --allow-non-voter"
+    )))
+}
+
 impl Ledger {
     /// Makes the stopped coordinator of `data_directory` the only voter of a new cluster, at `rpc_address`.
-    pub async fn force_new_cluster(data_directory: &Path, rpc_address: &str) -> LedgerResult<()> {
+    ///
+    /// The directory of a non-voter, which has no results and no audit log, is refused unless `allows_non_voter`.
+    pub async fn force_new_cluster(
+        data_directory: &Path,
+        rpc_address: &str,
+        allows_non_voter: bool,
+    ) -> LedgerResult<()> {
         let directory = data_directory.join("ledger");
         if !directory.is_dir() {
             return Err(LedgerError::InvalidRequest(format!("{} holds no ledger", data_directory.display())));
         }
-        Self::force_new_cluster_on_disk(Arc::new(FjallDisk::new(&directory)?), rpc_address).await
+        Self::force_new_cluster_on_disk(Arc::new(FjallDisk::new(&directory)?), rpc_address, allows_non_voter).await
     }
 
     /// Only appends to the log, so the call can be repeated if it is interrupted.
-    pub async fn force_new_cluster_on_disk(disk: Arc<dyn Disk>, rpc_address: &str) -> LedgerResult<()> {
+    pub async fn force_new_cluster_on_disk(
+        disk: Arc<dyn Disk>,
+        rpc_address: &str,
+        allows_non_voter: bool,
+    ) -> LedgerResult<()> {
         let stores = Stores::open(&disk, rand::random(), false).await?;
         if stores.is_state_missing()? {
             let message = "this coordinator's state is beyond repair; use another one, or a backup";
             return Err(LedgerError::InvalidRequest(message.into()));
         }
         State::load(&*stores.get_state_store())?;
-        let stored = stores.read_position()?.1;
-        if find_node_id(stored.membership(), rpc_address).is_some()
-            && !list_voter_addresses(stored.membership()).contains(rpc_address)
-        {
-            return Err(LedgerError::InvalidRequest(format!(
-                "coordinator {rpc_address} is a non-voter, which holds no results and no audit log; use a voter's \
-                 directory, or if none has survived, repeat this with a new --rpc-address"
-            )));
+        if !allows_non_voter {
+            check_voter(&stores, rpc_address)?;
         }
         let refuse = || LedgerError::InvalidRequest("this coordinator has no log; use another one, or a backup".into());
         let (last_log_id, mut log) = (stores.read_position()?.0.ok_or_else(refuse)?, stores.log.clone());

@@ -16,6 +16,7 @@ mod disk_monitor;
 mod divergence;
 mod error;
 mod handle;
+mod history_purge;
 mod leader_placement;
 mod log_position;
 mod maintenance;

@@ -25,7 +25,7 @@ const MAX_CLOCK_STEP_MS: u64 = 3_000;
 
 /// After a snapshot page was sent, the log is kept for this long, because its receiver needs
 /// every entry since the start of the transfer.
-const SNAPSHOT_LOG_HOLD: Duration = Duration::from_secs(120);
+pub const SNAPSHOT_LOG_HOLD: Duration = Duration::from_secs(120);
 
 /// Keeps one ping task for each other member.
 pub async fn run_pings(node: Arc<Node>) {
@@ -154,7 +154,7 @@ async fn compact_log(node: &Node, session: &Session) -> LedgerResult<()> {
         _ => purge_index,
     };
     let Some(required_index) = purge_index.or(log.get_purged_log_id().index()) else { return Ok(()) };
-    if let Some(purge_index) = purge_index.min(advance_checkpoint(node, session, required_index).await?) {
+    if let Some(purge_index) = purge_index.min(advance_checkpoint(node, &session.stores, required_index).await?) {
         let trigger = session.raft.trigger();
         trigger.purge_log(purge_index).await.map_err(LedgerError::from_unavailability)?;
         trigger.snapshot().await.map_err(LedgerError::from_unavailability)?;

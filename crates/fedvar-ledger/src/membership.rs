@@ -226,7 +226,7 @@ impl Ledger {
                 last_log_index: peer.and_then(|peer| peer.last_log_id.index()),
                 available_disk_byte_count: peer.map(|peer| peer.available_byte_count),
                 message: match status {
-                    Ok(peer) => peer.recovery_message,
+                    Ok(peer) => peer.recovery_message.or(peer.holder_status.wal_wait_cause),
                     Err(LedgerError::NoQuorum(message)) => Some(message),
                     Err(error) => Some(error.to_string()),
                 },
@@ -304,6 +304,17 @@ impl Ledger {
     pub async fn remove_member(&self, address: &str) -> LedgerResult<()> {
         self.demote_member(address).await?;
         self.node.change_member(ChangeMember::Remove(address.into())).await
+    }
+
+    /// Returns the members that were declared lost while this node had no quorum, and that have not answered since.
+    pub fn list_unrecorded_lost_members(&self) -> BTreeSet<String> {
+        let mut addresses = self.node.unrecorded_lost_addresses.lock();
+        addresses.retain(|address| !self.node.peers.lock().contains_key(address));
+        addresses.clone()
+    }
+
+    pub fn forget_lost_member(&self, address: &str) {
+        self.node.unrecorded_lost_addresses.lock().remove(address);
     }
 
     /// Lets restarted members go on without the member at `address`, and waits for a quorum.

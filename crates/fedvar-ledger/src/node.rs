@@ -97,6 +97,8 @@ pub struct Node {
     pub recovery_message: Mutex<String>,
     /// Members that an operator declared to be gone for good.
     pub lost_addresses: Mutex<BTreeSet<String>>,
+    /// Those of `lost_addresses` without which this node has joined Raft, until the manifest has their loss.
+    pub unrecorded_lost_addresses: Mutex<BTreeSet<String>>,
     /// The coordinators that have asked for the status of this one.
     pub caller_addresses: Mutex<BTreeSet<String>>,
     pub start_time: Instant,
@@ -158,6 +160,7 @@ impl Node {
             format_1_chunks: Default::default(),
             recovery_message: Default::default(),
             lost_addresses: Default::default(),
+            unrecorded_lost_addresses: Default::default(),
             caller_addresses: Default::default(),
             start_time: Instant::now(),
             published: Default::default(),

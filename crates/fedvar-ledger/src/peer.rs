@@ -120,9 +120,10 @@ pub struct PeerStatus {
     pub loss: Option<Loss>,
     /// After the loss of a log, the last entry that this node can have acknowledged, if that is known.
     pub lost_log_id: Option<LogId>,
-    /// After the loss of a state, the last entry that the log has purged. Only committed entries are purged.
-    #[serde(default)]
+    /// The last entry that this node has applied or purged, if it has lost it since. It is committed.
     pub lost_state_log_id: Option<LogId>,
+    /// While the state is missing, the end of the log, which `last_log_id` then omits.
+    pub stateless_log_id: Option<LogId>,
     pub has_restored_copies: bool,
     pub holder_status: HolderStatus,
     pub cluster_id: Option<u64>,
@@ -222,7 +223,10 @@ impl Node {
             unreachable_addresses,
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
-            lost_state_log_id: stores.log.get_purged_log_id().filter(|_| is_state_missing && !has_diverged),
+            lost_state_log_id: (stores.former_applied_log_id.filter(|log_id| Some(*log_id) > last_log_id))
+                .max(stores.log.get_purged_log_id().filter(|_| is_state_missing))
+                .filter(|_| !has_diverged),
+            stateless_log_id: last_log_id.filter(|_| is_state_missing && !has_diverged),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
             holder_status,
             cluster_id: stores.get_cluster_id(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, CommandOutput};
 use crate::disk::{KeyRange, Lookup, Table, View, decode_value, encode_value};
-use crate::manifest::Verdict;
+use crate::manifest::{BitSet, Verdict};
 use crate::state::Transaction;
 use crate::{Ledger, LedgerResult};
 
@@ -32,9 +32,20 @@ impl RecordVersion {
 pub struct RecordTransaction {
     expected_versions: Vec<(Bytes, RecordVersion)>,
     writes: Vec<(Bytes, Option<Bytes>)>,
+    #[serde(default)]
+    pub(crate) sites: BitSet,
 }
 
 impl RecordTransaction {
+    /// States that the new values have data of `sites`. The transaction is rejected if one of them is erased.
+    pub fn add_sites(&mut self, sites: &BitSet) {
+        self.sites.insert_all(sites);
+    }
+
+    pub(crate) fn has_removal(&self) -> bool {
+        self.writes.iter().any(|(_, value)| value.is_none())
+    }
+
     pub fn expect_version(&mut self, key: Bytes, version: RecordVersion) {
         self.expected_versions.push((key, version));
     }
@@ -134,7 +145,7 @@ impl Ledger {
         result.map_err(|error| self.node.report_storage_error(error))
     }
 
-    /// Returns false if an expected version was not current, which the transaction's own first application can cause.
+    /// Returns false if a site is erased, or if an expected version was not current, which the transaction's own first application can cause.
     pub async fn commit_records(&self, transaction: RecordTransaction) -> LedgerResult<bool> {
         let output = self.node.commit_and_apply(Command::ChangeRecords(transaction)).await?;
         Ok(matches!(output, CommandOutput::Manifest(Verdict::Accepted)))

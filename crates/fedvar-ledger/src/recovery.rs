@@ -11,6 +11,7 @@
 //! The node then rejects lower votes, votes only for logs that reach the bound, and campaigns
 //! only when its own log does.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::create_metadata_write;
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
 use crate::raft::{
@@ -27,7 +29,7 @@ use crate::raft::{
 };
 use crate::repair::local::Loss;
 use crate::repair::salvage::rebuild_log;
-use crate::stores::Stores;
+use crate::stores::{ADDRESS_KEY, Stores};
 use crate::{LedgerError, LedgerResult};
 
 /// A node listens this long before it creates a cluster. A running member of an earlier one calls every 200 ms.
@@ -116,20 +118,33 @@ impl Survey {
         self.statuses.values().filter(|status| status.last_log_id.is_some()).find_map(|status| status.cluster_id)
     }
 
-    /// Lists the members whose state reaches the start of the log in `stores`.
+    /// Lists the members whose state or log reaches the start of the log in `stores`, with the latest state first.
     pub fn list_state_holders(&self, stores: &Stores) -> Vec<String> {
-        let is_holder = |status: &PeerStatus| {
-            status.cluster_id == stores.get_cluster_id() && status.applied_log_id >= stores.log.get_purged_log_id()
+        let is_holder = |status: &&PeerStatus| {
+            status.cluster_id == stores.get_cluster_id() && status.last_log_id >= stores.log.get_purged_log_id()
         };
-        self.statuses.iter().filter(|(_, status)| is_holder(status)).map(|(address, _)| address.clone()).collect()
+        let mut holders = Vec::from_iter(self.statuses.values().filter(is_holder));
+        holders.sort_by_key(|status| Reverse(status.applied_log_id));
+        holders.into_iter().map(|status| status.address.clone()).collect()
+    }
+
+    /// Returns whether `status` is from before a term in which its node has led, so that its disk is an older copy.
+    fn is_older_copy(&self, membership: &Membership, status: &PeerStatus) -> bool {
+        let (node_id, last_candidacy) =
+            (find_node_id(membership, &status.address), status.vote.map(|vote| vote.leader_id));
+        let others = self.statuses.values().filter(|other| other.cluster_id == status.cluster_id);
+        let mut log_ids = others.flat_map(|other| [other.last_log_id, other.lost_log_id]).flatten();
+        log_ids.any(|log_id| Some(log_id.leader_id.node_id) == node_id && Some(log_id.leader_id) > last_candidacy)
     }
 
     /// Fails if a majority may have acknowledged an entry after `log_id`, the last one that is left.
     ///
     /// While every voter with a loss still has its state, that of the acknowledging leader holds each such write.
     fn check_losses(&self, membership: &Membership, log_id: Option<LogId>) -> LedgerResult<()> {
-        let get_loss =
-            |address: &String| self.statuses.get(address).map_or(Some(Loss::Everything), |status| status.loss);
+        let get_loss = |address: &String| match self.statuses.get(address) {
+            Some(status) if status.loss.is_some() || !self.is_older_copy(membership, status) => status.loss,
+            _ => Some(Loss::Everything),
+        };
         let can_be_ahead = |address: &String| match self.statuses.get(address).and_then(|status| status.lost_log_id) {
             Some(lost_log_id) => Some(lost_log_id) > log_id,
             // A new cluster's first entry is on its creator only.
@@ -161,6 +176,29 @@ impl Survey {
         )))
     }
 
+    /// Fails while a voter that copies a state has entries after `log_id`. A voter on an older disk may have lost them.
+    fn check_stateless_logs(&self, voters: &BTreeSet<String>, log_id: Option<LogId>) -> LedgerResult<()> {
+        let cluster_id = self.find_cluster_id();
+        let is_ahead = |status: &&PeerStatus| status.cluster_id == cluster_id && status.stateless_log_id > log_id;
+        match voters.iter().filter_map(|address| self.statuses.get(address)).find(is_ahead) {
+            Some(PeerStatus { address, .. }) => {
+                Err(LedgerError::NoQuorum(format!("{address} has the latest log, and is replacing its damaged state")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Fails until each voter of a new cluster knows that it has lost nothing. Until then it counts as empty.
+    fn check_founders(&self, node: &Node, membership: &Membership) -> LedgerResult<()> {
+        let is_empty = |address: &String| self.statuses.get(address).is_some_and(|status| status.loss.is_some());
+        let mut addresses = list_voter_addresses(membership);
+        addresses.retain(|address| *address != node.address && is_empty(address));
+        match addresses.is_empty() {
+            true => Ok(()),
+            false => Err(LedgerError::NoQuorum(format!("it has created the cluster, and waits for {addresses:?}"))),
+        }
+    }
+
     fn find_commit_bound(&self) -> Option<LogId> {
         self.statuses.values().filter_map(PeerStatus::get_commit_bound).max()
     }
@@ -169,8 +207,9 @@ impl Survey {
     fn list_salvage_sources(&self, node: &Node) -> Vec<&PeerStatus> {
         let is_required = match self.find_latest_status().map(|status| status.membership.membership()) {
             Some(membership) => {
+                let log_id = self.find_commit_bound();
                 self.list_silent(node, &list_voter_addresses(membership)).is_empty()
-                    && self.check_losses(membership, self.find_commit_bound()).is_err()
+                    && self.check_losses(membership, log_id).and(self.check_lost_states(log_id)).is_err()
             }
             None => self.list_silent(node, &node.list_configured_peers()).is_empty(),
         };
@@ -210,6 +249,7 @@ impl Survey {
         let log_id = self.find_commit_bound();
         self.check_losses(membership, log_id)?;
         self.check_lost_states(log_id)?;
+        self.check_stateless_logs(&voters, log_id)?;
         let votes = self.statuses.values().filter_map(|status| status.vote);
         Ok(RestartPoint {
             cluster_id: self
@@ -243,6 +283,10 @@ impl Survey {
             format!("the first of {peers:?} has not created the cluster yet")
         } else if peers.len() > 1 && node.start_time.elapsed() < BOOTSTRAP_DELAY {
             "it listens for members of an earlier cluster".into()
+        } else if peers.len() > 1 && node.transport.get_local_node().has_caller_in_cluster() {
+            "no member has a log, and a worker or a coordinator of an earlier cluster calls it; correct --peers and \
+             start the surviving coordinators, or stop every node of that cluster to create a new one"
+                .into()
         } else {
             let nodes: BTreeMap<_, _> = (1..).zip(peers.into_iter().map(BasicNode::new)).collect();
             let membership =
@@ -277,6 +321,10 @@ pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResu
     stores.raise_vote(point.vote).await?;
     if point.log_id.is_none_or(|log_id| log_id.index == 0) {
         stores.mark_complete().await?;
+        if stores.log.get_last_log_id().is_some() {
+            survey.check_founders(node, &point.membership)?;
+        }
     }
+    stores.log.write_batch(vec![create_metadata_write(ADDRESS_KEY, &node.address)]).await?;
     Ok((Identity { cluster_id: point.cluster_id, node_id }, point))
 }

@@ -8,13 +8,13 @@ use openraft::storage::RaftLogStorage;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-use crate::disk::{Disk, Store, Table, create_metadata_write, read_value};
+use crate::disk::{Batch, Disk, Store, Table, create_metadata_write, read_value};
 use crate::raft::log::Log;
 use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership, Vote};
-use crate::repair::checkpoint::Checkpoint;
+use crate::repair::checkpoint::{Checkpoint, renew_checkpoint_before_purge};
 use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores};
-use crate::repair::position::LOST_LOG_ID_KEY;
+use crate::repair::position::{LOST_LOG_ID_KEY, read_applied_log_id};
 use crate::repair::salvage::open_salvage_store;
 use crate::state::{STATE_TABLES, read_progress};
 
@@ -25,6 +25,8 @@ pub const FORMAT_VERSION: u32 = 3;
 pub const STATE_PREFIX: &str = "state-";
 
 pub const CLUSTER_KEY: &[u8] = b"cluster_id";
+/// The RPC address with which this directory last ran Raft.
+pub const ADDRESS_KEY: &[u8] = b"address";
 pub const GENERATION_KEY: &[u8] = b"state_generation";
 
 pub struct Stores {
@@ -34,9 +36,14 @@ pub struct Stores {
     loss: Mutex<Option<Loss>>,
     /// The end of the log that this node has lost, if that is known.
     pub lost_log_id: Option<LogId>,
+    /// An entry that this disk had applied when it was opened, whether or not the stores still have it.
+    pub former_applied_log_id: Option<LogId>,
     /// This node has committed a catalog change since it opened the stores.
     pub has_changed_catalog: AtomicBool,
-    pub checkpoint: Mutex<Checkpoint>,
+    /// Locked while the checkpoint is written, and before `state_writes`.
+    pub checkpoint: tokio::sync::Mutex<Checkpoint>,
+    /// Locked while the state is written or replaced. While the state is copied, it has the batches that the copy lacks.
+    pub state_writes: tokio::sync::Mutex<Option<Vec<Batch>>>,
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
     /// This node once had a log, so it must not create a cluster.
     pub has_damaged_store: bool,
@@ -72,9 +79,11 @@ impl Stores {
         Ok(Self {
             loss: read_value::<Loss>(&*log_store, Table::Metadata, LOSS_KEY)?.into(),
             lost_log_id: read_value(&*log_store, Table::Metadata, LOST_LOG_ID_KEY)?,
+            former_applied_log_id: read_applied_log_id(&**disk, cluster_id),
             log: Log::start(disk.clone(), log_store, log_index),
             has_changed_catalog: false.into(),
-            checkpoint: Mutex::default(),
+            checkpoint: Default::default(),
+            state_writes: Default::default(),
             state: RwLock::new(state),
             cluster_id: Mutex::new(cluster_id),
             incoming_snapshot: Mutex::default(),
@@ -88,11 +97,25 @@ impl Stores {
         self.state.read().clone()
     }
 
-    /// Makes the durable `store` the state.
+    /// Makes the durable `store` the state. The caller has locked `state_writes`.
     pub async fn replace_state_store(&self, generation: u64, store: Arc<dyn Store>) -> io::Result<()> {
         self.log.write_batch(vec![create_metadata_write(GENERATION_KEY, &generation)]).await?;
         std::mem::replace(&mut *self.state.write(), store).remove_on_drop();
         Ok(())
+    }
+
+    /// Makes the durable `store` the checkpoint and then the state, because the log cannot rebuild it from the former ones.
+    pub async fn install_state_store(
+        &self,
+        disk: &Arc<dyn Disk>,
+        generation: u64,
+        store: Arc<dyn Store>,
+    ) -> io::Result<()> {
+        let (mut checkpoint, job_disk, state) = (self.checkpoint.lock().await, disk.clone(), store.clone());
+        *checkpoint = disk.run_blocking(move || Ok(renew_checkpoint_before_purge(&*job_disk, &*state))).await?;
+        let mut state_writes = self.state_writes.lock().await;
+        *state_writes = None;
+        self.replace_state_store(generation, store).await
     }
 
     /// Returns whether the state ends before the log starts, so that only another member can supply it.

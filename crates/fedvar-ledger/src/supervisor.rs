@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::history_purge::run_history_purges;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::network::NetworkFactory;
 use crate::raft::{Raft, create_raft_config};
@@ -142,7 +143,8 @@ async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, mut state_machine: S
         initial_version_raise: Default::default(),
     });
     *node.session.write() = Some(session.clone());
-    tokio::try_join!(biased; publish_raft_state(node, &session), catch_up(node, &session)).map(drop)
+    let purges = run_history_purges(node, &session);
+    tokio::try_join!(biased; publish_raft_state(node, &session), catch_up(node, &session), purges).map(drop)
 }
 
 /// Enables elections once the log has reached the restart point.
@@ -171,7 +173,7 @@ async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
     node.transport.get_local_node().set_node_id(session.identity.node_id);
     session.raft.runtime_config().elect(true);
     session.has_caught_up.store(true, Ordering::Relaxed);
-    node.lost_addresses.lock().clear();
+    node.unrecorded_lost_addresses.lock().append(&mut node.lost_addresses.lock());
     if session.stores.has_damaged_store {
         let _ = node.is_ready.subscribe().wait_for(|is_ready| *is_ready).await;
         let disk = node.disk.clone();

@@ -215,6 +215,8 @@ pub enum CatalogChange {
     SetRestoreStage(BackupIdentity, RestoreStage),
     PutColumn(Name, Arc<ColumnDeclaration>),
     DeleteColumn(Name),
+    /// Makes every coordinator remove the values that this and earlier commits have replaced or deleted from its files.
+    PurgeHistory,
 }
 
 impl CatalogChange {
@@ -234,6 +236,7 @@ impl CatalogChange {
             Self::PutRegistration(id, _) => ("registration/", id.as_bytes(), false),
             Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
             Self::SetRecoveryPending(is_pending) => ("recovery", &[][..], !is_pending),
+            Self::PurgeHistory => ("history", &[][..], true),
             Self::SetRestoreStage(..) => ("restore", &[][..], false),
             Self::RemoveUser(user, _) => ("removed_user/", user.as_bytes(), false),
             Self::PutSecretOrigins(source, _) => ("secret/", source.as_bytes(), false),
@@ -351,6 +354,7 @@ impl Catalog {
             CatalogChange::PutSecretOrigins(source, origins) => drop(self.secret_origins.insert(source, origins)),
             CatalogChange::PutUrlReservation(id, reservation) => drop(self.url_reservations.insert(id, reservation)),
             CatalogChange::DeleteUrlReservation(id) => drop(self.url_reservations.remove(&id)),
+            CatalogChange::PurgeHistory => {}
         }
     }
 }

@@ -65,15 +65,17 @@ pub struct LocalNode {
     pub(crate) protocol_version: u32,
     cluster_id: watch::Sender<Option<u64>>,
     node_id: watch::Sender<Option<u64>>,
+    /// Each open connection from a node that has joined a cluster holds a receiver.
+    cluster_callers: watch::Sender<()>,
     /// When each recent cause of a refusal was logged.
     refusal_log_times: Arc<Mutex<BTreeMap<String, Instant>>>,
 }
 
 impl Default for LocalNode {
     fn default() -> Self {
-        let (cluster_id, node_id, refusal_log_times) = Default::default();
+        let (cluster_id, node_id, cluster_callers, refusal_log_times) = Default::default();
         let protocol_version = PROTOCOL_VERSION + fedvar_faults::get_version_offset();
-        Self { protocol_version, cluster_id, node_id, refusal_log_times }
+        Self { protocol_version, cluster_id, node_id, cluster_callers, refusal_log_times }
     }
 }
 
@@ -85,6 +87,16 @@ impl LocalNode {
 
     pub fn set_node_id(&self, node_id: u64) {
         self.node_id.send_replace(Some(node_id));
+    }
+
+    /// Returns whether a node that had joined a cluster when it connected has an open connection to this one.
+    pub fn has_caller_in_cluster(&self) -> bool {
+        self.cluster_callers.receiver_count() > 0
+    }
+
+    /// `peer` counts for [`Self::has_caller_in_cluster`] until the result is dropped.
+    pub(crate) fn register_caller(&self, peer: &Greeting) -> Option<watch::Receiver<()>> {
+        peer.cluster_id.map(|_| self.cluster_callers.subscribe())
     }
 
     pub fn create_greeting(&self) -> Greeting {

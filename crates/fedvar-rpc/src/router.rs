@@ -131,6 +131,7 @@ impl Router {
     /// Fails if the handshake does, or if the peer is incompatible with `local_node`.
     pub(crate) async fn serve_connection_as(&self, local_node: &LocalNode, mut socket: impl Socket) -> io::Result<()> {
         let peer = local_node.exchange_greetings(&mut socket).await?;
+        let _caller = local_node.register_caller(&peer);
         tokio::select! {
             biased;
             incompatibility = local_node.wait_until_incompatible(&peer, None) => Err(io::Error::other(incompatibility)),

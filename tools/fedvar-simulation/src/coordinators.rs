@@ -25,7 +25,6 @@ struct HostState {
     ledger: Option<Ledger>,
 }
 
-#[derive(Clone)]
 pub struct CoordinatorHost {
     pub name: String,
     /// The day that the host's wall clock shows.
@@ -100,10 +99,6 @@ impl CoordinatorHost {
 
     pub fn is_ready(&self) -> bool {
         self.state.lock().ledger.as_ref().is_some_and(|ledger| ledger.is_ready() && ledger.has_restored_copies())
-    }
-
-    pub fn is_ledger_ready(&self) -> bool {
-        self.state.lock().ledger.as_ref().is_some_and(Ledger::is_ready)
     }
 
     pub fn is_leader(&self) -> bool {

@@ -41,7 +41,9 @@ async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static
         ));
     }
     if !state.results.is_ready() {
-        return Err(ApiError::unavailable("copying_segments", "this coordinator is copying its result segments"));
+        let cause = state.ledger.get_holder_status().wal_wait_cause;
+        let message = cause.unwrap_or_else(|| "this coordinator is copying its result segments".into());
+        return Err(ApiError::unavailable("copying_segments", message));
     }
     // The ledger's own readiness outlasts an election, so that requests wait for one instead of failing.
     match tokio::time::timeout(QUORUM_TIMEOUT, state.ledger.read_catalog()).await {

@@ -20,6 +20,7 @@ use super::journal_reader::{parse_journal, read_journal};
 use super::lost_sectors::{self, SuspectStores};
 use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
+use super::sector_file::SectorFile;
 use super::{
     Batch, Disk, Entries, KeyRange, Lookup, SalvageJob, Store, StoredPosition, Table, View, WriteSequence,
     create_corruption_error,
@@ -33,6 +34,7 @@ pub struct FjallDisk {
     directory: PathBuf,
     /// Opened at its first use, so that a full disk does not prevent the start.
     position_file: Mutex<Option<PositionFile>>,
+    applied_position_file: Mutex<Option<SectorFile<256>>>,
     open_databases: Mutex<BTreeMap<String, Weak<OpenDatabase>>>,
     suspect_stores: SuspectStores,
 }
@@ -45,6 +47,7 @@ impl FjallDisk {
         Ok(Self {
             directory,
             position_file: Mutex::default(),
+            applied_position_file: Mutex::default(),
             open_databases: Mutex::default(),
             suspect_stores: SuspectStores::default(),
         })
@@ -54,6 +57,13 @@ impl FjallDisk {
         match &mut *self.position_file.lock() {
             Some(file) => action(file),
             file => action(file.insert(PositionFile::open(&self.directory)?)),
+        }
+    }
+
+    fn use_applied_position_file<T>(&self, action: impl FnOnce(&SectorFile<256>) -> io::Result<T>) -> io::Result<T> {
+        match &mut *self.applied_position_file.lock() {
+            Some(file) => action(file),
+            file => action(file.insert(SectorFile::open(&self.directory.join("applied-1"))?)),
         }
     }
 }
@@ -259,6 +269,14 @@ impl Disk for FjallDisk {
 
     fn seal_position(&self) -> io::Result<()> {
         self.use_position_file(PositionFile::seal)
+    }
+
+    fn write_applied_position(&self, position: Bytes) -> io::Result<()> {
+        self.use_applied_position_file(|file| file.write_value(&position))
+    }
+
+    fn read_applied_position(&self) -> Option<Bytes> {
+        self.use_applied_position_file(|file| Ok(file.read_value())).ok()?
     }
 
     fn get_available_byte_count(&self) -> io::Result<u64> {

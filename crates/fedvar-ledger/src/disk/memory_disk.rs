@@ -58,6 +58,7 @@ struct Content {
     unsynced_batches: Vec<Batch>,
     /// Set by a power loss, until the next write.
     has_lost_batches: bool,
+    is_obsolete: bool,
 }
 
 #[derive(Default)]
@@ -111,7 +112,9 @@ impl Store for MemoryStore {
         !self.content.lock().has_lost_batches
     }
 
-    fn remove_on_drop(&self) {}
+    fn remove_on_drop(&self) {
+        self.content.lock().is_obsolete = true;
+    }
 }
 
 #[derive(Default)]
@@ -119,12 +122,13 @@ pub struct MemoryDisk {
     stores: Mutex<BTreeMap<String, Arc<MemoryStore>>>,
     /// The position, and whether it is sealed.
     position: Mutex<(Option<StoredPosition>, bool)>,
+    applied_position: Mutex<Option<Bytes>>,
     conditions: Arc<Conditions>,
 }
 
 impl MemoryDisk {
     /// Returns the disk as a power loss would leave it now. Of each store's unsynced batches,
-    /// the first `choose_kept_count(batch_count)` survive. An unsealed position counts as one batch.
+    /// the first `choose_kept_count(batch_count)` survive. An unsynced position counts as one batch.
     pub fn copy_after_power_loss(&self, mut choose_kept_count: impl FnMut(usize) -> usize) -> Self {
         let copy = Self::default();
         for (name, store) in self.stores.lock().iter() {
@@ -137,6 +141,7 @@ impl MemoryDisk {
                 durable,
                 unsynced_batches: Vec::new(),
                 has_lost_batches,
+                is_obsolete: false,
             });
             copy.stores
                 .lock()
@@ -147,6 +152,7 @@ impl MemoryDisk {
             position.is_latest = choose_kept_count(1) == 1;
         }
         *copy.position.lock() = (position, is_sealed);
+        *copy.applied_position.lock() = self.applied_position.lock().clone().filter(|_| choose_kept_count(1) == 1);
         copy
     }
 
@@ -205,7 +211,9 @@ impl Disk for MemoryDisk {
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {
-        Ok(self.stores.lock().keys().cloned().collect())
+        let mut stores = self.stores.lock();
+        stores.retain(|_, store| Arc::strong_count(store) > 1 || !store.content.lock().is_obsolete);
+        Ok(stores.keys().cloned().collect())
     }
 
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()> {
@@ -232,6 +240,15 @@ impl Disk for MemoryDisk {
     fn seal_position(&self) -> io::Result<()> {
         self.position.lock().1 = true;
         Ok(())
+    }
+
+    fn write_applied_position(&self, position: Bytes) -> io::Result<()> {
+        *self.applied_position.lock() = Some(position);
+        Ok(())
+    }
+
+    fn read_applied_position(&self) -> Option<Bytes> {
+        self.applied_position.lock().clone()
     }
 
     fn get_available_byte_count(&self) -> io::Result<u64> {

@@ -111,6 +111,9 @@ pub trait Disk: Send + Sync + 'static {
     fn read_position(&self) -> Option<StoredPosition>;
     /// Makes the position durable until the next write.
     fn seal_position(&self) -> io::Result<()>;
+    /// Replaces the encoded ID of the last applied entry, which is kept apart from the stores and is never synced.
+    fn write_applied_position(&self, position: Bytes) -> io::Result<()>;
+    fn read_applied_position(&self) -> Option<Bytes>;
     fn get_available_byte_count(&self) -> io::Result<u64>;
     /// Runs `job` where it may block.
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;

@@ -25,6 +25,10 @@ impl BitSet {
         self.0.iter().zip(&other.0).any(|(byte, other_byte)| byte & other_byte != 0)
     }
 
+    pub fn subtract(&self, other: &Self) -> Self {
+        self.iter().filter(|number| !other.contains(*number)).collect()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u32> {
         (0..8 * self.0.len() as u32).filter(|&number| self.contains(number))
     }

@@ -33,6 +33,10 @@ pub struct HolderStatus {
     pub checked_erased_sites: Option<BitSet>,
     /// The files of its Raft log can hold results of format 1.
     pub has_format_1_log: bool,
+    /// The log index of the last request for a purge that its ledger has fulfilled.
+    pub history_purge_index: Option<u64>,
+    /// Why the write-ahead log of its former process is not committed yet.
+    pub wal_wait_cause: Option<String>,
     /// The size of its copies of the segments that count against the quota.
     pub result_byte_count: u64,
 }
@@ -138,6 +142,9 @@ impl Ledger {
             false if self.node.published.get_registry().is_recovered => {
                 LedgerError::QueryRemoved("the cluster was recovered without it".into())
             }
+            false if Some(id.get_ledger_time_ms()) <= self.read_manifest().header.wal_loss_time_ms => {
+                LedgerError::QueryRemoved("every copy of the write-ahead log of its time was damaged or lost".into())
+            }
             false => LedgerError::QueryNotFound,
         }
     }
@@ -218,6 +225,10 @@ impl Ledger {
         capacities.sort_unstable_by(|left, right| right.cmp(left));
         let capacity = capacities.get(voters.len() / 2).copied().unwrap_or(u64::MAX);
         capacity.min(node.get_settings().query_quota_mib.saturating_mul(1 << 20))
+    }
+
+    pub fn get_holder_status(&self) -> HolderStatus {
+        self.node.holder_status.lock().clone()
     }
 
     pub fn update_holder_status(&self, update: impl FnOnce(&mut HolderStatus)) {

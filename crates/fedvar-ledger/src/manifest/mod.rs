@@ -110,6 +110,8 @@ pub struct Header {
     pub indexed_batch_count: u64,
     pub import: ImportProgress,
     pub wal_epoch: Arc<WalEpoch>,
+    /// An unknown ID up to this ledger time may be that of a query which the write-ahead log has lost.
+    pub wal_loss_time_ms: Option<u64>,
     /// The bounds of audit records that are lost, apart from those of the listed segments.
     pub audit_gaps: Vec<Summary>,
     /// The writers of the recorded rows of each query that is not running.

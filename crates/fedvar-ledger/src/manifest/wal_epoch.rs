@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Header, Verdict};
+use super::{Clock, Header, Summary, Verdict};
 use crate::ExecutorId;
+use crate::maintenance::MAINTENANCE_INTERVAL;
 use crate::raft::{Membership, list_voter_sets};
 
 /// Drawn at random, so that no file of another cluster has it.
@@ -32,6 +33,15 @@ pub struct WalEpoch {
     pub write_quorum_size: usize,
     /// By writer, the sequence number below which each batch is committed or was never acknowledged.
     pub checkpoints: BTreeMap<ExecutorId, u64>,
+    /// The wall-clock time of the opening, or of the last checkpoint before the fence.
+    #[serde(default)]
+    pub checkpoint_time_unix_ms: u64,
+    /// Each holder has a progress file unless it has lost its disk. Release 0.4 wrote none.
+    #[serde(default)]
+    pub has_progress_files: bool,
+    /// [`WalCommand::RecordLoss`] is applied.
+    #[serde(default)]
+    pub has_loss: bool,
 }
 
 impl WalEpoch {
@@ -58,6 +68,8 @@ pub enum WalCommand {
     Open {
         id: WalEpochId,
         holders: Vec<(String, ExecutorId)>,
+        #[serde(default)]
+        has_progress_files: bool,
     },
     Fence,
     Close,
@@ -65,6 +77,8 @@ pub enum WalCommand {
         writer: ExecutorId,
         sequence_number: u64,
     },
+    /// A write quorum may have lost acknowledged records. It has their gap in the audit log, with an ID that is new.
+    RecordLoss(Summary),
 }
 
 impl Header {
@@ -74,13 +88,14 @@ impl Header {
         epoch_id: WalEpochId,
         command: &WalCommand,
         membership: &Membership,
+        clock: &Clock,
     ) -> Verdict {
         if self.wal_epoch.id != epoch_id {
             return Verdict::Rejected;
         }
         let epoch = Arc::make_mut(&mut self.wal_epoch);
         match (command, epoch.state) {
-            (WalCommand::Open { id, holders }, WalState::Closed) => {
+            (WalCommand::Open { id, holders, has_progress_files }, WalState::Closed) => {
                 let [voters] = &list_voter_sets(membership)[..] else { return Verdict::Rejected };
                 let is_registered_voter = |(address, incarnation): &(String, ExecutorId)| {
                     voters.contains(address) && self.holders.get(address) == Some(incarnation)
@@ -89,14 +104,30 @@ impl Header {
                 if holders.len() < write_quorum_size || !holders.iter().all(is_registered_voter) {
                     return Verdict::Rejected;
                 }
-                let (holders, checkpoints) = (holders.clone(), BTreeMap::new());
-                *epoch = WalEpoch { id: *id, state: WalState::Open, holders, write_quorum_size, checkpoints };
+                *epoch = WalEpoch {
+                    id: *id,
+                    state: WalState::Open,
+                    holders: holders.clone(),
+                    write_quorum_size,
+                    checkpoint_time_unix_ms: clock.unix_time_ms,
+                    has_progress_files: *has_progress_files,
+                    ..Default::default()
+                };
             }
             (WalCommand::Fence, WalState::Open) => epoch.state = WalState::Fenced,
             (WalCommand::Close, WalState::Fenced) => epoch.state = WalState::Closed,
             (WalCommand::AdvanceCheckpoint { writer, sequence_number }, WalState::Open | WalState::Fenced) => {
                 let checkpoint = epoch.checkpoints.entry(*writer).or_default();
                 *checkpoint = (*checkpoint).max(*sequence_number);
+                if epoch.state == WalState::Open {
+                    epoch.checkpoint_time_unix_ms = clock.unix_time_ms;
+                }
+            }
+            (WalCommand::RecordLoss(gap), WalState::Open | WalState::Fenced) if !epoch.has_loss => {
+                epoch.has_loss = true;
+                // The time in an ID is ahead of the ledger clock by at most one update.
+                self.wal_loss_time_ms = Some(clock.time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
+                self.audit_gaps.push(gap.clone());
             }
             _ => return Verdict::Rejected,
         }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -60,7 +61,7 @@ pub struct LogIndex {
 }
 
 impl LogIndex {
-    fn get_last_log_id(&self) -> Option<LogId> {
+    pub fn get_last_log_id(&self) -> Option<LogId> {
         self.entries.back().map(|(log_id, _)| *log_id).or(self.purged_log_id)
     }
 
@@ -205,6 +206,49 @@ impl Log {
         let (sender, receiver) = oneshot::channel();
         self.queue_write(batch, Completion::Signal(sender))?;
         receiver.await.map_err(io::Error::other)?
+    }
+
+    pub fn read_metadata<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        use_store(&self.store, |store| read_value(store, Table::Metadata, key))
+    }
+
+    /// Restores the purged entries after `base_log_id` from their `rows`, while Raft is not running.
+    pub async fn prepend_entries(
+        &self,
+        disk: &dyn Disk,
+        base_log_id: Option<LogId>,
+        mut rows: Batch,
+    ) -> io::Result<()> {
+        let mut last_log_id = base_log_id;
+        for (_, key, value) in &rows {
+            let log_id = decode_value::<Entry>(value.as_deref().unwrap_or_default())?.log_id;
+            if log_id.index != last_log_id.next_index() || *key != encode_key(log_id.index) {
+                return Err(io::Error::other(format!("log entry {log_id} cannot follow {last_log_id:?}")));
+            }
+            last_log_id = Some(log_id);
+        }
+        if last_log_id != self.get_purged_log_id() {
+            return Err(io::Error::other(format!("the entries end at {last_log_id:?}, before this log starts")));
+        }
+        self.index.lock().pending_removals = 0..0;
+        rows.push((Table::Metadata, PURGED_KEY.into(), base_log_id.as_ref().map(encode_value)));
+        self.write_batch(rows).await?;
+        let slot = self.store.clone();
+        *self.index.lock() = disk.run_blocking(move || use_store(&slot, load_index)).await?;
+        Ok(())
+    }
+
+    /// Returns the rows of some entries from the start of `range`, for [`Self::prepend_entries`].
+    pub fn read_rows(&self, range: Range<u64>) -> io::Result<Batch> {
+        let entries = self.read_entries(range, MAX_APPEND_SIZE)?;
+        Ok(entries
+            .iter()
+            .map(|entry| (Table::Log, encode_key(entry.log_id.index), Some(encode_value(entry))))
+            .collect())
+    }
+
+    pub fn contains_entry(&self, log_id: LogId) -> bool {
+        self.index.lock().contains_entry(log_id)
     }
 
     /// Returns the index before which the log must be purged and rewritten, so that no file has a result of format 1.
@@ -354,7 +398,7 @@ async fn rewrite_store(disk: &Arc<dyn Disk>, slot: &StoreSlot, index: &Mutex<Log
         Ok(())
     };
     disk.run_blocking(rewrite).await?;
-    index.lock().format_1_end_index = None;
+    index.lock().format_1_end_index.take_if(|end_index| *end_index <= first_index);
     Ok(())
 }
 

@@ -1,21 +1,23 @@
 //! A second, older copy of the state. The log is purged only up to it, so the two can rebuild the state.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::local::PARTIAL_PREFIX;
 use crate::LedgerResult;
-use crate::disk::{Disk, Store};
+use crate::disk::{Disk, Store, View};
 use crate::migration::queries::{copy_state_without_queries, has_query_rows};
-use crate::node::{Node, Session};
+use crate::node::Node;
 use crate::raft::LogId;
 use crate::state::{STATE_TABLES, read_progress};
+use crate::stores::Stores;
 
 pub const CHECKPOINT_STORE: &str = "checkpoint";
 
-/// The pause after a checkpoint, as a multiple of its duration, which bounds the cost for a large state.
+/// The pause after a copy of the state, as a multiple of its duration, which bounds the cost for a large state.
 const PAUSE_FACTOR: u32 = 20;
 const MAX_PAUSE: Duration = Duration::from_secs(600);
 
@@ -26,38 +28,61 @@ pub struct Checkpoint {
     pause_end: Option<Instant>,
 }
 
-fn write_checkpoint(disk: &dyn Disk, state: &dyn Store) -> io::Result<Option<LogId>> {
-    let (view, partial_name) = (state.create_snapshot(), format!("{PARTIAL_PREFIX}{CHECKPOINT_STORE}"));
+pub fn compute_pause(copy_duration: Duration) -> Duration {
+    MAX_PAUSE.min(PAUSE_FACTOR * copy_duration)
+}
+
+/// Replaces the store `name` by a durable copy of `state`.
+pub fn copy_state_to_store(disk: &dyn Disk, state: &dyn View, name: &str) -> io::Result<()> {
+    let partial_name = format!("{PARTIAL_PREFIX}copied-{name}");
     disk.remove_store(&partial_name)?;
-    copy_state_without_queries(&*view, &*disk.open_store(&partial_name, STATE_TABLES)?)?;
-    disk.remove_store(CHECKPOINT_STORE)?;
-    disk.rename_store(&partial_name, CHECKPOINT_STORE)?;
+    let result =
+        disk.open_store(&partial_name, STATE_TABLES).and_then(|copy| copy_state_without_queries(state, &*copy));
+    // The copy may have filled the disk.
+    result.inspect_err(|_| drop(disk.remove_store(&partial_name)))?;
+    disk.remove_store(name)?;
+    disk.rename_store(&partial_name, name)
+}
+
+fn write_checkpoint(disk: &dyn Disk, state: &dyn Store) -> io::Result<Option<LogId>> {
+    let view = state.create_snapshot();
+    copy_state_to_store(disk, &*view, CHECKPOINT_STORE)?;
     Ok(read_progress(&*view)?.0)
 }
 
-/// Renews the checkpoint at once, because a repair has removed the applied entries from the log.
-pub fn renew_checkpoint_after_repair(disk: &dyn Disk, state: &dyn Store) {
+/// Renews the checkpoint at once, because the log is about to lose the entries that `state` has applied.
+///
+/// A node without room for the copy goes on without it.
+pub fn renew_checkpoint_before_purge(disk: &dyn Disk, state: &dyn Store) -> Checkpoint {
     // The copy would lack the queries of format 1.
-    if !has_query_rows(state)
-        && let Err(error) = write_checkpoint(disk, state)
-    {
-        tracing::warn!(%error, "cannot renew the ledger's checkpoint; this will be retried");
-    }
+    let result = if has_query_rows(state) { Ok(None) } else { write_checkpoint(disk, state) };
+    let result = result
+        .inspect_err(|error| tracing::warn!(%error, "cannot renew the ledger's checkpoint; this will be retried"));
+    Checkpoint { log_id: result.unwrap_or_default(), pause_end: None }
+}
+
+async fn replace_checkpoint(node: &Node, state: Arc<dyn Store>, checkpoint: &mut Checkpoint) -> LedgerResult<()> {
+    let (disk, start_time) = (node.disk.clone(), Instant::now());
+    let result = node.disk.run_blocking(move || write_checkpoint(&*disk, &*state)).await;
+    checkpoint.log_id = result.map_err(|error| node.report_storage_error(error))?;
+    checkpoint.pause_end = Some(Instant::now() + compute_pause(start_time.elapsed()));
+    Ok(())
+}
+
+/// Replaces the checkpoint by a copy of the current state, which must have no queries of format 1.
+pub async fn renew_checkpoint(node: &Node, stores: &Stores) -> LedgerResult<()> {
+    let mut checkpoint = stores.checkpoint.lock().await;
+    replace_checkpoint(node, stores.get_state_store(), &mut checkpoint).await
 }
 
 /// Returns the last log index in the checkpoint, after renewing one that ends before `required_index`.
-pub async fn advance_checkpoint(node: &Node, session: &Session, required_index: u64) -> LedgerResult<Option<u64>> {
-    let mut checkpoint = *session.stores.checkpoint.lock();
-    let start_time = Instant::now();
+pub async fn advance_checkpoint(node: &Node, stores: &Stores, required_index: u64) -> LedgerResult<Option<u64>> {
+    let mut checkpoint = stores.checkpoint.lock().await;
     let is_due = checkpoint.log_id.is_none_or(|log_id| log_id.index < required_index)
-        && checkpoint.pause_end.is_none_or(|time| time <= start_time);
+        && checkpoint.pause_end.is_none_or(|time| time <= Instant::now());
     // The copy would lack the queries of format 1.
     if is_due && !node.published.manifest.read().has_format_1_rows {
-        let (disk, state) = (node.disk.clone(), session.stores.get_state_store());
-        let result = node.disk.run_blocking(move || write_checkpoint(&*disk, &*state)).await;
-        checkpoint.log_id = result.map_err(|error| node.report_storage_error(error))?;
-        checkpoint.pause_end = Some(Instant::now() + MAX_PAUSE.min(PAUSE_FACTOR * start_time.elapsed()));
-        *session.stores.checkpoint.lock() = checkpoint;
+        replace_checkpoint(node, stores.get_state_store(), &mut checkpoint).await?;
     }
     Ok(checkpoint.log_id.map(|log_id| log_id.index))
 }

@@ -5,16 +5,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::{CHECKPOINT_STORE, renew_checkpoint_after_repair};
-use super::position::recover_metadata;
-use super::reinstatement::{reinstate_missing_state, reinstate_stores};
+use super::checkpoint::{CHECKPOINT_STORE, copy_state_to_store, renew_checkpoint_before_purge};
+use super::position::{read_cluster_id, recover_metadata};
+use super::reinstatement::{reinstate_misjudged_stores, reinstate_missing_state, reinstate_stores};
 use super::salvage::save_salvaged_entries;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
 use crate::migration::log_rewrite::restore_replaced_log;
 use crate::migration::queries::QUERY_TABLES;
 use crate::migration::{migrate_log, migrate_state};
 use crate::raft::log::{LogIndex, PURGED_KEY, copy_log_after, verify_log};
-use crate::state::{STATE_TABLES, read_progress};
+use crate::state::{STATE_TABLES, State, read_progress};
 use crate::stores::{FORMAT_VERSION, GENERATION_KEY, STATE_PREFIX, get_state_name, open_state_store};
 
 pub const LOG_STORE: &str = "log";
@@ -23,7 +23,7 @@ pub const PARTIAL_PREFIX: &str = "partial-";
 pub const DAMAGED_PREFIX: &str = "damaged-";
 pub const LATEST_SUFFIX: &str = "-latest";
 
-const FORMAT_KEY: &[u8] = b"format_version";
+pub const FORMAT_KEY: &[u8] = b"format_version";
 pub const LOSS_KEY: &[u8] = b"loss";
 
 /// What a node knows that it has lost. It stays in the log store until the node has caught up.
@@ -98,11 +98,14 @@ fn open_log(disk: &dyn Disk) -> io::Result<(Arc<dyn Store>, u64)> {
 }
 
 /// Reads the whole state, so that damage is found before a compaction or a request meets it.
+pub fn verify_state(state: &dyn Store) -> io::Result<()> {
+    let tables = STATE_TABLES.iter().filter(|table| !QUERY_TABLES.contains(table));
+    tables.flat_map(|&table| state.scan(table, ALL_KEYS)).try_for_each(|entry| entry.map(drop))
+}
+
 fn open_state(disk: &dyn Disk, generation: u64, log: Option<&dyn Store>) -> io::Result<Arc<dyn Store>> {
     let state = open_state_store(disk, generation)?;
-    for &table in STATE_TABLES.iter().filter(|table| !QUERY_TABLES.contains(table)) {
-        state.scan(table, ALL_KEYS).try_for_each(|entry| entry.map(drop))?;
-    }
+    verify_state(&*state)?;
     let Some(log) = log else { return Ok(state) };
     migrate_state(log, &*state)?;
     let (applied_log_id, _) = read_progress(&*state)?;
@@ -117,30 +120,42 @@ fn find_latest_state(disk: &dyn Disk) -> io::Result<Option<u64>> {
     let mut latest = None;
     for generation in list_generations(disk)? {
         let progress = open_state(disk, generation, None).and_then(|state| read_progress(&*state));
-        if let Some((Some(applied_log_id), _)) = discard_damaged("state", progress)? {
-            latest = latest.max(Some((applied_log_id, generation)));
-        } else {
-            set_store_aside(disk, &get_state_name(generation))?;
+        match discard_damaged("state", progress)? {
+            Some((Some(applied_log_id), _)) => latest = latest.max(Some((applied_log_id, generation))),
+            // The first start was interrupted before it had created the log.
+            Some(_) if !has_store(disk, LOG_STORE)? && read_cluster_id(disk).is_none() => {}
+            _ => set_store_aside(disk, &get_state_name(generation))?,
         }
     }
     Ok(latest.map(|(_, generation)| generation))
 }
 
-/// Replaces the state by the checkpoint, or else by an empty one. Raft then applies the log to it again.
+/// Replaces the state by a copy of the checkpoint, or else by an empty one. Raft then applies the log to it again.
 fn replace_state(disk: &dyn Disk, generation: u64, log: Option<&dyn Store>) -> io::Result<Arc<dyn Store>> {
     let name = get_state_name(generation);
     set_store_aside(disk, &name)?;
     if has_store(disk, CHECKPOINT_STORE)? {
-        disk.rename_store(CHECKPOINT_STORE, &name)?;
-        if let Some(state) = discard_damaged(CHECKPOINT_STORE, open_state(disk, generation, log))? {
+        let copy_checkpoint = || {
+            let checkpoint = disk.open_store(CHECKPOINT_STORE, STATE_TABLES)?;
+            State::load(&*checkpoint)?;
+            copy_state_to_store(disk, &*checkpoint, &name)?;
+            open_state(disk, generation, log)
+        };
+        if let Some(state) = discard_damaged(CHECKPOINT_STORE, copy_checkpoint())? {
             return Ok(state);
         }
+        disk.remove_store(&name)?;
+        disk.rename_store(CHECKPOINT_STORE, &name)?;
         set_store_aside(disk, &name)?;
     }
     open_state_store(disk, generation)
 }
 
-fn replace_log(disk: &dyn Disk, content: Batch) -> io::Result<IndexedLog> {
+/// `content` has none of the entries that `state` has applied.
+fn replace_log(disk: &dyn Disk, state: &dyn Store, content: Batch) -> io::Result<IndexedLog> {
+    if read_progress(state)?.0.is_some() {
+        renew_checkpoint_before_purge(disk, state);
+    }
     let partial_name = format!("{PARTIAL_PREFIX}new-{LOG_STORE}");
     let log = disk.open_store(&partial_name, LOG_TABLES)?;
     log.write(content)?;
@@ -160,8 +175,7 @@ fn repair_log(disk: &dyn Disk, log: Arc<dyn Store>, state: &dyn Store) -> io::Re
     }
     let content = discard_damaged(LOG_STORE, copy_log_after(&*log, applied_log_id))?;
     drop(log);
-    renew_checkpoint_after_repair(disk, state);
-    content.map(|content| replace_log(disk, content)).transpose()
+    content.map(|content| replace_log(disk, state, content)).transpose()
 }
 
 /// Returns the log store and the state store. `is_state_damaged` reports damage that a reader of the state found.
@@ -176,6 +190,9 @@ pub fn open_stores(
     let has_stores = disk.list_stores()?.iter().any(is_store);
     let has_log = has_store(disk, LOG_STORE)?;
     let salvage_job = has_log.then(|| disk.prepare_salvage(LOG_STORE, Table::Log));
+    if has_log && discard_damaged(LOG_STORE, reinstate_misjudged_stores(disk))? == Some(true) {
+        return open_stores(disk, new_generation, is_state_damaged);
+    }
     let opened = if has_log { discard_damaged(LOG_STORE, open_log(disk))? } else { None };
     let (log, stored_generation) = match opened {
         Some((log, generation)) => (Some(log), Some(generation)),
@@ -207,7 +224,7 @@ pub fn open_stores(
         if has_stores {
             content.extend(recover_metadata(disk));
         }
-        return Ok((replace_log(disk, content)?, state));
+        return Ok((replace_log(disk, &*state, content)?, state));
     };
     if !has_state && read_value(&*log, Table::Metadata, LOSS_KEY)? == Some(Loss::Log) {
         log.write(vec![loss_write])?;

@@ -50,6 +50,16 @@ pub fn read_cluster_id(disk: &dyn Disk) -> Option<u64> {
     decode_value::<Position>(&disk.read_position()?.bytes).ok()?.cluster_id
 }
 
+pub fn encode_applied_position(cluster_id: Option<u64>, applied_log_id: Option<LogId>) -> Bytes {
+    encode_value(&(cluster_id, applied_log_id))
+}
+
+/// Returns an entry that this disk has applied in cluster `cluster_id`, and that is therefore committed.
+pub fn read_applied_log_id(disk: &dyn Disk, cluster_id: Option<u64>) -> Option<LogId> {
+    let (stored_cluster_id, log_id): (u64, LogId) = decode_value(&disk.read_applied_position()?).ok()?;
+    (Some(stored_cluster_id) == cluster_id).then_some(log_id)
+}
+
 /// Returns the metadata that the record on `disk` contributes to the replacement of a lost log.
 pub fn recover_metadata(disk: &dyn Disk) -> Batch {
     let Some(StoredPosition { bytes, is_latest }) = disk.read_position() else { return Batch::new() };

@@ -1,14 +1,18 @@
 //! Copies the state of another member, for a node whose log is intact. It needs no leader.
+//!
+//! If that state ends before this log starts, the member also sends the entries between the two.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_rpc::{Lane, Method, ResponseSender, Router};
+use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::disk::{Batch, View, get_range_after, read_page};
+use crate::disk::{Batch, Table, View, get_range_after, read_page};
 use crate::node::Node;
+use crate::raft::LogId;
 use crate::raft::snapshot::ReceivedStore;
 use crate::recovery::Survey;
 use crate::state::{STATE_TABLES, read_progress};
@@ -18,9 +22,9 @@ use crate::{LedgerError, LedgerResult};
 pub const PAGE_SIZE: usize = 1 << 20;
 pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Streams the rows of every state table.
+/// Streams the rows of every state table, and then those of the later log entries up to this committed one.
 #[derive(Serialize, Deserialize)]
-struct FetchState;
+struct FetchState(LogId);
 
 impl Method for FetchState {
     const NAME: &str = "ledger.fetch_state";
@@ -29,18 +33,24 @@ impl Method for FetchState {
 
 pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
     let node = node.clone();
-    router.add_streaming(move |FetchState, sender| {
+    router.add_streaming(move |FetchState(log_id), sender| {
         let node = node.clone();
         async move {
-            if let Err(error) = send_state(&node, &sender).await {
+            if let Err(error) = send_state(&node, log_id, &sender).await {
                 let _ = sender.send(&Err(error)).await;
             }
         }
     })
 }
 
-async fn send_state(node: &Node, sender: &ResponseSender<FetchState>) -> LedgerResult<()> {
+async fn send_state(node: &Node, log_id: LogId, sender: &ResponseSender<FetchState>) -> LedgerResult<()> {
+    // A log that has a committed entry has only committed entries before it.
+    let has_entry = node.get_stores()?.log.contains_entry(log_id);
     let view: Arc<dyn View> = node.get_stores()?.get_state_store().create_snapshot().into();
+    let mut next_index = read_progress(&*view)?.0.next_index();
+    if next_index <= log_id.index && !has_entry {
+        return Err(LedgerError::NoQuorum(format!("neither the state nor the log of {} has {log_id}", node.address)));
+    }
     for &table in STATE_TABLES {
         let mut last_key = None;
         loop {
@@ -53,24 +63,34 @@ async fn send_state(node: &Node, sender: &ResponseSender<FetchState>) -> LedgerR
             sender.send(&Ok(batch)).await.map_err(LedgerError::from_unavailability)?;
         }
     }
+    while next_index <= log_id.index {
+        let rows = node.get_stores()?.log.read_rows(next_index..log_id.index + 1)?;
+        // The receiver refuses a gap, which a concurrent purge leaves.
+        next_index += rows.len().max(1) as u64;
+        sender.send(&Ok(rows)).await.map_err(LedgerError::from_unavailability)?;
+    }
     Ok(())
 }
 
 async fn copy_state(node: &Node, stores: &Stores, address: &str) -> LedgerResult<()> {
+    let Some(purged_log_id) = stores.log.get_purged_log_id() else { return Ok(()) };
     let (disk, generation) = (node.disk.clone(), node.draw_random());
     let received = node.disk.run_blocking(move || ReceivedStore::create(&*disk, generation)).await?;
-    let pages = node.transport.get_channel(address, Lane::Bulk).open_stream(&FetchState).await;
-    let mut pages = pages.map_err(LedgerError::from_unavailability)?;
+    let pages = node.transport.get_channel(address, Lane::Bulk).open_stream(&FetchState(purged_log_id)).await;
+    let (mut pages, mut log_rows) = (pages.map_err(LedgerError::from_unavailability)?, Batch::new());
     while let Some(page) = timeout(PAGE_TIMEOUT, pages.next()).await.map_err(LedgerError::from_unavailability)? {
-        node.disk.write_durably(received.get_store(), page.map_err(LedgerError::from_unavailability)??).await?;
+        let mut rows = page.map_err(LedgerError::from_unavailability)??;
+        log_rows.extend(rows.extract_if(.., |(table, ..)| *table == Table::Log));
+        node.disk.write_durably(received.get_store(), rows).await?;
     }
-    if read_progress(&**received.get_store())?.0 < stores.log.get_purged_log_id() {
-        return Err(LedgerError::NoQuorum(format!("the state of {address} ends before this node's log starts")));
+    let (applied_log_id, _) = read_progress(&**received.get_store())?;
+    if applied_log_id < Some(purged_log_id) {
+        stores.log.prepend_entries(&*node.disk, applied_log_id, log_rows).await?;
     }
-    Ok(stores.replace_state_store(generation, received.into_store()).await?)
+    Ok(stores.install_state_store(&node.disk, generation, received.into_store()).await?)
 }
 
-/// Replaces the state by that of any member whose state reaches the start of this node's log.
+/// Replaces the state by that of any member whose state or log reaches the start of this node's log.
 pub async fn fetch_state(node: &Node, stores: &Stores) -> LedgerResult<()> {
     for address in Survey::collect(node).await?.list_state_holders(stores) {
         match copy_state(node, stores, &address).await {

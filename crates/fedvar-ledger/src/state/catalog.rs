@@ -36,6 +36,15 @@ pub struct Blob {
     staged_at_ms: u64,
     /// A row of the catalog refers to the blob.
     is_used: bool,
+    /// It was unused at the last request for a purge, which its removal repeats.
+    #[serde(default)]
+    needs_purge: bool,
+}
+
+impl Blob {
+    pub(super) fn mark_for_purge(&mut self) {
+        self.needs_purge = !self.is_used;
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,7 +139,7 @@ impl State {
         bytes: &Bytes,
     ) -> bool {
         let staged_at_ms = self.progress.clock.time_ms;
-        let new_blob = Blob { part_count, staged_part_count: 0, staged_at_ms, is_used: false };
+        let new_blob = Blob { part_count, staged_part_count: 0, staged_at_ms, is_used: false, needs_purge: false };
         let blob = self.get_registry_mut(transaction).blobs.entry(digest).or_insert(new_blob);
         blob.staged_at_ms = staged_at_ms;
         if part_index == blob.staged_part_count {
@@ -172,7 +181,7 @@ impl State {
         if request.changes.iter().any(is_missing) || self.is_catalog_request_expired(request.id) {
             return Ok(Err(LedgerError::NoQuorum("the catalog change was prepared too long before its commit".into())));
         }
-        let mut version = first_version;
+        let (mut version, mut needs_purge) = (first_version, false);
         for encoded in request.changes {
             let change = match encoded {
                 EncodedChange::NextVersion => {
@@ -192,7 +201,11 @@ impl State {
             if let CatalogChange::PutSite(site) = &change {
                 self.assign_site_number(transaction, &site.id, site.incarnation);
             }
+            needs_purge |= matches!(change, CatalogChange::PurgeHistory);
             Arc::make_mut(&mut self.catalog).apply_change(version, change);
+        }
+        if needs_purge {
+            self.request_purge(transaction);
         }
         Arc::make_mut(&mut self.catalog).version = version;
         self.get_registry_mut(transaction).catalog_version = version;
@@ -235,11 +248,15 @@ impl State {
         if self.registry.blobs.values().all(|blob| blob.is_used || is_recent(blob)) {
             return;
         }
-        let blobs = &mut self.get_registry_mut(transaction).blobs;
+        let (blobs, mut needs_purge) = (&mut self.get_registry_mut(transaction).blobs, false);
         for (digest, blob) in blobs.extract_if(.., |_, blob| !blob.is_used && !is_recent(blob)) {
+            needs_purge |= blob.needs_purge;
             for part_index in 0..blob.staged_part_count {
                 transaction.remove(Table::BlobParts, &encode_part_key(&digest, part_index));
             }
+        }
+        if needs_purge {
+            self.request_purge(transaction);
         }
     }
 }

@@ -6,6 +6,7 @@
 mod catalog;
 mod disaster;
 mod published;
+mod purge;
 mod retention;
 mod transaction;
 
@@ -24,6 +25,7 @@ use tokio::sync::OwnedMutexGuard;
 
 pub use self::catalog::{BLOB_PART_SIZE, DecodedBlobs, is_blob_staged};
 pub use self::published::Published;
+pub use self::purge::PurgeState;
 pub use self::transaction::Transaction;
 use crate::LedgerError;
 use crate::command::{Clock, Command, CommandOutput, CommandResult};
@@ -35,6 +37,7 @@ use crate::migration::replay::QueryRows;
 use crate::node::Node;
 use crate::raft::snapshot::{Snapshot, SnapshotBuilder, SnapshotData, create_snapshot};
 use crate::raft::{Entry, LogId, SnapshotMeta, StoredMembership, Types, list_addresses};
+use crate::repair::position::encode_applied_position;
 use crate::stores::{Stores, open_state_store};
 
 /// A snapshot sends them in this order. `Metadata` is last, so that a store whose journal loses its
@@ -81,6 +84,8 @@ pub struct Registry {
     pub is_recovered: bool,
     #[serde(default)]
     pub command_version: u32,
+    #[serde(default)]
+    pub purge: PurgeState,
     catalog_version: u64,
     blobs: BTreeMap<Digest, catalog::Blob>,
 }
@@ -227,7 +232,15 @@ impl StateMachine {
             }
             Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
             Command::ChangeManifest(command) => state.change_manifest(transaction, &self.node, command),
-            Command::ChangeRecords(change) => Ok(Ok(CommandOutput::Manifest(change.apply(transaction)?))),
+            Command::ChangeRecords(change) => state.change_records(transaction, &self.node, change),
+            Command::PurgeHistory => {
+                state.request_purge(transaction);
+                Ok(Ok(CommandOutput::Applied))
+            }
+            Command::FinishErasure { sites, purge_index } => {
+                state.finish_erasure(transaction, sites, *purge_index);
+                Ok(Ok(CommandOutput::Applied))
+            }
             Command::StageCommandPart { digest, part_index, part_count, bytes } => {
                 state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes);
                 Ok(Ok(CommandOutput::Applied))
@@ -274,7 +287,9 @@ impl StateMachine {
     }
 
     async fn apply_entries(&mut self, entries: Vec<io::Result<EntryResponder<Types>>>) -> io::Result<()> {
-        let mut transaction = Transaction::new(self.stores.get_state_store(), self.node.disk.clone());
+        let stores = self.stores.clone();
+        let mut state_writes = stores.state_writes.lock().await;
+        let mut transaction = Transaction::new(stores.get_state_store(), self.node.disk.clone());
         let mut responses = Vec::new();
         for entry in entries {
             let (entry, responder) = entry?;
@@ -286,7 +301,9 @@ impl StateMachine {
             transaction.put(Table::Metadata, REGISTRY_KEY, &self.state.registry);
         }
         *self.node.state_write_start_time.lock() = Some(tokio::time::Instant::now());
-        let result = transaction.flush().await;
+        let applied_position = encode_applied_position(stores.get_cluster_id(), self.state.progress.applied_log_id);
+        let result = transaction.flush(applied_position, state_writes.as_mut()).await;
+        drop(state_writes);
         *self.node.state_write_start_time.lock() = None;
         result?;
         for (digest, part_count) in std::mem::take(&mut transaction.completed_blobs) {
@@ -308,14 +325,15 @@ impl StateMachine {
                 let new_store = open_state_store(&*disk, generation)?;
                 copy_state_without_queries(&*store, &*new_store).map(|()| new_store)
             };
-            self.stores.replace_state_store(generation, self.node.disk.run_blocking(copy).await?).await?;
+            let new_store = self.node.disk.run_blocking(copy).await?;
+            self.stores.install_state_store(&self.node.disk, generation, new_store).await?;
             self.node.published.manifest.write().has_format_1_rows = false;
         }
         Ok(())
     }
 
     async fn install_store(&mut self, generation: u64, store: Arc<dyn Store>) -> io::Result<()> {
-        self.stores.replace_state_store(generation, store).await?;
+        self.stores.install_state_store(&self.node.disk, generation, store).await?;
         self.reload_state().await?;
         tracing::info!(applied_log_id = ?self.state.progress.applied_log_id, "installed a ledger snapshot");
         Ok(())

@@ -45,6 +45,7 @@ impl State {
 
         self.remove_catalog_requests(transaction)?;
         self.remove_unused_blobs(transaction, &node.decoded_blobs);
+        self.purge_expired_records(transaction);
         let has_more = node.published.manifest.write().remove_expired_rows(&mut self.get_context(transaction))?;
         Ok(Ok(if has_more { CommandOutput::HasMoreExpiredRows } else { CommandOutput::Applied }))
     }

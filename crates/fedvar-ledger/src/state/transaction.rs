@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fedvar_protocol::Digest;
 use serde::Serialize;
 
-use crate::disk::{Disk, KeyRange, Lookup, Store, Table, encode_value};
+use crate::disk::{Batch, Disk, KeyRange, Lookup, Store, Table, encode_value};
 
 pub struct Transaction {
     pub store: Arc<dyn Store>,
@@ -36,11 +36,22 @@ impl Transaction {
         self.writes.entry(table).or_default().insert(Bytes::copy_from_slice(key), None);
     }
 
-    pub async fn flush(&mut self) -> io::Result<()> {
+    /// Writes the batch and `applied_position`, and adds the batch to `recorded_batches`.
+    pub async fn flush(
+        &mut self,
+        applied_position: Bytes,
+        recorded_batches: Option<&mut Vec<Batch>>,
+    ) -> io::Result<()> {
         let tables = std::mem::take(&mut self.writes).into_iter();
         let batch = tables.flat_map(|(table, writes)| writes.into_iter().map(move |(key, value)| (table, key, value)));
-        let (store, batch) = (self.store.clone(), batch.collect());
-        self.disk.run_blocking(move || store.write(batch)).await
+        let (store, disk, batch) = (self.store.clone(), self.disk.clone(), Batch::from_iter(batch));
+        recorded_batches.into_iter().for_each(|batches| batches.push(batch.clone()));
+        let write = move || {
+            // An older position is still a lower bound.
+            let _ = disk.write_applied_position(applied_position);
+            store.write(batch)
+        };
+        self.disk.run_blocking(write).await
     }
 
     /// Returns the first `max_count` entries in `range`.

@@ -20,7 +20,7 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
 
     let (disk, segments) = (cluster.disks[&0].clone(), cluster.segments[&0].clone());
     for _ in 0..2 {
-        Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3)).await.unwrap();
+        Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3), false).await.unwrap();
     }
     (cluster.disks, cluster.segments) = ([(3, disk)].into(), [(3, segments)].into());
     cluster.config.peers = vec![get_address(3)];
@@ -70,7 +70,7 @@ async fn gap_of_a_forced_cluster_starts_before_the_last_logged_time() {
     // Until the leader has logged a time, every gap starts at 0.
     tokio::time::sleep(Duration::from_secs(5)).await;
     cluster.stop_all().await;
-    Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0)).await.unwrap();
+    Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0), false).await.unwrap();
     cluster.start_all().await;
     let page = cluster[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
     let start_times = Vec::from_iter(page.gaps.iter().map(|gap| gap.times_unix_ms.unwrap().0));
@@ -81,7 +81,7 @@ async fn gap_of_a_forced_cluster_starts_before_the_last_logged_time() {
 async fn empty_disk_cannot_become_a_cluster() {
     let disk = Arc::new(fedvar_ledger::disk::MemoryDisk::default());
     assert!(matches!(
-        Ledger::force_new_cluster_on_disk(disk, &get_address(0)).await,
+        Ledger::force_new_cluster_on_disk(disk, &get_address(0), false).await,
         Err(LedgerError::InvalidRequest(_))
     ));
 }

@@ -51,7 +51,7 @@ async fn assert_older_disk_waits(mut cluster: Cluster) {
 async fn disk_from_after_a_forced_recovery_waits_for_the_peers() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     cluster.stop_all().await;
-    Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0)).await.unwrap();
+    Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0), false).await.unwrap();
     assert_older_disk_waits(cluster).await;
 }
 
@@ -71,7 +71,7 @@ async fn disk_that_has_served_alone_is_refused_and_excludes_nobody() {
     for (cluster_change_count, start_count, own_change_count) in [(50, 1, 1), (0, 1, 50), (0, 6, 1)] {
         let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
         cluster.stop_all().await;
-        Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0)).await.unwrap();
+        Ledger::force_new_cluster_on_disk(cluster.disks[&0].clone(), &get_address(0), false).await.unwrap();
         roll_back_first_voter(&mut cluster, cluster_change_count).await;
         let all_peers = std::mem::replace(&mut cluster.config.peers, vec![get_address(0)]);
         for _ in 0..start_count {

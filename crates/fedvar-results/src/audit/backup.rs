@@ -41,10 +41,15 @@ pub fn verify_part(encoded: &[u8]) -> LedgerResult<&[u8]> {
 }
 
 impl Store {
-    /// Returns a gap of all sites from the earliest time until `end_unix_ms`, which expires as a record of `id` does.
-    fn create_restore_gap(&self, id: QueryId, end_unix_ms: u64) -> Summary {
+    /// Returns a gap of all sites between two times, which expires as a record of `id` does.
+    pub(crate) fn create_audit_gap(&self, id: QueryId, start_unix_ms: u64, end_unix_ms: u64) -> Summary {
         let sites = self.ledger.list_site_numbers().into_values().collect();
-        Summary { ids: Some((id, id)), times_unix_ms: Some((0, end_unix_ms)), sites, ..Summary::default() }
+        Summary {
+            ids: Some((id, id)),
+            times_unix_ms: Some((start_unix_ms, end_unix_ms.max(start_unix_ms))),
+            sites,
+            ..Summary::default()
+        }
     }
 
     /// Extends the gap of each recovery that is not in `gaps` to `sites`, which the recovered state can lack.
@@ -70,7 +75,7 @@ impl Store {
     pub(super) fn find_unrestored_period(&self) -> Option<Summary> {
         let (backup, _) =
             self.ledger.get_local_catalog().restore.filter(|(_, stage)| *stage != RestoreStage::Finished)?;
-        Some(self.create_restore_gap(QueryId::new(backup.ledger_time_ms, 0), backup.audit_end_unix_ms))
+        Some(self.create_audit_gap(QueryId::new(backup.ledger_time_ms, 0), 0, backup.audit_end_unix_ms))
     }
 }
 
@@ -108,7 +113,7 @@ impl ResultStore {
     /// Records that any audit record until now can be missing.
     pub async fn record_incomplete_restore(&self) -> LedgerResult<()> {
         let ledger = &self.store.ledger;
-        let gap = self.store.create_restore_gap(ledger.create_query_id(), ledger.get_unix_time_ms());
+        let gap = self.store.create_audit_gap(ledger.create_query_id(), 0, ledger.get_unix_time_ms());
         ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await.map(drop)
     }
 }

@@ -49,9 +49,13 @@ impl Store {
     async fn take_inventory(&self) -> LedgerResult<()> {
         let (address, incarnation) = (self.ledger.get_rpc_address().clone(), self.ledger.get_executor_id());
         if self.ledger.read_manifest().header.holders.get(&address) != Some(&incarnation) {
+            self.wal.files.wait_for_progress_file().await;
             self.ledger
                 .change_manifest(ManifestCommand::RegisterHolder { address: address.clone(), incarnation })
                 .await?;
+        }
+        for lost_address in self.ledger.list_unrecorded_lost_members() {
+            self.record_lost_holder(&lost_address).await?;
         }
         // A replica that is being rebuilt has an old manifest, which lacks segments.
         self.pass_barrier().await?;
@@ -96,6 +100,12 @@ impl Store {
         if !reports.is_empty() {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
         }
+        // No summary has the sites of a batch that failed. Its file, or the end of that, goes within about a minute.
+        let mut copies = self.local.list_copies().into_values().chain(self.local.list_quarantined_copies());
+        let has_uncommitted_batch = copies.any(|copy| {
+            let has_tail = |segment: &Segment| segment.writer.is_none() && self.may_have_erased_tail(copy.id, segment);
+            self.find_segment(copy.id).is_none_or(|segment| has_tail(&segment))
+        });
         let has_format_1_log = self.ledger.has_format_1_log()?;
         let result_segments = segments.iter().filter(|(_, segment)| segment.kind != SegmentKind::Audit);
         let result_copies = result_segments.filter_map(|(id, _)| self.local.find_copy(*id));
@@ -104,8 +114,11 @@ impl Store {
             status.result_byte_count = result_byte_count;
             status.has_format_1_log = has_format_1_log;
             status.has_reported_copies = true;
-            status.checked_erased_sites =
-                Some(if has_unreported_erased_frames { Default::default() } else { erased_sites });
+            status.checked_erased_sites = Some(match (has_unreported_erased_frames, has_uncommitted_batch) {
+                (true, _) => Default::default(),
+                (false, true) => status.checked_erased_sites.take().unwrap_or_default(),
+                (false, false) => erased_sites,
+            });
             status.incomplete_segments = incomplete_segments;
         });
         self.has_repairable_copy.store(self.has_repairable_copy(), Ordering::Relaxed);

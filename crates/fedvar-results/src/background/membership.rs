@@ -62,6 +62,18 @@ impl Store {
         is_declared_lost || !self.ledger.list_member_addresses().contains(address)
     }
 
+    /// Makes the copies of `address` count as missing until it returns.
+    pub(super) async fn record_lost_holder(&self, address: &str) -> LedgerResult<()> {
+        let (ledger, incarnation) = (&self.ledger, LOST_INCARNATION);
+        ledger.change_manifest(ManifestCommand::RegisterHolder { address: address.into(), incarnation }).await?;
+        let segments = self.list_segments().into_iter().filter(|(_, segment)| segment.copies.contains_key(address));
+        let reports =
+            segments.map(|(segment, _)| CopyReport { segment, state: CopyState::Missing, file_size: 0 }).collect();
+        ledger.change_manifest(ManifestCommand::ReportCopies { address: address.into(), incarnation, reports }).await?;
+        ledger.forget_lost_member(address);
+        Ok(())
+    }
+
     /// Returns segments that include the reports of every member that the topology lists as reporting.
     async fn read_placement(&self) -> LedgerResult<(Topology, Segments)> {
         self.pass_barrier().await?;
@@ -145,13 +157,7 @@ impl ResultStore {
 
     /// Like [`fedvar_ledger::Ledger::declare_member_lost`]. The member's copies count as missing until it returns.
     pub async fn declare_member_lost(&self, address: &str) -> LedgerResult<()> {
-        let (ledger, address, incarnation) = (&self.store.ledger, address.to_owned(), LOST_INCARNATION);
-        ledger.declare_member_lost(&address).await?;
-        ledger.change_manifest(ManifestCommand::RegisterHolder { address: address.clone(), incarnation }).await?;
-        let segments =
-            self.store.list_segments().into_iter().filter(|(_, segment)| segment.copies.contains_key(&address));
-        let reports =
-            segments.map(|(segment, _)| CopyReport { segment, state: CopyState::Missing, file_size: 0 }).collect();
-        ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await.map(drop)
+        self.store.ledger.declare_member_lost(address).await?;
+        self.store.record_lost_holder(address).await
     }
 }

@@ -183,7 +183,7 @@ fn assign_holders<'a>(
 
 impl Store {
     /// A batch that did not commit stays after `segment.length`, and the segment's summary lacks its sites.
-    fn may_have_erased_tail(&self, id: SegmentId, segment: &Segment) -> bool {
+    pub(super) fn may_have_erased_tail(&self, id: SegmentId, segment: &Segment) -> bool {
         let copy = self.local.find_copy(id).filter(|copy| copy.accepts_appends());
         copy.is_some_and(|copy| copy.get_file_size() > segment.length.into())
             && !matches!(segment.kind, SegmentKind::Audit | SegmentKind::Index)

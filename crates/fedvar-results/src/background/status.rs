@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use fedvar_ledger::LedgerResult;
 use fedvar_ledger::manifest::{BitSet, CopyState, Segment, SegmentId, SegmentKind, Topology};
 use tokio::time::sleep;
 
@@ -25,7 +26,7 @@ pub struct StoreStatus {
     pub lost_count: u64,
     /// Segments of which some copy still holds frames that are to be removed.
     pub pending_rewrite_count: u64,
-    /// The erased sites of which some coordinator may still have results on its disk.
+    /// The erased sites of which some coordinator may still have results in its segments or its write-ahead log.
     pub erasing_sites: BitSet,
     pub is_importing: bool,
 }
@@ -135,5 +136,25 @@ impl ResultStore {
     /// Describes the local manifest, which may be stale.
     pub fn get_status(&self) -> StoreStatus {
         self.store.get_status()
+    }
+
+    /// Ends the erasure of `sites` if every member has purged its ledger and rewritten its segments. Returns whether it has.
+    ///
+    /// The caller has removed their data from the ledger's records, and has then requested a purge.
+    pub async fn finish_erasure(&self, sites: &BitSet) -> LedgerResult<bool> {
+        let (store, ledger) = (&self.store, &self.store.ledger);
+        let (Some(purge_index), topology) = (ledger.get_history_purge_index(), ledger.get_topology()) else {
+            return Ok(false);
+        };
+        let has_purged = |address: &String| match topology.reporting_members.get(address) {
+            Some(status) => status.history_purge_index >= Some(purge_index),
+            None => store.is_holder_lost(address),
+        };
+        let is_finished =
+            topology.members.iter().all(has_purged) && !store.get_status().erasing_sites.intersects(sites);
+        if is_finished {
+            ledger.finish_erasure(sites.clone(), purge_index).await?;
+        }
+        Ok(is_finished)
     }
 }

@@ -37,6 +37,8 @@ pub enum FrameKind {
     Keys = 8,
     /// In a file of the write-ahead log only.
     WalBatch = 9,
+    /// In a progress file of the write-ahead log only.
+    WalProgress = 10,
 }
 
 pub struct Frame {

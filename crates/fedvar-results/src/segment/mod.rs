@@ -9,5 +9,5 @@ pub mod placement;
 pub mod reader;
 pub mod remote;
 pub mod rewrite;
-mod sectors;
+pub mod sectors;
 pub mod writer;

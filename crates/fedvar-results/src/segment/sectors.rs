@@ -69,6 +69,10 @@ impl SectorScan {
         Ok(scan)
     }
 
+    pub fn has_failed_sector(&self) -> bool {
+        !self.failed_sector_indexes.is_empty()
+    }
+
     fn add_bytes(&mut self, position: u64, bytes: &[u8]) {
         match self.readable_ranges.last_mut() {
             Some((start, content)) if *start + content.len() as u64 == position => content.extend_from_slice(bytes),

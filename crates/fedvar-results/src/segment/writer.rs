@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{
-    Batch, Location, ManifestCommand, SegmentId, SegmentKind, SegmentOrigin, UploadedRows, Verdict,
+    Batch, BitSet, Location, ManifestCommand, SegmentId, SegmentKind, SegmentOrigin, UploadedRows, Verdict,
 };
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use fedvar_rpc::Lane;
@@ -180,6 +180,7 @@ impl OpenSegment {
         let (max_size, max_age) = self.store.get_segment_limits(self.origin.kind);
         let mut end_of_life = std::pin::pin!(sleep(max_age));
         let (mut input, mut length, mut is_created) = (Some((queue, next_segment)), 0, false);
+        let mut sites = BitSet::default();
         while input.is_some() || !appends.is_empty() || !commits.is_empty() {
             let (is_open, has_capacity) = (input.is_some(), appends.len() < MAX_APPENDS_IN_FLIGHT);
             let wait_for_batch = async {
@@ -206,7 +207,10 @@ impl OpenSegment {
                     }
                 },
                 () = &mut end_of_life, if is_open => true,
-                Some((pending, frames)) = wait_for_batch, if has_capacity => {
+                Some((mut pending, frames)) = wait_for_batch, if has_capacity => {
+                    // The commit of this batch also covers the bytes of an earlier one whose own commit fails.
+                    sites.insert_all(&pending.batch.summary.sites);
+                    pending.batch.summary.sites = sites.clone();
                     length = pending.batch.length;
                     appends.extend((!frames.is_empty()).then(|| self.append_batch(pending, frames)));
                     length >= max_size

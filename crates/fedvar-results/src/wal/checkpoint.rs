@@ -14,12 +14,14 @@ use crate::audit::encode_audit_frames;
 use crate::queries::{FinishedQuery, hash_owner, ignore_removal};
 use crate::segment::batch::{BatchBuilder, Item, PlainFrames};
 use crate::segment::writer::WRITE_TIMEOUT;
-use crate::store::Store;
+use crate::store::{ResultStore, Store};
 use crate::{AuditRecord, IdempotencyKey, Outcome};
 
 /// A checkpoint costs as much CPU as 30 cached answers. The quota and the status lag by this much.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The other voters may be stopping too.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_GROUP_SIZE: usize = 512 << 10;
 
 /// Records that go to one batch of a segment.
@@ -45,6 +47,25 @@ pub(super) async fn run_checkpoints(store: Arc<Store>) {
             sleep(RETRY_DELAY).await;
             store.ledger.wait_until_ready().await;
         }
+    }
+}
+
+impl ResultStore {
+    /// Commits the records that this coordinator has acknowledged, so that a stopped cluster needs no file of the log.
+    pub async fn commit_wal(&self) {
+        let (store, writer) = (&self.store, &self.store.wal.writer);
+        let Some((epoch_id, sequence_number)) = writer.get_last_acknowledgement() else { return };
+        let is_pending = || {
+            let epoch = store.get_wal_epoch();
+            epoch.id == epoch_id && !epoch.is_checkpointed(store.ledger.get_executor_id(), sequence_number)
+        };
+        let wait = async {
+            while store.ledger.is_ready() && is_pending() {
+                writer.checkpoint_urgency.notify_one();
+                sleep(RETRY_DELAY / 10).await;
+            }
+        };
+        let _ = timeout(SHUTDOWN_TIMEOUT, wait).await;
     }
 }
 

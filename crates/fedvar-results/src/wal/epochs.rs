@@ -17,7 +17,11 @@ const CHECKPOINT_DELAY: Duration = Duration::from_millis(50);
 pub(super) async fn run_epoch_changes(store: Arc<Store>) {
     let mut passes = Passes::start(&store, "close or open an epoch of the write-ahead log").await;
     loop {
-        passes.wait_for_next(store.change_epoch().await).await;
+        let result = store.change_epoch().await;
+        let error = result.as_ref().err().filter(|_| store.is_wal_degraded(&store.ledger.get_topology()));
+        let cause = error.map(|error| format!("it cannot commit the write-ahead log of the former processes: {error}"));
+        store.ledger.update_holder_status(|status| status.wal_wait_cause = cause);
+        passes.wait_for_next(result).await;
     }
 }
 
@@ -79,7 +83,8 @@ impl Store {
         let topology = self.ledger.get_topology();
         let holders = self.list_next_holders(&topology);
         if self.tuning.uses_wal && topology.is_quorum(holders.iter().map(|(address, _)| address)) {
-            change(WalCommand::Open { id: self.ledger.draw_random_number(), holders }).await?;
+            change(WalCommand::Open { id: self.ledger.draw_random_number(), holders, has_progress_files: true })
+                .await?;
         }
         Ok(())
     }

@@ -11,12 +11,15 @@ use fedvar_ledger::manifest::{BitSet, WalEpochId, WalState};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use fedvar_protocol::codec;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
-use super::record::{Batch, BatchId};
+use super::former_files::FormerFile;
+use super::progress::{self, FileProgress, Progress};
+use super::record::Batch;
 use crate::directory::{Directory, File};
-use crate::segment::frame::{FrameKind, Span, encode_frame, measure_intact_frames, split_frames};
+use crate::segment::frame::{FrameKind, encode_frame};
 use crate::store::Store;
 
 const NAME_PREFIX: &str = "wal-";
@@ -24,9 +27,11 @@ const NAME_PREFIX: &str = "wal-";
 const MAX_FILE_AGE: Duration = Duration::from_secs(4);
 const MAX_FILE_SIZE: u32 = 64 << 20;
 const MAX_GROUP_SIZE: usize = 64;
+/// Bounds the memory while the disk hangs.
+const MAX_QUEUED_SIZE: usize = 256 << 20;
+const PROGRESS_FILE_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Write = (Arc<Batch>, oneshot::Sender<LedgerResult<()>>);
-type Batches = BTreeMap<BatchId, Arc<Batch>>;
+type Write = (Arc<Batch>, (oneshot::Sender<LedgerResult<()>>, OwnedSemaphorePermit));
 
 /// What the files of this process hold.
 #[derive(Default)]
@@ -34,64 +39,100 @@ struct WrittenContent {
     is_open: bool,
     last_sequence_numbers: BTreeMap<ExecutorId, u64>,
     sites: BitSet,
+    synced: FileProgress,
 }
 
 enum Content {
     Written(WrittenContent),
-    /// A former process wrote this many bytes, which are read when a survey first needs them.
-    Former(u64, Arc<OnceCell<Batches>>),
+    /// It is read when a survey first needs it.
+    Former(Arc<FormerFile>),
 }
 
 pub(crate) struct WalFiles {
     contents: Mutex<BTreeMap<String, (WalEpochId, Content)>>,
+    former_progress_sizes: Mutex<BTreeMap<ExecutorId, u64>>,
+    /// Cancelled after the first attempt to create the progress file.
+    has_started: CancellationToken,
+    /// One for each byte of the batches that are not synced yet.
+    queue_permits: Arc<Semaphore>,
     sender: mpsc::UnboundedSender<Write>,
     receiver: tokio::sync::Mutex<mpsc::UnboundedReceiver<Write>>,
 }
 
-fn parse_epoch_id(name: &str) -> Option<WalEpochId> {
+pub(super) fn parse_epoch_id(name: &str) -> Option<WalEpochId> {
     WalEpochId::from_str_radix(name.strip_prefix(NAME_PREFIX)?.split_once('-')?.0, 16).ok()
 }
 
-/// Skips torn and damaged frames. Their acknowledged records are at the other holders.
-fn decode_batches(epoch_id: WalEpochId, bytes: bytes::Bytes) -> LedgerResult<Batches> {
-    let (mut batches, mut offset) = (Batches::new(), 0);
-    while offset < bytes.len() {
-        let size = measure_intact_frames(epoch_id, offset as u32, &bytes[offset..]);
-        for frame in split_frames(epoch_id, offset as u32, vec![Span::Frames(bytes.slice(offset..offset + size))]) {
-            if !frame.has_kind(FrameKind::WalBatch) {
-                return Err(LedgerError::Storage("a later release wrote a file of the write-ahead log".into()));
-            }
-            let batch: Batch = frame.decode_payload()?;
-            batches.insert(batch.id, batch.into());
-        }
-        offset += size.max(1);
+fn raise_sequence_numbers(last_numbers: &mut BTreeMap<ExecutorId, u64>, batches: &[Arc<Batch>]) {
+    for batch in batches {
+        let last_number = last_numbers.entry(batch.id.writer).or_default();
+        *last_number = batch.id.sequence_number.max(*last_number);
     }
-    Ok(batches)
 }
 
 impl WalFiles {
     pub(super) fn open(directory: &dyn Directory) -> io::Result<Self> {
-        let describe_file = |(name, size): (String, u64)| {
-            let epoch_id = parse_epoch_id(&name)?;
-            Some((name, (epoch_id, Content::Former(size, Arc::default()))))
+        let sizes = directory.list_files()?;
+        let describe_file = |(name, size): (&String, &u64)| {
+            Some((name.clone(), (parse_epoch_id(name)?, Content::Former(FormerFile::new(*size).into()))))
         };
-        let contents = Mutex::new(directory.list_files()?.into_iter().filter_map(describe_file).collect());
+        let progress_sizes = sizes.iter().filter_map(|(name, size)| Some((progress::parse_name(name)?, *size)));
         let (sender, receiver) = mpsc::unbounded_channel();
-        Ok(Self { contents, sender, receiver: receiver.into() })
+        Ok(Self {
+            contents: Mutex::new(sizes.iter().filter_map(describe_file).collect()),
+            former_progress_sizes: Mutex::new(progress_sizes.collect()),
+            has_started: Default::default(),
+            queue_permits: Semaphore::new(MAX_QUEUED_SIZE).into(),
+            sender,
+            receiver: receiver.into(),
+        })
+    }
+
+    /// Returns when the progress file exists, or its creation has failed or hangs.
+    pub async fn wait_for_progress_file(&self) {
+        let _ = timeout(PROGRESS_FILE_TIMEOUT, self.has_started.cancelled()).await;
     }
 
     /// Returns when `batch` is durable.
     pub(super) async fn sync_batch(&self, batch: Arc<Batch>) -> LedgerResult<()> {
+        let report_backlog =
+            |_| LedgerError::Unavailable(format!("{MAX_QUEUED_SIZE} bytes wait for the holder's disk"));
+        let permit = self.queue_permits.clone().try_acquire_many_owned(batch.estimate_size() as u32);
         let (reply, receiver) = oneshot::channel();
-        let _ = self.sender.send((batch, reply));
+        let _ = self.sender.send((batch, (reply, permit.map_err(report_backlog)?)));
         receiver.await.map_err(|_| LedgerError::Unavailable("the result store has stopped".into()))?
+    }
+
+    pub(super) fn find_former_progress_size(&self, incarnation: ExecutorId) -> Option<u64> {
+        self.former_progress_sizes.lock().get(&incarnation).copied()
+    }
+
+    pub(super) fn list_former_files(&self, epoch_id: WalEpochId) -> Vec<(String, Arc<FormerFile>)> {
+        let find_former = |(name, (file_epoch_id, content)): (&String, &(WalEpochId, Content))| match content {
+            Content::Former(file) if *file_epoch_id == epoch_id => Some((name.clone(), file.clone())),
+            _ => None,
+        };
+        self.contents.lock().iter().filter_map(find_former).collect()
+    }
+
+    /// Returns the progress once `file` is synced.
+    fn describe_progress(&self, file: &OpenFile, batches: &[Arc<Batch>]) -> Progress {
+        let describe_file = |(name, (_, content)): (&String, &(WalEpochId, Content))| match content {
+            Content::Written(written) => Some((name.clone(), written.synced.clone())),
+            Content::Former(_) => None,
+        };
+        let mut progress = Progress::from_iter(self.contents.lock().iter().filter_map(describe_file));
+        let synced = progress.entry(file.name.clone()).or_default();
+        synced.length = file.length;
+        raise_sequence_numbers(&mut synced.last_sequence_numbers, batches);
+        progress
     }
 
     /// Returns whether a file may have a record of one of `sites`.
     pub fn may_have_sites(&self, sites: &BitSet) -> bool {
         self.contents.lock().values().any(|(_, content)| match content {
             Content::Written(written) => written.sites.intersects(sites),
-            Content::Former(..) => sites.iter().next().is_some(),
+            Content::Former(_) => sites.iter().next().is_some(),
         })
     }
 
@@ -119,7 +160,13 @@ pub(super) async fn run_writes(store: Arc<Store>) {
     let (mut receiver, mut writes, mut current) = (files.receiver.lock().await, Vec::<Write>::new(), None::<OpenFile>);
     let close_file =
         |file: Option<OpenFile>| file.inspect(|file| files.change_content(file, |written| written.is_open = false));
+    let (incarnation, mut progress_file) = (store.ledger.get_executor_id(), None);
     loop {
+        if progress_file.is_none() {
+            let create_file = move |directory: &dyn Directory| progress::create_file(directory, incarnation);
+            progress_file = store.local.run_write(create_file).await.ok().map(Arc::from);
+            files.has_started.cancel();
+        }
         let receive = receiver.recv_many(&mut writes, MAX_GROUP_SIZE);
         match &current {
             Some(file) => drop(timeout_at(file.end_time, receive).await),
@@ -137,15 +184,20 @@ pub(super) async fn run_writes(store: Arc<Store>) {
                 length: 0,
                 end_time: Instant::now() + MAX_FILE_AGE,
             });
-            let result = store.append_to_file(file, &batches).await;
+            let result = store.append_to_file(file, &batches, progress_file.clone()).await;
             close_file(current.take_if(|_| result.is_err()));
-            replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
+            replies.into_iter().for_each(|(reply, _)| drop(reply.send(result.clone())));
         }
     }
 }
 
 impl Store {
-    async fn append_to_file(&self, file: &mut OpenFile, batches: &[Arc<Batch>]) -> LedgerResult<()> {
+    async fn append_to_file(
+        &self,
+        file: &mut OpenFile,
+        batches: &[Arc<Batch>],
+        progress_file: Option<Arc<dyn File>>,
+    ) -> LedgerResult<()> {
         let (offset, mut frames) = (file.length, Vec::new());
         for batch in batches {
             file.length +=
@@ -153,12 +205,12 @@ impl Store {
         }
         self.wal.files.change_content(file, |written| {
             written.is_open = true;
-            for batch in batches {
-                let last_number = written.last_sequence_numbers.entry(batch.id.writer).or_default();
-                *last_number = batch.id.sequence_number.max(*last_number);
-                batch.records.iter().for_each(|record| written.sites.insert_all(&record.header.sites));
-            }
+            raise_sequence_numbers(&mut written.last_sequence_numbers, batches);
+            let records = batches.iter().flat_map(|batch| &batch.records);
+            records.for_each(|record| written.sites.insert_all(&record.header.sites));
         });
+        let mut progress = self.wal.files.describe_progress(file, batches);
+        let progress_frame = progress::encode_progress(self.ledger.get_executor_id(), &progress);
         let (name, handle) = (file.name.clone(), file.handle.take());
         let append = move |directory: &dyn Directory| {
             let is_new = handle.is_none();
@@ -168,36 +220,19 @@ impl Store {
             if is_new {
                 directory.sync_names()?;
             }
+            progress_file.inspect(|file| drop(file.write_range(0, &progress_frame)));
             Ok(handle)
         };
         file.handle = Some(self.local.run_write(append).await?);
+        self.wal.files.change_content(file, |written| written.synced = progress.remove(&file.name).unwrap_or_default());
         Ok(())
     }
 
-    /// Returns what former processes have left of epoch `epoch_id`. It can lack any batch, because the disk may be old.
-    pub(super) async fn read_former_batches(&self, epoch_id: WalEpochId) -> LedgerResult<Batches> {
-        let find_former = |(name, (file_epoch_id, content)): (&String, &(WalEpochId, Content))| match content {
-            Content::Former(size, batches) if *file_epoch_id == epoch_id => {
-                Some((name.clone(), *size, batches.clone()))
-            }
-            _ => None,
-        };
-        let files = Vec::from_iter(self.wal.files.contents.lock().iter().filter_map(find_former));
-        let mut batches = Batches::new();
-        for (name, size, cell) in files {
-            let read_batches = async || {
-                let read = move |directory: &dyn Directory| directory.open_file(&name)?.read_range(0, size as usize);
-                let bytes = self.local.run_write(read).await?;
-                self.local.run_computation(move || decode_batches(epoch_id, bytes)).await?
-            };
-            batches.extend(cell.get_or_try_init(read_batches).await?.clone());
-        }
-        Ok(batches)
-    }
-
-    /// Removes the files whose records are all committed.
+    /// Removes the files whose records are all committed. One that cannot be removed does not keep the others.
     pub(super) async fn remove_obsolete_wal_files(&self) -> LedgerResult<()> {
-        let mut names = Vec::new();
+        let (mut names, mut result) = (Vec::new(), Ok(()));
+        // No later epoch can have a former process once this one is registered.
+        let incarnation = self.ledger.read_manifest().header.holders.get(self.ledger.get_rpc_address()).copied();
         {
             // No file of a later epoch can appear while this is locked.
             let contents = self.wal.files.contents.lock();
@@ -208,18 +243,26 @@ impl Store {
                 let is_obsolete = match content {
                     Content::Written(written) if written.is_open => false,
                     Content::Written(written) => is_closed || written.last_sequence_numbers.iter().all(is_checkpointed),
-                    Content::Former(..) => is_closed,
+                    Content::Former(_) => is_closed,
                 };
                 names.extend(is_obsolete.then(|| name.clone()));
             }
+            let mut former_ids = Vec::from_iter(self.wal.files.former_progress_sizes.lock().keys().copied());
+            let is_holder = |id| epoch.state != WalState::Closed && epoch.holders.iter().any(|(_, other)| *other == id);
+            former_ids.retain(|id| incarnation == Some(self.ledger.get_executor_id()) && !is_holder(*id));
+            names.extend(former_ids.into_iter().map(progress::format_name));
         }
         for name in names {
             let job_name = name.clone();
-            self.local
-                .run_write(move |directory| directory.remove_file(&job_name).and_then(|()| directory.sync_names()))
-                .await?;
+            let remove =
+                move |directory: &dyn Directory| directory.remove_file(&job_name).and_then(|()| directory.sync_names());
+            if let Err(error) = self.local.run_write(remove).await {
+                result = Err(LedgerError::Storage(format!("{name}: {error}")));
+                continue;
+            }
             self.wal.files.contents.lock().remove(&name);
+            self.wal.files.former_progress_sizes.lock().retain(|id, _| progress::parse_name(&name) != Some(*id));
         }
-        Ok(())
+        result
     }
 }

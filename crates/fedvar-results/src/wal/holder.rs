@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::former_files::Damage;
 use super::record::{Batch, BatchId, Record, Selector};
 use crate::segment::remote::HolderMethod;
 use crate::store::Store;
@@ -21,7 +22,7 @@ use crate::store::Store;
 const MAX_HELD_SIZE: usize = 256 << 20;
 const PAGE_SIZE: usize = 4 << 20;
 /// The writer of an older batch is gone, so only a closing removes it.
-const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
+pub(super) const MAX_BATCH_AGE: Duration = Duration::from_secs(10);
 /// The same for a lock whose proposer is gone.
 const MAX_LOCK_AGE: Duration = Duration::from_secs(60);
 
@@ -245,8 +246,9 @@ impl ListRecords {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct RecordPage {
-    /// The page is from the memory of the listed process, which lacks only what it never accepted or is checkpointed.
-    pub is_intact: bool,
+    /// `None` if the holder is intact: the page is from the memory of the listed process, which lacks only what it never
+    /// accepted or is checkpointed.
+    pub damage: Option<Damage>,
     pub batches: Vec<Batch>,
     pub next_cursor: Option<BatchId>,
 }
@@ -260,15 +262,14 @@ impl HolderMethod for ListRecords {
     type Output = RecordPage;
 
     async fn handle(self, store: &Store) -> LedgerResult<RecordPage> {
-        let is_intact = store.check_incarnation(self.incarnation).is_ok();
-        let held_batches = if is_intact {
+        let (held_batches, damage) = if store.check_incarnation(self.incarnation).is_ok() {
             store.confirm_manifest().await?;
-            store.list_held_batches(&self)?
+            (store.list_held_batches(&self)?, None)
         } else {
-            let batches = store.read_former_batches(self.epoch_id).await?;
-            batches.range(self.get_batch_range()).map(|(_, batch)| batch.clone()).collect()
+            let (batches, damage) = store.read_former_batches(self.epoch_id, self.incarnation).await?;
+            (batches.range(self.get_batch_range()).map(|(_, batch)| batch.clone()).collect(), Some(damage))
         };
-        let (mut page, mut size) = (RecordPage { is_intact, batches: Vec::new(), next_cursor: None }, 0);
+        let (mut page, mut size) = (RecordPage { damage, batches: Vec::new(), next_cursor: None }, 0);
         for batch in held_batches {
             let selected = batch
                 .with_records(batch.records.iter().filter_map(|record| self.selector.select_record(record)).collect());

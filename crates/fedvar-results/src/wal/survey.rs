@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::manifest::{KeyHash, WalEpoch, WalEpochId, WalState};
-use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
+use fedvar_ledger::manifest::{BitSet, KeyHash, ManifestCommand, WalCommand, WalEpoch, WalEpochId, WalState};
+use fedvar_ledger::{LedgerError, LedgerResult, MAX_COMMIT_DELAY_MS, QueryId};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::holder::{ListRecords, RecordPage};
+use super::former_files::Damage;
+use super::holder::{ListRecords, MAX_BATCH_AGE, RecordPage};
 use super::record::{Batch, Record, Selector};
 use super::replies::{Findings, Replies};
 use crate::AuditRecord;
@@ -25,12 +26,13 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Store {
+    /// Returns the damage that each page reports, which an intact holder has none of, and the batches.
     async fn fetch_batches(
         &self,
         epoch: &WalEpoch,
         index: u32,
         selector: &Selector,
-    ) -> LedgerResult<(bool, Vec<Batch>)> {
+    ) -> LedgerResult<(Vec<Damage>, Vec<Batch>)> {
         let (address, incarnation) = &epoch.holders[index as usize];
         let (lane, timeout) = match selector {
             Selector::Closing => (Lane::Bulk, PAGE_TIMEOUT),
@@ -38,17 +40,18 @@ impl Store {
         };
         let mut request =
             ListRecords { epoch_id: epoch.id, incarnation: *incarnation, selector: selector.clone(), cursor: None };
-        let (mut all_batches, mut is_whole_intact) = (Vec::new(), None);
+        let (mut all_batches, mut damages, mut is_intact) = (Vec::new(), Vec::new(), None);
         loop {
-            let RecordPage { is_intact, batches, next_cursor } =
+            let RecordPage { damage, batches, next_cursor } =
                 self.call_holder(address, lane, timeout, request.clone()).await?;
-            if *is_whole_intact.get_or_insert(is_intact) != is_intact {
+            if *is_intact.get_or_insert(damage.is_none()) != damage.is_none() {
                 return Err(LedgerError::Unavailable(format!("coordinator {address} restarted during a survey")));
             }
             all_batches.extend(batches);
+            damages.extend(damage);
             request.cursor = next_cursor;
             if next_cursor.is_none() {
-                return Ok((is_intact, all_batches));
+                return Ok((damages, all_batches));
             }
         }
     }
@@ -57,10 +60,13 @@ impl Store {
     pub(super) async fn survey_holders(&self, epoch: &WalEpoch, selector: &Selector) -> LedgerResult<Findings> {
         let fetch = |index| async move { (index, self.fetch_batches(epoch, index, selector).await) };
         let mut calls = FuturesUnordered::from_iter((0..epoch.holders.len() as u32).map(fetch));
-        let (mut replies, mut causes) = (Replies::default(), Vec::new());
+        let (mut replies, mut causes, mut damages) = (Replies::default(), Vec::new(), Vec::new());
         while let Some((index, result)) = calls.next().await {
             match result {
-                Ok((is_intact, batches)) => replies.add_reply(index, is_intact, batches),
+                Ok((page_damages, batches)) => {
+                    replies.add_reply(index, page_damages.is_empty(), batches);
+                    damages.extend(page_damages.into_iter().map(|damage| (index, damage)));
+                }
                 Err(error) => causes.push((index, error)),
             }
             if let Some(findings) = replies.conclude_from_read_quorum(epoch) {
@@ -68,16 +74,61 @@ impl Store {
             }
         }
         self.pass_barrier().await?;
-        causes.retain(|(index, _)| !self.is_holder_lost(&epoch.holders[*index as usize].0));
-        if let Some((index, cause)) = causes.first() {
-            let address = &epoch.holders[*index as usize].0;
-            return Err(LedgerError::NoQuorum(format!("coordinator {address} may have the newest queries: {cause}")));
+        let get_address = |index: u32| &epoch.holders[index as usize].0;
+        if let Some((index, cause)) = causes.iter().find(|(index, _)| !self.is_holder_lost(get_address(*index))) {
+            let address = get_address(*index);
+            return Err(LedgerError::NoQuorum(format!(
+                "coordinator {address} may have the newest queries: {cause}; start it, or stop it and run `fedvar admin \
+                 coordinator declare-lost {address}`"
+            )));
         }
         let current_epoch = self.get_wal_epoch();
         if current_epoch.id != epoch.id || current_epoch.state == WalState::Closed {
             return Ok(Findings::default());
         }
+        // A holder leaves the members only in a forced new cluster, which has recorded its gap.
+        let members = self.ledger.list_member_addresses();
+        let lost_indexes = causes.iter().map(|(index, _)| *index).filter(|index| members.contains(get_address(*index)));
+        self.check_for_loss(&current_epoch, lost_indexes.collect(), &damages).await?;
         Ok(replies.conclude_from_all_holders(&current_epoch))
+    }
+
+    /// Records a loss if a whole write quorum has lost batches. Fails while that depends on an unreadable file.
+    async fn check_for_loss(
+        &self,
+        epoch: &WalEpoch,
+        mut lost_indexes: BitSet,
+        damages: &[(u32, Damage)],
+    ) -> LedgerResult<()> {
+        lost_indexes.insert_all(
+            &damages.iter().filter(|(_, damage)| damage.is_permanent(epoch)).map(|(index, _)| *index).collect(),
+        );
+        let read_errors = damages.iter().filter_map(|(index, damage)| Some((*index, damage.read_error.as_ref()?)));
+        let suspect_indexes = BitSet::from_iter(lost_indexes.iter().chain(read_errors.clone().map(|(index, _)| index)));
+        if suspect_indexes.iter().count() < epoch.write_quorum_size {
+            return Ok(());
+        } else if let Some((index, error)) = read_errors.min() {
+            let address = &epoch.holders[index as usize].0;
+            return Err(LedgerError::NoQuorum(format!(
+                "coordinator {address} may have the only copy of the newest queries: {error}; repair its disk, or \
+                 remove that file and restart it"
+            )));
+        } else if epoch.has_loss {
+            return Ok(());
+        }
+        let holders = Vec::from_iter(lost_indexes.iter().map(|index| &epoch.holders[index as usize].0));
+        tracing::error!(
+            ?holders,
+            "a write quorum has lost files of the write-ahead log, and possibly the newest queries"
+        );
+        // A holder fences the epoch if a batch stays above the checkpoints for `MAX_BATCH_AGE`.
+        let max_age_ms = MAX_BATCH_AGE.as_millis() as u64 + MAX_COMMIT_DELAY_MS;
+        let start_unix_ms = epoch.checkpoint_time_unix_ms.saturating_sub(max_age_ms);
+        let gap = self.create_audit_gap(self.ledger.create_query_id(), start_unix_ms, self.ledger.get_unix_time_ms());
+        self.ledger
+            .change_manifest(ManifestCommand::ChangeWalEpoch(epoch.id, WalCommand::RecordLoss(gap)))
+            .await
+            .map(drop)
     }
 
     /// Commits the findings of a survey that has locked their keys, or has fenced the epoch.

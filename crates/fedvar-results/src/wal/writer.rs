@@ -55,6 +55,8 @@ struct Sequence {
     numbers_in_flight: BTreeSet<u64>,
     acknowledged: Vec<(WalEpochId, Arc<Record>)>,
     acknowledged_size: usize,
+    /// The epoch and the sequence number of the acknowledged batch with the highest number.
+    last_acknowledgement: Option<(WalEpochId, u64)>,
     /// The first failure for a change of the epoch since the last acknowledgement.
     epoch_change_time: Option<Instant>,
 }
@@ -82,6 +84,10 @@ impl WalWriter {
         let mut sequence = self.sequence.lock();
         sequence.numbers_in_flight.remove(&batch.id.sequence_number);
         sequence.epoch_change_time.take_if(|_| !acknowledged.is_empty());
+        let is_last = sequence.last_acknowledgement.is_none_or(|(_, number)| number < batch.id.sequence_number);
+        if is_last && !acknowledged.is_empty() {
+            sequence.last_acknowledgement = Some((batch.epoch_id, batch.id.sequence_number));
+        }
         for Append { record, .. } in acknowledged {
             sequence.acknowledged_size += record.estimate_size();
             sequence.acknowledged.push((batch.epoch_id, record.clone()));
@@ -90,6 +96,10 @@ impl WalWriter {
             self.checkpoint_urgency.notify_one();
         }
         self.checkpoint_need.notify_one();
+    }
+
+    pub fn get_last_acknowledgement(&self) -> Option<(WalEpochId, u64)> {
+        self.sequence.lock().last_acknowledgement
     }
 
     /// Returns the records that were acknowledged since the last call, and a sequence number below which no batch has others.

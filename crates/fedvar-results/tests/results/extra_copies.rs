@@ -36,7 +36,7 @@ async fn each_current_survivor_has_every_result_and_audit_record() {
         assert_eq!(list_holders(&cluster[0], SegmentKind::Queries).await.len(), 6);
         cluster.stop_all().await;
         let (disk, segments) = (cluster.disks[&survivor_index].clone(), cluster.segments[&survivor_index].clone());
-        Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3)).await.unwrap();
+        Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3), false).await.unwrap();
         (cluster.disks, cluster.segments) = ([(3, disk)].into(), [(3, segments)].into());
         cluster.config.peers = vec![get_address(3)];
         cluster.start_node(3).await;
@@ -72,7 +72,7 @@ async fn no_extra_copy_is_made_near_the_limit_of_free_space() {
     let cluster = start_cluster(LedgerConfig { min_free_disk_mib, ..Default::default() }).await;
     let (_, _, holders) = fill_segment(&cluster, 1).await;
     sleep(Duration::from_secs(10)).await;
-    assert!(cluster.segments[&(3 - holders[1])].list_files().unwrap().is_empty());
+    assert!(cluster.segments[&(3 - holders[1])].list_files().unwrap().keys().all(|name| name.starts_with("progress-")));
 }
 
 /// Returns a cluster in which each of three voters has reported a copy of each of several sealed segments.

@@ -14,3 +14,4 @@ mod removal;
 mod rewrites;
 mod support;
 mod wal;
+mod wal_damage;

@@ -8,7 +8,7 @@ use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentKind, Upl
 use fedvar_ledger::{LedgerConfig, LedgerError, QueryId};
 use fedvar_results::directory::Directory;
 use fedvar_results::{AuditFilter, Outcome, Submission};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -259,6 +259,57 @@ async fn erasure_removes_a_batch_that_did_not_commit() {
 }
 
 /// Returns an outcome with `size_kib` of rows, which `member` has written for query `id`.
+async fn erase_site_1_and_assert_absence(cluster: &Cluster, pattern: &[u8]) {
+    assert!(contains_bytes(cluster, pattern));
+    cluster[0].results.erase_sites([1].into_iter().collect()).await.unwrap();
+    wait_until(async || !cluster[0].results.get_status().erasing_sites.contains(1)).await;
+    assert!(!contains_bytes(cluster, pattern));
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_waits_for_the_removal_of_a_batch_that_did_not_commit() {
+    for earlier_query_count in [0, 3] {
+        let cluster = Cluster::start(3, LedgerConfig::default()).await;
+        for _ in 0..earlier_query_count {
+            commit_query(&cluster[0]).await;
+        }
+        cluster.segments.values().skip(1).for_each(|directory| directory.set_full(true));
+        let submission = Submission { sites: [1].into_iter().collect(), ..create_submission(&cluster[0], None) };
+        cluster[0].results.submit_query(submission, Some(create_outcome("erased rows"))).await.unwrap_err();
+        cluster.segments.values().for_each(|directory| directory.set_full(false));
+        erase_site_1_and_assert_absence(&cluster, b"erased rows").await;
+    }
+}
+
+/// The commit of the first batch times out, and that of the second succeeds when the ledger's disks respond again.
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_a_batch_that_a_later_one_has_overtaken() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let leader_index = cluster.find_leader().await;
+    let [writer_index, other_index] = [1, 2].map(|offset| (leader_index + offset) % 3);
+    let member = &cluster[writer_index];
+    commit_query(member).await;
+    cluster.isolate_node(leader_index);
+    cluster.disks[&other_index].set_hung(true);
+    let submission = Submission { sites: [1].into_iter().collect(), ..create_submission(member, None) };
+    let first =
+        timeout(Duration::from_secs(1), member.results.submit_query(submission, Some(create_outcome("erased rows"))));
+    let _ = first.await;
+    let resume_disk = async {
+        sleep(Duration::from_millis(4_100)).await;
+        cluster.disks[&other_index].set_hung(false);
+    };
+    let submit_second = async {
+        sleep(Duration::from_secs(1)).await;
+        member.results.submit_query(create_submission(member, None), Some(create_outcome("kept"))).await
+    };
+    let (second, ()) = tokio::join!(submit_second, resume_disk);
+    cluster.connect_node(leader_index);
+    cluster.wait_until_ready().await;
+    erase_site_1_and_assert_absence(&cluster, b"erased rows").await;
+    cluster.assert_records(&[second.unwrap()]).await;
+}
+
 async fn upload_rows(member: &Member, id: QueryId, size_kib: usize) -> Outcome {
     let mut writer = member.results.create_chunk_writer("alice", Default::default(), Clone::clone).with_query_id(id);
     for _ in 0..size_kib / 32 {

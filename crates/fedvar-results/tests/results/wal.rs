@@ -17,7 +17,7 @@ fn get_epoch(member: &Member) -> Arc<WalEpoch> {
     member.read_manifest().header.wal_epoch.clone()
 }
 
-async fn start_cluster(node_count: usize) -> Cluster {
+pub async fn start_cluster(node_count: usize) -> Cluster {
     let cluster = Cluster::start(node_count, LedgerConfig::default()).await;
     wait_until(async || get_epoch(&cluster[0]).holders.len() == node_count).await;
     sleep(Duration::from_secs(2)).await;
@@ -37,14 +37,14 @@ async fn log_query(member: &Member, key: Option<&str>) -> QueryRecord {
 }
 
 /// Logs a query at node `writer_index`, and checks that the ledger lacks it.
-async fn log_uncommitted_query(cluster: &Cluster, writer_index: usize, key: Option<&str>) -> QueryRecord {
+pub async fn log_uncommitted_query(cluster: &Cluster, writer_index: usize, key: Option<&str>) -> QueryRecord {
     let record = log_query(&cluster[writer_index], key).await;
     cluster[writer_index].read_catalog().await.unwrap();
     assert!(cluster[writer_index].read_manifest().find_entry(record.id).is_none());
     record
 }
 
-fn list_wal_holders(cluster: &Cluster) -> Vec<usize> {
+pub fn list_wal_holders(cluster: &Cluster) -> Vec<usize> {
     let has_file =
         |index: &&usize| cluster.segments[index].list_files().unwrap().keys().any(|name| name.starts_with("wal-"));
     cluster.segments.keys().filter(has_file).copied().collect()

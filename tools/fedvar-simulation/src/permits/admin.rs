@@ -31,23 +31,9 @@ impl Method for AdminRequest {
     type Response = Option<u64>;
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct ReadLedgerError;
-
-impl Method for ReadLedgerError {
-    const NAME: &'static str = "admin.read_ledger_error";
-    /// The error of a catalog read, or `None` on success.
-    type Response = Option<String>;
-}
-
 pub fn start_service(ledger: Ledger, transport: Transport) -> Router {
     let grants = GrantService::start(ledger.clone(), transport, &Default::default());
-    let error_source = ledger.clone();
-    let router = grants.build_router().add_unary(move |ReadLedgerError| {
-        let ledger = error_source.clone();
-        async move { ledger.read_catalog().await.err().map(|error| error.to_string()) }
-    });
-    router.add_unary(move |request: AdminRequest| {
+    grants.build_router().add_unary(move |request: AdminRequest| {
         let (ledger, grants) = (ledger.clone(), grants.clone());
         async move {
             match request {

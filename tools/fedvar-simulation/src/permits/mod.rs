@@ -1,7 +1,6 @@
 //! Promise 3: the real ledger, grants, leases and permits, with a model site that counts concurrency.
 
 mod admin;
-mod empty_majority;
 mod faults;
 mod site;
 mod worker;
@@ -17,7 +16,6 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use turmoil::Sim;
 
-use self::empty_majority::EmptyMajorityCheck;
 use self::faults::WorkerFaults;
 use self::site::Link;
 use crate::Defect;
@@ -111,20 +109,17 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
 
     // Frequent faults leave the cap unsaturated, so most runs have few.
     let fault_probability = [0.0, 0.002, 0.005, 0.02][random.random_range(0..4)];
-    let mut empty_majority = EmptyMajorityCheck::new(coordinators.clone());
     let mut faults = Faults::new(StdRng::from_rng(&mut random), coordinators, vec![workers[0].name.clone()], None);
     let mut worker_faults =
         WorkerFaults::new(StdRng::from_rng(&mut random), coordinator_names, workers, world.clone(), settings);
     while simulation.elapsed() < FAULT_DURATION {
         run_step(&mut simulation, &world, settings)?;
-        empty_majority.record_readiness();
         let time = simulation.elapsed();
         faults.repair_faults(&mut simulation, time);
         worker_faults.repair_faults(&mut simulation, time);
         let fault = random.random_bool(fault_probability).then(|| faults.inject_fault(&mut simulation));
         let worker_fault = random.random_bool(0.01).then(|| worker_faults.inject_fault(&mut simulation)).flatten();
         for (name, host) in fault.into_iter().chain(worker_fault) {
-            empty_majority.record_fault(name, &host);
             world.lock().report.record_event(name, (host, time));
         }
     }
@@ -144,12 +139,6 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     while !is_recovered(&world.lock()) {
         run_step(&mut simulation, &world, settings)?;
         let World { concurrency, cap, is_admin_finished, .. } = *world.lock();
-        empty_majority.record_readiness();
-        if simulation.elapsed() >= deadline && concurrency == 0 && empty_majority.is_refused(&mut simulation)? {
-            run_step(&mut simulation, &world, settings)?;
-            world.lock().report.add_count("refusals with an empty majority", 1);
-            break;
-        }
         ensure!(
             simulation.elapsed() < deadline,
             "no recovery: {concurrency} reads at cap {cap}, {is_admin_finished}, {settings:?}"

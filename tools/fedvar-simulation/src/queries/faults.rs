@@ -1,11 +1,10 @@
 //! The random schedule of faults.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fedvar_ledger::disk::{Disk, Table};
+use fedvar_ledger::disk::Table;
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -21,7 +20,7 @@ enum Repair {
     Release(String, String),
     ResetDisk(Arc<HostDisk>),
     StopReadErrors(Arc<HostDisk>),
-    /// Makes the coordinator with this index read its damaged log or state.
+    /// Makes the coordinator with this index read its damaged log.
     CyclePower(usize),
 }
 
@@ -36,7 +35,6 @@ pub struct Faults {
     disk_copies: Vec<Vec<Arc<HostDisk>>>,
     /// The coordinators that have lost their disks and are not ready yet. The promises allow a minority.
     recovering_indexes: Vec<usize>,
-    damaged_state_indexes: BTreeSet<usize>,
     /// A coordinator, and the name and content of its file that is not repaired yet. It counts as a lost disk.
     damaged_file: Option<(usize, String, Vec<u8>)>,
 }
@@ -59,7 +57,6 @@ impl Faults {
             repairs: Vec::new(),
             disk_copies,
             recovering_indexes: Vec::new(),
-            damaged_state_indexes: BTreeSet::new(),
             damaged_file: None,
         }
     }
@@ -99,12 +96,6 @@ impl Faults {
         });
         let has_damaged_store = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
         self.recovering_indexes.is_empty() && self.damaged_file.is_none() && !has_damaged_store
-    }
-
-    /// Returns whether the checkpoint of coordinator `index` can have replaced its state, and has not been written again.
-    fn has_only_copy_of_state(&self, index: usize) -> bool {
-        let names = self.coordinators[index].get_disk().ledger.list_stores().expect("the disk is in memory");
-        self.damaged_state_indexes.contains(&index) && !names.iter().any(|name| name == "checkpoint")
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -175,6 +166,23 @@ impl Faults {
         }
     }
 
+    /// Damages, truncates or removes each file of the write-ahead log of a stopped coordinator, or makes it unreadable.
+    fn damage_wal(&mut self, index: usize) {
+        let (segments, mut unreadable_names) = (self.coordinators[index].get_disk().segments.clone(), Vec::new());
+        let files = segments.list_files().into_iter().flatten();
+        for (name, size) in files.filter(|(name, size)| name.starts_with("wal-") && *size > 0) {
+            let offset = self.random.random_range(0..size) as usize;
+            match self.random.random_range(0..4) {
+                0 => segments.damage_file(&name, |content| content[offset] ^= 1),
+                1 => segments.damage_file(&name, |content| content.truncate(offset)),
+                2 => segments.remove_file(&name).expect("the directory is in memory"),
+                _ => unreadable_names.push(name),
+            }
+        }
+        segments.set_read_fault(move |name, _| unreadable_names.iter().any(|other| other == name));
+        self.recovering_indexes.push(index);
+    }
+
     /// Fails half of the reads of result segments at some coordinators for up to 5 s, and returns their names.
     pub fn inject_read_errors(&mut self, time: Duration) -> Vec<String> {
         let end_time = time + Duration::from_millis(self.random.random_range(0..5_000));
@@ -204,7 +212,7 @@ impl Faults {
             leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
         let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
         let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
-        let (name, repairs) = match self.random.random_range(0..31) {
+        let (name, repairs) = match self.random.random_range(0..33) {
             28 => {
                 if self.random.random() {
                     disk.ledger.set_hung(true)
@@ -217,12 +225,15 @@ impl Faults {
                 disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
-            25..27 if are_disks_intact || !self.has_only_copy_of_state(index) => {
-                // Any number of states can be damaged at once, but the loss of the only copy counts as a lost disk.
-                let repair = self.has_only_copy_of_state(index).then_some(Repair::CyclePower(index));
+            25..27 => {
+                // Any number of states can be damaged at once.
                 disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
-                self.damaged_state_indexes.insert(index);
-                ("damaged states", Vec::from_iter(repair))
+                ("damaged states", Vec::new())
+            }
+            31 | 32 if are_disks_intact => {
+                let repairs = (0..count).map(|index| self.cut_power(simulation, index)).collect();
+                self.damage_wal(index);
+                ("damaged write-ahead logs", repairs)
             }
             27 | 29 | 30 if are_disks_intact => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));

@@ -121,7 +121,7 @@ impl Manifest {
             }
             ManifestCommand::RetainSegments(ids) => self.retain_segments(context, ids, context.clock.time_ms),
             ManifestCommand::ChangeWalEpoch(epoch_id, command) => {
-                let verdict = self.header.change_wal_epoch(*epoch_id, command, context.membership);
+                let verdict = self.header.change_wal_epoch(*epoch_id, command, context.membership, &context.clock);
                 self.save_header(context);
                 return Ok(verdict);
             }
@@ -206,7 +206,7 @@ impl Manifest {
                 }
             }
             ManifestCommand::EraseSites(sites) => {
-                let new_sites = sites.iter().filter(|number| !self.header.erased_sites.contains(*number)).collect();
+                let new_sites = sites.subtract(&self.header.erased_sites);
                 self.header.erased_sites.insert_all(sites);
                 self.save_header(context);
                 for id in self.list_segments(|segment| segment.summary.sites.intersects(sites)) {

@@ -1,0 +1,143 @@
+//! Damaged, unreadable and lost files of the write-ahead log, after a restart of every holder.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::LedgerError;
+use fedvar_results::QueryRecord;
+use fedvar_results::directory::{Directory, MemoryDirectory};
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+use crate::wal::{list_wal_holders, log_uncommitted_query, start_cluster};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    FlippedBit,
+    Truncation,
+    Removal,
+    EmptyDisk,
+}
+
+const FAULTS: [Fault; 4] = [Fault::FlippedBit, Fault::Truncation, Fault::Removal, Fault::EmptyDisk];
+
+/// Returns a cluster whose processes have crashed, a query that only the log has, and the holders of that.
+async fn crash_after_query(node_count: usize) -> (Cluster, QueryRecord, Vec<usize>) {
+    let mut cluster = start_cluster(node_count).await;
+    let record = log_uncommitted_query(&cluster, 0, Some("key")).await;
+    let holder_indexes = list_wal_holders(&cluster);
+    let copy_directory = |index| (index, Arc::new(cluster.segments[&index].copy_after_power_loss(|size| size)));
+    let directories = Vec::from_iter((0..node_count).map(copy_directory));
+    (0..node_count).for_each(|index| cluster.isolate_node(index));
+    cluster.stop_all().await;
+    cluster.segments.extend(directories);
+    (cluster, record, holder_indexes)
+}
+
+fn find_wal_name(directory: &MemoryDirectory) -> String {
+    directory.list_files().unwrap().into_keys().find(|name| name.starts_with("wal-")).unwrap()
+}
+
+fn inject_fault(cluster: &mut Cluster, node_index: usize, fault: Fault) {
+    let directory = cluster.segments[&node_index].clone();
+    let name = find_wal_name(&directory);
+    match fault {
+        Fault::FlippedBit => directory.damage_file(&name, |content| content[40] ^= 1),
+        Fault::Truncation => directory.damage_file(&name, |content| content.truncate(40)),
+        Fault::Removal => directory.remove_file(&name).unwrap(),
+        Fault::EmptyDisk => drop(cluster.segments.remove(&node_index)),
+    }
+}
+
+async fn assert_loss_is_reported(cluster: &Cluster, record: &QueryRecord) {
+    assert!(is_query_removed(&cluster[0], record).await);
+    let page = cluster[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+    let [(start_ms, end_ms)] = Vec::from_iter(page.gaps.iter().flat_map(|gap| gap.times_unix_ms))[..] else {
+        panic!("expected one gap, but found {:?}", page.gaps);
+    };
+    assert!((start_ms..=end_ms).contains(&record.submitted_at_unix_ms));
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster[0].results.get_query(cluster[0].create_query_id()).await, Err(LedgerError::QueryNotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_at_every_holder_gives_410_and_an_audit_gap() {
+    for (node_count, faults) in
+        FAULTS.into_iter().flat_map(|fault| [(1, [fault; 2]), (3, [fault; 2]), (3, [fault, FAULTS[0]])])
+    {
+        let (mut cluster, record, holder_indexes) = crash_after_query(node_count).await;
+        holder_indexes.into_iter().zip(faults).for_each(|(index, fault)| inject_fault(&mut cluster, index, fault));
+        cluster.start_all().await;
+        println!("{node_count} nodes, {faults:?}");
+        assert_loss_is_reported(&cluster, &record).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_at_one_holder_beside_a_torn_write_at_the_others_is_no_gap() {
+    for fault in FAULTS {
+        let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
+        let other = &cluster.segments[&holder_indexes[1]];
+        other.damage_file(&find_wal_name(other), |content| content.extend_from_within(..30));
+        inject_fault(&mut cluster, holder_indexes[0], fault);
+        cluster.start_all().await;
+        assert_eq!(list_audited_ids(&cluster[2], &Default::default(), 10).await, [record.id]);
+        cluster.assert_records(&[record]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_unreadable_file_delays_nothing() {
+    let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
+    cluster.segments[&holder_indexes[0]].set_read_fault(|name, _| name.starts_with("wal-"));
+    let start_time = Instant::now();
+    cluster.start_all().await;
+    assert!(start_time.elapsed() < Duration::from_secs(10));
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_copy_that_is_unreadable_is_named_and_awaited() {
+    for is_transient in [true, false] {
+        let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
+        inject_fault(&mut cluster, holder_indexes[0], Fault::EmptyDisk);
+        let directory = cluster.segments[&holder_indexes[1]].clone();
+        directory.set_read_fault(|name, _| name.starts_with("wal-"));
+        for node_index in 0..3 {
+            cluster.start_node(node_index).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+        let name = find_wal_name(&directory);
+        assert!(cluster[0].results.get_query(record.id).await.unwrap_err().to_string().contains(&name));
+        assert!(cluster[0].list_members().await.iter().all(|member| member.message.as_ref().unwrap().contains(&name)));
+        if is_transient {
+            directory.set_read_fault(|_, _| false);
+        }
+        cluster.wait_until_ready().await;
+        match is_transient {
+            true => cluster.assert_records(&[record]).await,
+            false => assert_loss_is_reported(&cluster, &record).await,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clean_stop_leaves_no_query_in_the_log_alone() {
+    let cluster = start_cluster(3).await;
+    let record = log_uncommitted_query(&cluster, 0, None).await;
+    cluster[0].results.commit_wal().await;
+    assert!(cluster[0].read_manifest().find_entry(record.id).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_serves_after_two_of_five_voters_are_declared_lost_in_turn() {
+    let (mut cluster, record, _) = crash_after_query(5).await;
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    cluster[0].results.declare_member_lost(&get_address(3)).await.unwrap_err();
+    cluster[1].results.declare_member_lost(&get_address(4)).await.unwrap();
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&[record]).await;
+}
