@@ -1,6 +1,6 @@
 """Archives a cluster with every kind of dataset and result: create_dataset_fixture.py BINARY ARCHIVE.
 
-BINARY is fedvar 0.2 or 0.3.
+BINARY is fedvar 0.2, 0.3 or 0.4.
 """
 
 import json
@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from deployment import SITE_ADDRESSES, Deployment, call_api, send_request
+from deployment import SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
 
 # Each has the same records, under its own sample names.
 DATASETS = ["files", "file-summaries", "summary", "trusted"]
@@ -115,6 +115,9 @@ def write_site(site, binary):
         write_vcf(
             site / f"{person}.vcf", [person], [f"chr1 {position} . A G . PASS . GT 0/1" for position in positions]
         )
+    for count in (1, 2, 3):
+        genotypes = " ".join(["0/1"] * count + ["0/0"] * (3 - count))
+        write_vcf(site / f"release{count}.vcf", ["R1", "R2", "R3"], [f"chr1 500 . A G . PASS . GT {genotypes}"])
     write_table(site / "gaps.tsv", "X.vcf.gz", "Y.vcf.gz", "W.vcf.gz")
     write_table(site / "gaps-samples.tsv", "sample withdrawn", "X no", "Y no", "W yes")
     write_table(site / "earlier-samples.tsv", "sample withdrawn", "summary-V yes")
@@ -159,9 +162,40 @@ def submit_query(dataset, query, wait_s=100):
     return send_request("POST", f"/v1/queries?wait={wait_s}", body)[1]
 
 
+def register_release(carrier_count):
+    body = {"site": "s1", "assembly": "other", "files": [{"path": f"release{carrier_count}.vcf.gz"}]}
+    assert call_api("PUT", "/v1/datasets/watched?wait=60", body | {"whole_genome": True})["state"] == "active"
+
+
+def list_events():
+    return call_api("GET", "/v1/watch-events")["events"]
+
+
+def create_watch_with_event():
+    register_release(1)
+    query = {"kind": "count", "assembly": "other", "datasets": ["watched"], "variant": "chr1:500:A:G"}
+    path = "/v1/watches/" + call_api("POST", "/v1/watches", {"query": query, "label": "stored"})["id"]
+    wait_until(lambda: call_api("GET", path)["state"] == "active")
+    register_release(2)
+    wait_until(list_events)
+    return {"watch": call_api("GET", path), "events": list_events()}
+
+
+def submit_waiting_query():
+    """Returns the ID of a query that has stored the rows of site s1, and waits for the slow site."""
+    query = {"kind": "records", "region": "chr1:500-500", "datasets": ["watched", "slow"], "wait_for_sites": True}
+    call_api("PATCH", "/v1/sites/slow", {"paused": True})
+    query_id = submit_query("slow", query | {"timeout_s": 604_800}, 3)["id"]
+    assert call_api("GET", f"/v1/queries/{query_id}")["interim"]["exists"]
+    call_api("PATCH", "/v1/sites/slow", {"paused": False})
+    return query_id
+
+
 def record_responses(deployment):
     deployment.start_all_nodes()
     register_catalog()
+    has_watches = send_request("GET", "/v1/watches")[0] == 200
+    expected = create_watch_with_event() if has_watches else {}
     queries = {name: QUERIES for name in DATASETS}
     queries["gaps"] = [{"kind": "count", "variants": ["chr1:500:A:G", "chr1:500001:A:G"]}]
     # Version 0.2 refuses `combine`.
@@ -177,8 +211,10 @@ def record_responses(deployment):
     responses = {path: call_api("GET", path) for path in paths}
     audit_entries = call_api("GET", "/v1/audit?limit=1000")["entries"]
     deployment.run_command("admin", "backup", deployment.directory / "backup")
+    if has_watches:
+        expected["waiting_id"] = submit_waiting_query()
     running_id = submit_query("slow", slow_query, 0)["id"]
-    return {"ids": ids, "running_id": running_id, "responses": responses, "audit_entries": audit_entries}
+    return expected | {"ids": ids, "running_id": running_id, "responses": responses, "audit_entries": audit_entries}
 
 
 def main(binary, archive):

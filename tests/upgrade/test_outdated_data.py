@@ -11,6 +11,7 @@ from support.polling import wait_until
 from test_upgrade import assert_superset, open_archive
 
 RELEASES = ["0.2", "0.3"]
+ALL_RELEASES = [*RELEASES, "0.4"]
 COUNT_FIELDS = {"carrier_count", "allele_count", "homozygous_count", "allele_number", "carrier_frequency"}
 COUNT_FIELDS |= {"sample_count", "called_sample_count", "missing_sample_count", "unlisted_sample_count"}
 COUNT_FIELDS |= {"allele_frequency", "filtered_carrier_count", "uncounted_datasets", "position", "alternate"}
@@ -62,7 +63,7 @@ def check_counts(expected, dataset):
         )
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", ALL_RELEASES)
 def test_results_and_audit_records_open_whole(tmp_path, release):
     with start_upgraded_cluster(tmp_path, release) as (_, expected):
         for index in range(3):
@@ -74,7 +75,7 @@ def test_results_and_audit_records_open_whole(tmp_path, release):
         assert (document["state"], document["result"]["carrier_count"]) == ("complete", 1)
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", ALL_RELEASES)
 def test_backup_restores_its_datasets_withdrawals_and_audit_records(tmp_path, release):
     with open_archive(tmp_path, f"cluster-{release}.tar.xz") as deployment:
         for index in range(3):
