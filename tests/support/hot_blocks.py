@@ -13,14 +13,14 @@ def count_hot_answers(federation):
     return int(re.search(r"hot_block_answers_total (\d+)", metrics)[1])
 
 
-def repeat_until_hot(federation, check_answers, probe_regions):
+def repeat_until_hot(federation, check_answers, probe_regions, **options):
     """Calls `check_answers` before and after a hot block answers each of `probe_regions`."""
     check_answers()
     for region in probe_regions:
 
         def is_hot(region=region):
             answer_count = count_hot_answers(federation)
-            federation.get_result(kind="records", region=region)
+            federation.get_result(kind="records", region=region, **options)
             return count_hot_answers(federation) > answer_count
 
         assert poll_condition(is_hot, 60), region

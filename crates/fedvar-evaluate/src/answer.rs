@@ -70,6 +70,33 @@ impl LookupResult {
         evidence
     }
 
+    /// Returns the evidence with that of [`LookupDetails::related_variants`].
+    pub fn to_full_evidence(&self, is_structural: bool) -> Evidence {
+        let mut evidence = self.to_evidence(is_structural);
+        let has_related_variants = self.details.as_ref().is_some_and(|details| !details.related_variants.is_empty());
+        evidence.add_reason_if(has_related_variants, Reason::RelatedVariants);
+        evidence
+    }
+
+    /// Keeps a miss from being absent unless `unfiltered`, the result of the same people with
+    /// [`crate::EvaluationOptions::show_all_calls`], is.
+    pub fn add_unfiltered_result(&mut self, unfiltered: Self) {
+        let (own_evidence, evidence) = (self.to_full_evidence(false), unfiltered.to_full_evidence(false));
+        if !self.counts.exists() {
+            self.reasons.extend(evidence.shows_more_than(&own_evidence).then_some(Reason::Filtered));
+            if !evidence.counts.has_hit() {
+                self.has_witness &= unfiltered.has_witness;
+                self.is_listed |= unfiltered.is_listed && !evidence.witnesses.has_call;
+            }
+        }
+        if let Some(carriers) = unfiltered.details.and_then(|details| details.carriers.into_iter().next()) {
+            let details = self.details.get_or_insert_default();
+            details.unfiltered_carriers = carriers;
+            details.has_hidden_record = !evidence.reasons.is_subset(own_evidence.reasons)
+                || evidence.counts.has_uncounted_evidence && !own_evidence.counts.has_uncounted_evidence;
+        }
+    }
+
     pub fn is_covered(&self) -> bool {
         self.covered_sample_count > 0 || self.is_covered_by_sites_only_file
     }
@@ -103,6 +130,10 @@ pub struct LookupDetails {
     pub unknown_value_carrier_count: u32,
     /// Those people, for [`crate::EvaluationOptions::returns_carriers`].
     pub unknown_value_carriers: SampleSet,
+    /// For an intersection with `pass_only` or `calls`: the carriers without those, also among the undecided people.
+    pub unfiltered_carriers: SampleSet,
+    /// For such an intersection: they hide a record that may be of a further carrier.
+    pub has_hidden_record: bool,
     /// For [`crate::EvaluationOptions::returns_carriers`]. It stays on the worker, which combines those of a task.
     #[serde(skip)]
     pub(crate) people: Option<Box<LookupPeople>>,
@@ -114,8 +145,8 @@ impl LookupDetails {
             self.rows.iter().map(|row| &row.0).chain(self.related_variants.iter().map(|entry| &entry.variant));
         let variant_sizes =
             variants.map(|variant| size_of::<Variant>() + variant.reference.len() + variant.alternate.len());
-        let set_sizes =
-            self.carriers.iter().chain([&self.unknown_value_carriers]).map(|carriers| size_of_val(carriers.as_words()));
+        let sets = self.carriers.iter().chain([&self.unknown_value_carriers, &self.unfiltered_carriers]);
+        let set_sizes = sets.map(|carriers| size_of_val(carriers.as_words()));
         size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
     }
 }
@@ -169,11 +200,12 @@ pub struct RegionAnswer {
     pub lacks_required_witness: bool,
     /// For [`crate::EvaluationOptions::min_dosage`]. The sets of carriers then have everybody with an allele.
     pub dosages: Option<Box<RegionDosages>>,
-    /// The carriers whom only unknown values keep out of the query's people. `None` if they keep nobody out.
-    pub unknown_value_carriers: Option<SampleSet>,
-    /// The reasons against "absent" of all people whom only unknown values keep out. A part with a carrier among them
-    /// lacks its reasons, so they apply only if no part has one.
-    pub undecided_reasons: Reasons,
+    /// The count, in one group, of the people whom only unknown values keep out of the query's. `None` if there are none.
+    pub undecided: Option<Box<Self>>,
+    /// The answer of the same people with [`crate::EvaluationOptions::show_all_calls`]. Complete only without a hit.
+    pub unfiltered: Option<Box<Self>>,
+    /// The carriers in `undecided`, once [`Self::count_people`] has taken that.
+    pub unknown_value_carrier_count: u64,
     /// For [`crate::EvaluationOptions::lists_possible_intervals`], each with the carriers of its records.
     pub possible_intervals: Vec<(PossibleInterval, u32)>,
 }
@@ -183,7 +215,8 @@ impl RegionAnswer {
         self.evidence.counts.has_hit()
     }
 
-    /// Applies `dosages` and does [`GroupTotals::count_people`]. The answer must hold all of a dataset's parts.
+    /// Applies `dosages`, `unfiltered` and `undecided`, and does [`GroupTotals::count_people`]. The answer must hold all
+    /// of a dataset's parts, so that its reasons do not depend on how those were divided.
     pub fn count_people(&mut self, is_existence_test: bool) {
         if let Some(dosages) = self.dosages.take() {
             for totals in &mut self.groups {
@@ -191,44 +224,111 @@ impl RegionAnswer {
                 totals.allele_count += dosages.retain_carriers(&mut totals.carriers);
                 self.evidence.counts.has_carrier |= totals.allele_count > 0;
             }
-            let allele_count = self.unknown_value_carriers.as_mut().map(|people| dosages.retain_carriers(people));
-            self.evidence.add_reason_if(allele_count > Some(0), Reason::UnknownValues);
+            self.evidence.add_reason_if(dosages.has_possible_carrier(), Reason::RelatedVariants);
         }
-        if !self.evidence.reasons.contains(Reason::UnknownValues) {
-            self.evidence.reasons |= self.undecided_reasons;
+        if let Some(mut unfiltered) = self.unfiltered.take().filter(|_| !self.has_hit()) {
+            unfiltered.count_people(false);
+            self.evidence.add_reason_if(unfiltered.evidence.shows_more_than(&self.evidence), Reason::Filtered);
+            self.evidence.witnesses.require_calls(&unfiltered.evidence.witnesses);
+        }
+        if let Some(mut undecided) = self.undecided.take() {
+            // They can meet the query's conditions, so whatever keeps their own miss from being absent applies.
+            undecided.count_people(false);
+            let Evidence { counts, reasons, .. } = undecided.evidence;
+            self.unknown_value_carrier_count = undecided.groups.iter().map(|totals| totals.carrier_count).sum();
+            self.evidence.reasons |= if counts.has_carrier { Reason::UnknownValues.into() } else { reasons };
+            let has_other_record = counts.has_uncounted_evidence && !counts.has_carrier && !self.has_hit();
+            self.evidence.add_reason_if(has_other_record, Reason::RelatedVariants);
         }
         self.evidence.witnesses.has_witness &= !self.lacks_required_witness;
         self.groups.iter_mut().for_each(|totals| totals.count_people(is_existence_test));
     }
 
-    pub fn add_dosages(&mut self, dosages: Option<Box<RegionDosages>>) {
+    pub(crate) fn add_dosages(&mut self, dosages: Option<Box<RegionDosages>>) {
         dosages.into_iter().for_each(|dosages| self.dosages.get_or_insert_default().append(*dosages));
     }
 
-    /// Adds the answer of the same dataset for a later selection.
+    /// Adds the answer of the same people for a later selection.
     pub fn append(&mut self, other: Self) {
-        self.add_dosages(other.dosages);
-        self.has_missing_base |= other.has_missing_base;
-        self.lacks_required_witness |= other.lacks_required_witness;
-        if let Some(carriers) = &other.unknown_value_carriers {
-            self.unknown_value_carriers.get_or_insert_default().insert_all(carriers);
+        let Self {
+            evidence,
+            groups,
+            coverage,
+            rows,
+            cluster_tile_indexes,
+            baseline,
+            saturated_intervals,
+            has_missing_base,
+            lacks_required_witness,
+            dosages,
+            undecided,
+            unfiltered,
+            unknown_value_carrier_count,
+            possible_intervals,
+        } = other;
+        self.add_dosages(dosages);
+        self.has_missing_base |= has_missing_base;
+        self.lacks_required_witness |= lacks_required_witness;
+        for (own_answer, answer) in [(&mut self.undecided, undecided), (&mut self.unfiltered, unfiltered)] {
+            answer.into_iter().for_each(|answer| own_answer.get_or_insert_default().append(*answer));
         }
-        self.undecided_reasons |= other.undecided_reasons;
-        self.evidence.merge(&other.evidence);
-        let mut other_groups = other.groups.into_iter();
+        self.unknown_value_carrier_count += unknown_value_carrier_count;
+        self.evidence.merge(&evidence);
+        let mut other_groups = groups.into_iter();
         for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
-            totals.carriers.insert_all(&other_totals.carriers);
-            totals.allele_count = totals.allele_count.saturating_add(other_totals.allele_count);
-            totals.covered_people.insert_all(&other_totals.covered_people);
+            let GroupTotals { carriers, allele_count, covered_people, carrier_count, sample_count } = other_totals;
+            assert_eq!(carrier_count + sample_count, 0, "the people of several parts are counted together");
+            totals.carriers.insert_all(&carriers);
+            totals.allele_count = totals.allele_count.saturating_add(allele_count);
+            totals.covered_people.insert_all(&covered_people);
         }
         self.groups.extend(other_groups);
-        self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
-        self.rows.append(&other.rows);
-        self.cluster_tile_indexes.extend(other.cluster_tile_indexes);
-        self.possible_intervals.extend(other.possible_intervals);
-        self.saturated_intervals.extend(other.saturated_intervals);
-        self.baseline.coverage.append(&other.baseline.coverage);
-        self.baseline.tracks.extend(other.baseline.tracks);
+        self.coverage = self.coverage.into_iter().chain(coverage).reduce(Coverage::combine);
+        self.rows.append(&rows);
+        self.cluster_tile_indexes.extend(cluster_tile_indexes);
+        self.possible_intervals.extend(possible_intervals);
+        self.saturated_intervals.extend(saturated_intervals);
+        self.baseline.append(baseline);
+    }
+
+    /// Adds what has no row in `first_base`, the answer for the first base of this answer's selection, which also has
+    /// the variants that start before it.
+    pub fn add_earlier_evidence(&mut self, first_base: Self) {
+        let Self {
+            evidence,
+            cluster_tile_indexes,
+            possible_intervals,
+            // This answer has each row and each base of the selection.
+            groups: _,
+            rows: _,
+            baseline: _,
+            saturated_intervals: _,
+            has_missing_base: _,
+            lacks_required_witness: _,
+            // Rows have none of these yet.
+            coverage: _,
+            dosages: _,
+            undecided: _,
+            unfiltered: _,
+            unknown_value_carrier_count: _,
+        } = first_base;
+        self.evidence.witnesses.merge(&evidence.witnesses);
+        self.evidence.reasons |= evidence.reasons;
+        self.cluster_tile_indexes.extend(cluster_tile_indexes);
+        self.possible_intervals.extend(possible_intervals);
+        self.possible_intervals.sort_unstable();
+        self.possible_intervals.dedup();
+    }
+
+    fn estimate_size(&self) -> usize {
+        let sets_size: usize = self.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
+        let other_answers = [&self.undecided, &self.unfiltered].into_iter().flatten();
+        size_of::<Self>()
+            + self.dosages.as_ref().map_or(0, |dosages| dosages.memory_size())
+            + sets_size
+            + self.rows.byte_count()
+            + self.baseline.byte_count()
+            + other_answers.map(|answer| answer.estimate_size()).sum::<usize>()
     }
 }
 
@@ -264,14 +364,7 @@ impl TaskAnswer {
                 let details = results.runs().iter().filter_map(|(_, result)| result.details.as_deref());
                 size_of_val(results.runs()) + details.map(LookupDetails::estimate_size).sum::<usize>()
             }
-            Self::Region(answer) => {
-                let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
-                size_of::<RegionAnswer>()
-                    + answer.dosages.as_ref().map_or(0, |dosages| dosages.memory_size())
-                    + sets_size
-                    + answer.rows.byte_count()
-                    + answer.baseline.byte_count()
-            }
+            Self::Region(answer) => answer.estimate_size(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! A dataset's baseline: the counts that it has for a variant that none of its lines lists.
 
+use std::cmp::Reverse;
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::{Interval, MAX_POSITION};
@@ -45,7 +46,7 @@ pub(crate) struct BaselineView<'a> {
     pub coverage: &'a ContigCoverage,
     /// By stratum.
     pub person_counts: &'a [u32],
-    /// In ascending order of their ends. If there are none, nobody has a callability.
+    /// Ascending and disjoint. If there are none, nobody has a callability.
     pub tracks: &'a [Tracks],
 }
 
@@ -289,6 +290,29 @@ pub struct Baseline {
 impl Baseline {
     pub(crate) fn as_view(&self) -> BaselineView<'_> {
         BaselineView { coverage: &self.coverage, person_counts: &self.person_counts, tracks: &self.tracks }
+    }
+
+    /// Adds the baseline of a later selection. Both can have the tracks of one stored block, or overlapping ones.
+    pub(crate) fn append(&mut self, Self { coverage, person_counts: _, tracks }: Self) {
+        self.coverage.append(&coverage);
+        self.add_tracks(tracks);
+    }
+
+    /// Keeps the tracks ascending and disjoint, which every cursor requires.
+    pub(crate) fn add_tracks(&mut self, tracks: Vec<Tracks>) {
+        let Some(start) = tracks.iter().map(|tracks| tracks.interval.start).min() else { return };
+        let mut later_tracks = self.tracks.split_off(self.tracks.partition_point(|tracks| tracks.interval.end < start));
+        later_tracks.extend(tracks);
+        later_tracks.sort_by_key(|tracks| (tracks.interval.start, Reverse(tracks.interval.end)));
+        for tracks in later_tracks {
+            match self.tracks.last_mut() {
+                Some(last) if last.interval.end >= tracks.interval.end => continue,
+                // Steps are relative to the start, so only the end can change.
+                Some(last) => last.interval.end = last.interval.end.min(tracks.interval.start - 1),
+                None => {}
+            }
+            self.tracks.push(tracks);
+        }
     }
 
     /// Returns the number of covered people, if all are unlisted for every small variant at `position` that no line

@@ -99,6 +99,8 @@ fn classify_tiles(baseline: &Baseline, interval: Interval) -> Option<(u32, Vec<T
 
 /// Stops at the first error, which a lookup then meets too.
 fn place_cursors(baseline: &Baseline, interval: Interval) -> Vec<(u64, TracksCursor)> {
+    let is_ordered = baseline.tracks.is_sorted_by(|left, right| left.interval.end < right.interval.start);
+    assert!(is_ordered, "the tracks of a baseline are ascending and disjoint");
     let (mut cursors, mut cursor) = (Vec::new(), TracksCursor::default());
     for tracks in baseline.tracks.iter().filter(|tracks| tracks.bytes.len() as u64 > 2 * CURSOR_SPACING) {
         let Some(bases) = tracks.interval.intersect(interval) else { continue };

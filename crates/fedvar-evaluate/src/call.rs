@@ -238,17 +238,13 @@ impl Call {
     }
 
     /// Returns the call of one line as the blocks for `filter` hold it. Only carriers keep their quality, also where
-    /// their call becomes missing.
+    /// their call becomes missing. `filter` is `None` for a stored row, which can be the merge of several lines.
     #[inline]
-    pub(crate) fn apply_filter(self, filter: CallFilter) -> Self {
-        if !self.has_low_quality() {
-            return self;
-        }
+    pub(crate) fn apply_filter(self, filter: Option<CallFilter>) -> Self {
+        let Some(filter) = filter.filter(|_| self.has_low_quality()) else { return self };
         let quality_bits = if self.is_carrier() { self.bits & QUALITY_MASK } else { 0 };
         match filter {
             CallFilter::All => Self { bits: self.bits & !QUALITY_MASK | quality_bits, ..self },
-            // A summary of one file has filtered its calls already.
-            CallFilter::HighQuality if self.bits & CALLED_MASK == 0 => self,
             CallFilter::HighQuality => Self::from_bits(self.bits & repeat_for_passing(IS_LISTED) | quality_bits),
         }
     }

@@ -98,7 +98,9 @@ impl VariantCounts {
         let called_count =
             if genotype.called_count > 0 || is_filtered { genotype.called_count } else { reference_ploidy };
         let has_missing_call = is_listed && (coverage.has_missing_calls || coverage.covers_listed_people);
-        let is_missing = has_missing_call || is_base_missing || (is_filtered && coverage.is_covered);
+        // Unlike `./.` in a merged call set, a call that an option hides never stands for a reference call.
+        let is_hidden = is_filtered || call.has_low_quality();
+        let is_missing = has_missing_call || is_base_missing || (is_hidden && coverage.is_covered);
         if coverage.has_only_carriers && genotype.copy_count == 0 {
             add(&mut self.missing_sample_count, (called_count > 0 || is_missing || coverage.is_covered).into());
         } else if called_count > 0 {
@@ -153,6 +155,11 @@ impl VariantCounts {
     /// Returns whether somebody is called or assumed to be reference.
     pub fn has_genotypes(&self) -> bool {
         self.called_sample_count > 0 || self.unlisted_sample_count > 0
+    }
+
+    /// Returns the people who are called or assumed to be reference.
+    pub fn count_genotyped_people(&self) -> i32 {
+        self.called_sample_count.wrapping_add(self.unlisted_sample_count)
     }
 
     pub fn count_samples(&self) -> i32 {

@@ -305,7 +305,9 @@ impl ContigCoverage {
                 files[index].types.union(file.split_types).overlaps(small_types)
                     && self.covers(file, span, TypeSet::SMALL)
             };
-            if is_covered || is_listed || has_blocks || !file.is_single_sample {
+            // Joint calling examines all of a file's people on each line, and a merge only those who had the line.
+            let is_joint = !file.is_single_sample && !file.is_merged;
+            if is_covered || is_listed || has_blocks || is_joint {
                 coverage.on_target_profiles |= get_profile_bit(index);
             } else if covers_other_type() {
                 coverage.other_type_profiles |= get_profile_bit(index);

@@ -11,6 +11,8 @@ struct PersonDosage {
     allele_count: u32,
     /// As `allele_count`, with two for a hemizygous call.
     dosage: u32,
+    /// As `dosage`, if the missing allele of each call such as `./1` is the ALT too.
+    max_dosage: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,14 +32,21 @@ impl RegionDosages {
     pub(crate) fn add_carriers(&mut self, genotype: Genotype, carriers: Members<'_>) {
         let allele_count = u32::from(genotype.copy_count);
         let dosage = if genotype.is_exclusive { allele_count.max(2) } else { allele_count };
-        carriers.for_each(|person| self.entries.push(PersonDosage { person, allele_count, dosage }));
+        let max_dosage = dosage + u32::from(genotype.has_unknown_zygosity());
+        carriers.for_each(|person| self.entries.push(PersonDosage { person, allele_count, dosage, max_dosage }));
         // It bounds the memory by the number of people.
         if self.entries.len() > 4 * self.merged_count {
             self.merge_entries();
         }
     }
 
-    /// Adds the alleles of other variants or people.
+    /// Removes everybody but `people`.
+    pub(crate) fn retain_people(&mut self, people: &SampleSet) {
+        self.entries.retain(|entry| people.contains(entry.person));
+        self.merge_entries();
+    }
+
+    /// Adds the alleles of other variants.
     pub fn append(&mut self, mut other: Self) {
         self.min_dosage = other.min_dosage;
         self.entries.append(&mut other.entries);
@@ -50,6 +59,7 @@ impl RegionDosages {
             if entry.person == kept.person {
                 kept.allele_count = kept.allele_count.saturating_add(entry.allele_count);
                 kept.dosage = kept.dosage.saturating_add(entry.dosage);
+                kept.max_dosage = kept.max_dosage.saturating_add(entry.max_dosage);
             }
             entry.person == kept.person
         });
@@ -64,6 +74,11 @@ impl RegionDosages {
         let allele_count = entries.clone().map(|entry| u64::from(entry.allele_count)).sum();
         *people = entries.map(|entry| entry.person).collect();
         allele_count
+    }
+
+    /// Returns whether somebody is below the least dosage only because of missing alleles.
+    pub(crate) fn has_possible_carrier(&self) -> bool {
+        self.entries.iter().any(|entry| (entry.dosage + 1..=entry.max_dosage).contains(&self.min_dosage))
     }
 
     pub(crate) fn memory_size(&self) -> usize {

@@ -52,6 +52,11 @@ impl LookupResults {
         self.0.iter().map(|&(length, _)| length as usize).sum()
     }
 
+    /// Returns one result for each lookup.
+    pub fn iter(&self) -> impl Iterator<Item = &LookupResult> {
+        self.0.iter().flat_map(|(length, result)| std::iter::repeat_n(result, *length as usize))
+    }
+
     pub fn runs(&self) -> &[(u32, LookupResult)] {
         &self.0
     }

@@ -234,11 +234,14 @@ pub struct EvaluationOptions {
     pub consequences: Option<Box<ConsequenceFilter>>,
     /// Sorted variants that the query leaves out, such as the common ones.
     pub excluded_variants: Vec<Variant>,
+    /// Only for a region: other sorted variants that it leaves out, and that may meet `max_carrier_frequency`.
+    pub possibly_rare_variants: Vec<Variant>,
     /// Variants whose certain or possible interval ends before this position are left out.
     pub min_end: u64,
     /// A region uses a possible interval with [`Placement::OpenEnd`] only if it starts at one of these positions.
     pub open_allele_positions: Option<Interval>,
     /// A region returns [`crate::RegionAnswer::possible_intervals`], also beside a hit, in place of their reason.
+    /// Those that `pass_only` hides have no carriers.
     pub lists_possible_intervals: bool,
     /// A lookup returns who its carriers are.
     pub returns_carriers: bool,
@@ -251,6 +254,20 @@ pub struct EvaluationOptions {
 }
 
 impl EvaluationOptions {
+    /// Returns the options of the second evaluation that a miss needs, because it is absent only if it is absent without
+    /// `pass_only` and `calls`. Returns `None` if those hide nothing, or if the verdict is not used.
+    pub fn show_all_calls(&self) -> Option<Self> {
+        let hides_calls = self.pass_only || self.calls != CallFilter::All;
+        (hides_calls && !self.is_count_only && !self.lists_possible_intervals).then(|| Self {
+            pass_only: false,
+            calls: CallFilter::All,
+            returns_carriers: false,
+            is_existence_test: true,
+            skips_witnesses: true,
+            ..self.clone()
+        })
+    }
+
     /// Returns whether no option is a condition on variants. [`Self::select_totals`] tells whether totals apply.
     #[inline]
     pub(crate) fn keeps_every_variant(&self) -> bool {
@@ -258,6 +275,7 @@ impl EvaluationOptions {
             filter,
             consequences,
             excluded_variants,
+            possibly_rare_variants,
             min_end,
             open_allele_positions: _,
             pass_only: _,
@@ -269,7 +287,11 @@ impl EvaluationOptions {
             is_count_only: _,
             skips_witnesses: _,
         } = self;
-        filter.is_none() && consequences.is_none() && excluded_variants.is_empty() && *min_end == 0
+        filter.is_none()
+            && consequences.is_none()
+            && excluded_variants.is_empty()
+            && possibly_rare_variants.is_empty()
+            && *min_end == 0
     }
 
     #[inline]
@@ -281,6 +303,7 @@ impl EvaluationOptions {
         key.get_certain_interval().end >= self.min_end
             && self.filter.as_ref().is_none_or(|filter| filter.matches(&variant, key.attributes))
             && self.excluded_variants.binary_search(&variant).is_err()
+            && self.possibly_rare_variants.binary_search(&variant).is_err()
             && self
                 .consequences
                 .as_ref()
@@ -288,7 +311,7 @@ impl EvaluationOptions {
     }
 
     /// Returns whether `key` fails the filter, and may be another spelling of a variant that passes, or may have the
-    /// consequence in another way.
+    /// consequence in another way, or may be rare.
     pub(crate) fn may_keep_variant(&self, key: &RowKey<'_>, sequence: Option<&dyn ContigSequence>) -> bool {
         let Some(filter) = self.filter.as_ref().filter(|_| key.get_certain_interval().end >= self.min_end) else {
             return false;
@@ -300,6 +323,7 @@ impl EvaluationOptions {
             })
         };
         match filter.matches(&variant, key.attributes) {
+            true if self.possibly_rare_variants.binary_search(&variant).is_ok() => classify_consequence() != Match::No,
             true => classify_consequence() == Match::Possible,
             false => filter.may_match(&variant, key.attributes) && classify_consequence() != Match::No,
         }

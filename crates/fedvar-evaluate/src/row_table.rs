@@ -73,6 +73,20 @@ impl RowTable {
         self.add_and_visit_rows(cursor, site_index, |_, _| {})
     }
 
+    /// Does [`Self::add_rows`], and visits the index of the entry and the counts of each variant that exists.
+    pub fn add_and_visit_hits(
+        &mut self,
+        cursor: &mut RowCursor,
+        site_index: u32,
+        mut visit: impl FnMut(u32, VariantCounts),
+    ) -> AddedRows {
+        self.add_and_visit_rows(cursor, site_index, |entry_index, counts| {
+            if counts.exists() {
+                visit(entry_index, counts.to_counts());
+            }
+        })
+    }
+
     /// Does [`Self::add_rows`], and visits the index of each row's entry and its counts.
     #[inline(always)]
     pub(crate) fn add_and_visit_rows(

@@ -21,7 +21,7 @@ impl EvaluationOptions {
     /// Selects the sums over all variants of an interval: those of a page index, of a block or of a shard, the
     /// dosages of each person, the saturated intervals, and the rows of a hot block.
     pub fn select_totals(&self) -> Result<TotalsKey, Unsupported> {
-        // No total has a possible row. The last three apply only to lookups, which use no totals.
+        // No total has a possible row, and the last four change only a lookup or the evidence of a miss.
         let Self {
             pass_only,
             calls,
@@ -29,6 +29,7 @@ impl EvaluationOptions {
             filter,
             consequences,
             excluded_variants,
+            possibly_rare_variants,
             min_end,
             open_allele_positions: _,
             lists_possible_intervals: _,
@@ -40,7 +41,8 @@ impl EvaluationOptions {
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
         }
-        if filter.is_some() || consequences.is_some() || !excluded_variants.is_empty() || *min_end > 0 {
+        let excludes_variants = !excluded_variants.is_empty() || !possibly_rare_variants.is_empty();
+        if filter.is_some() || consequences.is_some() || excludes_variants || *min_end > 0 {
             return Err(Unsupported);
         }
         Ok(TotalsKey { pass_only: *pass_only })
@@ -57,6 +59,7 @@ impl EvaluationOptions {
             filter: _,
             consequences: _,
             excluded_variants: _,
+            possibly_rare_variants: _,
             min_end: _,
             open_allele_positions: _,
             lists_possible_intervals: _,
@@ -70,18 +73,31 @@ impl EvaluationOptions {
 }
 
 impl Evaluator<'_> {
-    /// Checks that the counts beside the keys, which are those of everybody in the stored strata, are the query's.
+    /// Returns whether the query divides people, and reads their calls, as stored data does.
+    #[inline]
+    pub fn uses_stored_strata(&self) -> bool {
+        let Self { contig: _, sequence: _, strata, coverage, groups: _, options: _ } = self;
+        !strata.is_refined && !coverage.has_ploidies()
+    }
+
+    /// Returns whether stored counts, totals and keys, which do not tell people apart, stand for the query's people.
+    #[inline]
+    pub fn uses_stored_people(&self) -> bool {
+        self.groups.is_none() && self.uses_stored_strata()
+    }
+
+    /// Checks that the counts beside the keys are the query's.
     pub fn check_key_counts(&self) -> Result<(), Unsupported> {
-        let Self { contig: _, sequence: _, strata, coverage: _, groups, options } = self;
-        if groups.is_some() || strata.is_refined || options.returns_carriers {
-            Err(Unsupported)
+        if self.uses_stored_people() && !self.options.returns_carriers {
+            self.options.check_keys()
         } else {
-            options.check_keys()
+            Err(Unsupported)
         }
     }
 
     /// Checks that the result of a small variant is the default where a dataset has no row, track or coverage.
     pub fn check_footprint(&self) -> Result<(), Unsupported> {
+        // A footprint has the coverage of both the stored and the refined strata.
         let Self { contig: _, sequence: _, strata: _, coverage: _, groups, options } = self;
         if groups.is_some_and(|groups| groups.len() > 1) || options.returns_carriers || !options.keeps_every_variant() {
             return Err(Unsupported);
@@ -91,7 +107,6 @@ impl Evaluator<'_> {
 
     /// As [`EvaluationOptions::select_totals`], for the totals that do not tell people apart.
     pub fn select_shared_totals(&self) -> Result<TotalsKey, Unsupported> {
-        let Self { contig: _, sequence: _, strata: _, coverage, groups, options } = self;
-        if groups.is_some() || coverage.has_ploidies() { Err(Unsupported) } else { options.select_totals() }
+        if self.uses_stored_people() { self.options.select_totals() } else { Err(Unsupported) }
     }
 }

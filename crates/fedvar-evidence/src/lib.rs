@@ -87,6 +87,11 @@ impl Evidence {
         !self.reasons.is_empty() || self.witnesses.lacks_call()
     }
 
+    /// Returns whether this evidence has a hit, or a reason against "absent" that `other` lacks.
+    pub fn shows_more_than(&self, other: &Self) -> bool {
+        self.counts.has_hit() || !self.reasons.is_subset(other.reasons)
+    }
+
     #[inline]
     pub fn decide_verdict(&self) -> Decision {
         if self.counts.has_hit() {

@@ -46,6 +46,13 @@ impl Witnesses {
         }
     }
 
+    /// Requires a call of each variant for which `other` has none, and takes none of its calls.
+    pub fn require_calls(&mut self, other: &Self) {
+        for (&variant, _) in other.variant_calls.iter().filter(|(_, is_called)| !**is_called) {
+            self.add_listed_variant(variant, false);
+        }
+    }
+
     /// Returns whether the target, or a variant in it, needs a call that nobody has.
     #[inline]
     pub fn lacks_call(&self) -> bool {

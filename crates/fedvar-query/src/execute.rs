@@ -19,7 +19,7 @@ use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, probe_sit
 use crate::hot::HotView;
 use crate::merge::{
     Acceptance, BaselineError, CompleteDatasets, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass,
-    VariantTotals, merge_lookups,
+    merge_lookups,
 };
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
@@ -165,7 +165,7 @@ pub(crate) async fn execute_plan(
             return Ok(answer);
         }
         sink.restart();
-        earlier_run = FrequencyRun { common_variants: Vec::new(), failures, has_read_site: answer.has_read_site };
+        earlier_run = FrequencyRun { failures, has_read_site: answer.has_read_site, ..FrequencyRun::default() };
     }
 }
 
@@ -292,30 +292,8 @@ async fn run_frequency_plan(
     }
     execution.run(permit).await?;
     let failures = execution.list_failures();
-    let Execution { merger, mut common_variants, has_read_site, .. } = execution;
-    if !plan.has_row_tasks() {
-        let rows = merge_lookups(&merger).into_iter().flat_map(|variant| variant.rows);
-        common_variants.extend(
-            rows.filter(|row| is_common(plan, &row.variant.alternate, &row.totals))
-                .map(|row| (row.contig_index, row.variant)),
-        );
-    }
-    common_variants.extend(merger.list_common_possible_variants());
-    common_variants.sort_unstable();
-    Ok(FrequencyRun { common_variants, failures, has_read_site })
-}
-
-/// If missing calls can stand for reference calls, a variant is common only if it would be so with those.
-fn is_common(frequency_plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
-    let unlisted_sample_count = totals.unlisted_sample_count + totals.missing_sample_count.unwrap_or(0);
-    let mut call_sets = frequency_plan.datasets.iter().flat_map(|planned| &planned.dataset.call_sets);
-    exceeds_frequency(frequency_plan, alternate, totals)
-        && (exceeds_frequency(frequency_plan, alternate, &VariantTotals { unlisted_sample_count, ..*totals })
-            || !call_sets.any(|call_set| call_set.may_be_merged()))
-}
-
-fn exceeds_frequency(frequency_plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
-    !totals.lacks_denominator(alternate) && totals.compute_carrier_frequency() > frequency_plan.max_rare_frequency
+    let Execution { merger, common_variants, has_read_site, .. } = execution;
+    Ok(FrequencyRun { common_variants: merger.finish_common_variants(common_variants), failures, has_read_site })
 }
 
 impl<'a, S: ChunkSink> Execution<'a, S> {
@@ -348,7 +326,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             has_large_rows: plan.estimate_row_bytes() > plan.row_buffer_size,
             row_encoder: None,
             hot_rows: None,
-            common_variants: Vec::new(),
+            common_variants: CommonVariants::default(),
             sink,
             has_read_site: false,
         };
@@ -618,11 +596,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             (RowMerger::new(&self.merger), self.row_encoder.insert(RowEncoder::new(self.plan.target.clone())));
         loop {
             let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, key, totals| {
-                if self.plan.max_rare_frequency.is_none() {
-                    encoder.push_row(contig_index, key, totals);
-                } else if is_common(self.plan, key.alternate, &totals) {
-                    self.common_variants.push((contig_index, key.to_variant()));
-                }
+                encoder.push_row(contig_index, key, totals);
             });
             for chunk in encoder.take_chunks() {
                 self.sink.append_chunk(chunk).await?;
@@ -634,7 +608,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                     () = self.progress.serve_snapshots(&self.merger) => {}
                     () = tokio::task::yield_now() => {}
                 },
-                Ok(MergeStep::Finished) => return Ok(Ok(())),
+                Ok(MergeStep::Finished) => {
+                    self.common_variants = row_merger.common_variants;
+                    return Ok(Ok(()));
+                }
                 Err(error) => return Ok(Err(error)),
             }
         }
@@ -676,7 +653,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
         self.row_encoder = None;
         self.sink.restart();
-        self.common_variants.clear();
         self.restart_datasets();
     }
 

@@ -36,7 +36,7 @@ pub struct BlockBuilder<'a> {
     strata: &'a Strata,
     strata_by_person: &'a [u32],
     interval: Interval,
-    call_filter: CallFilter,
+    call_filter: Option<CallFilter>,
     encoders: Vec<BlockEncoder>,
     /// The highest detail of the blocks.
     encoded_detail: Detail,

@@ -99,14 +99,15 @@ pub struct CallSpans {
     encoded_sets: Vec<u8>,
     /// Empty scratch space.
     people: Vec<u32>,
-    /// It also applies to the rows of the blocks that are built with these spans.
-    pub(super) call_filter: CallFilter,
+    /// It also applies to the rows of the blocks that are built with these spans. It is `None` by default, for lines
+    /// from stored blocks, whose calls are filtered already.
+    pub(super) call_filter: Option<CallFilter>,
     has_low_quality_calls: bool,
 }
 
 impl CallSpans {
     pub fn new(call_filter: CallFilter) -> Self {
-        Self { call_filter, ..Self::default() }
+        Self { call_filter: Some(call_filter), ..Self::default() }
     }
 
     /// Returns false if every [`CallFilter`] keeps all calls on the added lines and spans.
@@ -122,7 +123,7 @@ impl CallSpans {
         &CalledSpan { column, span: interval, kind, mut ploidy, has_low_quality }: &CalledSpan,
     ) {
         self.has_low_quality_calls |= has_low_quality;
-        if has_low_quality && self.call_filter == CallFilter::HighQuality {
+        if has_low_quality && self.call_filter == Some(CallFilter::HighQuality) {
             ploidy = 0;
         }
         let content = file.profile.content;

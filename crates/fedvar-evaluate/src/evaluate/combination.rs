@@ -34,7 +34,7 @@ impl Evaluator<'_> {
             (LookupPeople { is_covered, ..LookupPeople::default() }, &mut SetDecoder::default());
         let is_coverage_enough = result.counts.missing_sample_count == 0
             && result.counts.count_samples().cast_unsigned() == result.covered_sample_count;
-        if is_coverage_enough && rows.len() <= 1 && !self.coverage.has_ploidies() {
+        if is_coverage_enough && rows.len() <= 1 && self.uses_stored_strata() {
             for row in rows {
                 row.visit_carriers(number_count, decoder, |call, members| {
                     members.for_each(|person| people.add_dosage(person, call.get_copy_count(pass_only)));

@@ -164,10 +164,10 @@ impl Evaluator<'_> {
     fn unite_carriers(&self, rows: &[Row<'_>]) -> Result<SampleSet, EvaluateError> {
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
         rows.iter().try_for_each(|row| self.insert_carriers(row, &mut decoder, &mut carriers))?;
-        let Some(groups) = self.groups else { return Ok(carriers) };
-        let mut selected_people = SampleSet::default();
-        groups.iter().for_each(|group| selected_people.insert_all(&group.people));
-        Ok(carriers.intersect(&selected_people))
+        Ok(match self.unite_groups() {
+            Some(people) => carriers.intersect(&people),
+            None => carriers,
+        })
     }
 
     /// Searches the composites of `rows` in the people who carry none of `counted_rows`.

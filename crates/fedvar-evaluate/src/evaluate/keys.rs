@@ -232,7 +232,9 @@ impl Evaluator<'_> {
             result.overlapping_variants.clear();
         }
         result.has_witness = result.counts.has_genotypes();
-        let is_decided = result.counts.exists() || (result.has_witness && !has_related_variant);
+        // A carrier stays one whatever their ploidy, but a female's reference call on Y is no call.
+        let is_decided =
+            result.counts.exists() || (result.has_witness && !has_related_variant && self.uses_stored_people());
         (self.options.is_existence_test && is_decided).then_some(result)
     }
 
@@ -241,7 +243,7 @@ impl Evaluator<'_> {
     fn count_certain_witness(&self, key: &RowKey<'_>, bases: Interval, state: &BaseState) -> Option<VariantCounts> {
         let (types, span) = (key.classify(), key.get_certain_interval().enclose(bases));
         let needs_more = !self.options.is_existence_test || self.options.returns_carriers;
-        let is_divided = self.strata.is_refined || self.list_groups().count() > 1;
+        let is_divided = !self.uses_stored_strata() || self.list_groups().count() > 1;
         if needs_more
             || is_divided
             || !TypeSet::SMALL.contains(types)

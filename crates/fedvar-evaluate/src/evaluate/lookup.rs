@@ -156,9 +156,6 @@ impl Evaluator<'_> {
         if !is_mate_search && !is_count_only && !result.counts.exists() {
             details.is_excluded = is_filtered;
             result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
-            if self.has_filtered_call(&matching_rows, &result.counts)? {
-                result.reasons |= Reason::Filtered;
-            }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());
@@ -167,23 +164,6 @@ impl Evaluator<'_> {
         }
         result.set_details(details);
         Ok(result)
-    }
-
-    /// Returns whether `rows`, which have `counts` and no hit, would have one without `calls` and `pass_only`.
-    pub(super) fn has_filtered_call(&self, rows: &[Row<'_>], counts: &VariantCounts) -> Result<bool, EvaluateError> {
-        if counts.low_quality_carrier_count > 0 {
-            return Ok(true);
-        }
-        if !self.options.pass_only {
-            return Ok(false);
-        }
-        let is_hit = |class: &CallClass| {
-            class
-                .call
-                .get_genotype(false)
-                .is_some_and(|genotype| genotype.copy_count > 0 || genotype.is_uncounted_evidence)
-        };
-        Ok(rows.iter().any(|row| row.sites_only_evidence.is_visible(false)) || self.count_people(rows, &is_hit)? > 0)
     }
 
     pub(super) fn add_variant_coverage(&self, key: &RowKey<'_>, result: &mut LookupResult) {

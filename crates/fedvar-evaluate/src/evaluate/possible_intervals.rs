@@ -39,9 +39,7 @@ impl<'a> Evaluator<'a> {
         let mut targets = Vec::new();
         match (operation, answer) {
             (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) => {
-                let results =
-                    results.runs().iter().flat_map(|(length, result)| std::iter::repeat_n(result, *length as usize));
-                for (index, (lookup, result)) in lookups.iter().zip(results).enumerate() {
+                for (index, (lookup, result)) in lookups.iter().zip(results.iter()).enumerate() {
                     let (variant, other_reading) = (&lookup.variant, lookup.other_reading.as_deref());
                     let is_small =
                         VariantClass::classify_for_coverage(&variant.reference, &variant.alternate).is_small();
@@ -71,7 +69,12 @@ impl<'a> Evaluator<'a> {
             }
             OpenTarget::Variant(_, matcher) => matcher.relates_possible(possible),
         };
-        is_selected && (is_passing || !self.options.pass_only)
+        is_selected && (is_passing || !self.hides_failing_intervals())
+    }
+
+    /// A list has them, because a miss beside one is not absent.
+    fn hides_failing_intervals(&self) -> bool {
+        self.options.pass_only && !self.options.lists_possible_intervals
     }
 
     /// Adds to `answer` the `entries` that may be hits of `target` and that one of `people` has.
@@ -90,7 +93,9 @@ impl<'a> Evaluator<'a> {
             let (mut carriers, mut uncalled_people) = (SampleSet::default(), SampleSet::default());
             for entry in &entries {
                 let input = &mut &*entry.sets;
-                for set in [&mut carriers, &mut uncalled_people] {
+                let is_counted = entry.is_passing || !self.options.pass_only;
+                for is_carrier_set in [true, false] {
+                    let set = if is_carrier_set && is_counted { &mut carriers } else { &mut uncalled_people };
                     let outcome = set.insert_encoded(input, MAX_SAMPLE_COUNT);
                     outcome.ok_or(EvaluateError::Malformed { position: possible.interval.start })?;
                 }
@@ -140,11 +145,12 @@ impl<'a> Evaluator<'a> {
             if !self.needs_possible_intervals(answer) {
                 return Ok(ControlFlow::Break(()));
             }
-            if let Some(possible) = row.key.get_possible_interval(self.options.pass_only)
+            if let Some(possible) = row.key.get_possible_interval(self.hides_failing_intervals())
                 && self.options.keeps_possible(&possible)
                 && let Some(carrier_count) = self.count_possible_carriers(&row, possible, blocks)?
             {
-                self.add_possible_interval(possible, carrier_count, answer);
+                let is_counted = row.key.get_possible_interval(self.options.pass_only).is_some();
+                self.add_possible_interval(possible, if is_counted { carrier_count } else { 0 }, answer);
             }
             Ok(ControlFlow::Continue(()))
         })

@@ -143,13 +143,17 @@ impl Evaluator<'_> {
         (0..self.strata.person_counts().len()).map(|index: usize| sum_stratum(index)).collect()
     }
 
+    /// Returns the people in all groups, or `None` for everybody.
+    pub(super) fn unite_groups(&self) -> Option<SampleSet> {
+        let mut people = SampleSet::default();
+        self.groups?.iter().for_each(|group| people.insert_all(&group.people));
+        Some(people)
+    }
+
     /// Returns the tracks of the people in all groups.
     pub(super) fn compute_tracks(&self, block: &Block, interval: Interval) -> Result<Tracks, EvaluateError> {
-        let united_group = self.groups.map(|groups| {
-            let mut people = SampleSet::default();
-            groups.iter().for_each(|group| people.insert_all(&group.people));
-            [Group { people, person_counts: Vec::new(), withdrawn: None }]
-        });
+        let united_group =
+            self.unite_groups().map(|people| [Group { people, person_counts: Vec::new(), withdrawn: None }]);
         let groups = united_group.as_ref().map(<[Group; 1]>::as_slice);
         Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
     }
@@ -195,7 +199,7 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let uses_totals = self.select_shared_totals().is_ok();
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
-        let has_plain_options = self.options.select_totals().is_ok() && !self.coverage.has_ploidies();
+        let has_plain_options = self.options.select_totals().is_ok() && self.uses_stored_strata();
         let only_group =
             self.find_only_group().filter(|_| has_plain_options).map(|group| (group, self.strata.number_count()));
         for block in blocks {
@@ -257,6 +261,9 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
+        if let Some(people) = self.unite_groups() {
+            dosages.retain_people(&people);
+        }
         answer.add_dosages(Some(dosages.into()));
         Ok(())
     }
@@ -320,11 +327,8 @@ impl Evaluator<'_> {
             if !self.options.has_protein_change(&row.key, self.sequence) {
                 return Ok(ControlFlow::Continue(()));
             }
-            let counts = self.count_row(&row, decoder)?.counts;
-            let is_filtered = match counts.exists() {
-                true => !self.options.keeps_variant(&row.key, self.sequence),
-                false => self.has_filtered_call(&[row], &counts)?,
-            };
+            let is_filtered =
+                self.count_row(&row, decoder)?.counts.exists() && !self.options.keeps_variant(&row.key, self.sequence);
             answer.evidence.add_reason_if(is_filtered, Reason::Filtered);
             if let Some(is_called) =
                 self.find_call(&row, decoder)?.filter(|&is_called| is_called || answer.has_missing_base)

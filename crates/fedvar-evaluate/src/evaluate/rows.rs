@@ -53,6 +53,7 @@ impl RowLister<'_> {
         };
         // A hot block must know of a line that `pass_only` hides.
         if is_listed
+            || evaluator.options.pass_only
             || counts != VariantCounts::default()
             || row.sites_only_evidence.is_visible(false)
             || row.has_uncounted_evidence(false)?
@@ -112,7 +113,7 @@ impl Evaluator<'_> {
         if let Some(carriers) = lister.carriers {
             self.distribute_carriers(&carriers, answer);
         }
-        answer.baseline.tracks.extend(self.list_tracks(blocks, interval)?);
+        answer.baseline.add_tracks(self.list_tracks(blocks, interval)?);
         Ok(())
     }
 }

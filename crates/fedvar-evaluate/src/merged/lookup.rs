@@ -59,6 +59,7 @@ pub struct BlockLookup<'a> {
     /// Sorted by part.
     findings: Vec<(usize, Finding)>,
     parts_with_findings: SampleSet,
+    parts_with_hidden_calls: SampleSet,
     nearby: &'a NearbyAlleles,
     parts_with_alleles: SampleSet,
     search: Option<CompositeSearch<'a>>,
@@ -86,6 +87,10 @@ impl MergedBlock {
             target,
             parts_with_findings: findings.iter().map(|finding| finding.0 as u32).collect(),
             findings,
+            parts_with_hidden_calls: match query.pass_only {
+                true => self.list_parts_with_hidden_calls(matcher.get_interval()),
+                false => SampleSet::default(),
+            },
             nearby,
             parts_with_alleles: nearby.list_part_indexes().map(|index| index as u32).collect(),
             search: composite_query.map(|query| query.create_search(&nearby.alleles)),
@@ -105,6 +110,9 @@ impl BlockLookup<'_> {
         }
         let findings = findings.iter().take_while(|finding| finding.0 == part_index);
         let result = self.target.compute_result(part_index, findings.map(|finding| &finding.1))?;
+        if !result.counts.exists() && self.parts_with_hidden_calls.contains(part_index as u32) {
+            return None;
+        }
         let is_decided = self.target.query.is_existence_test && result.counts.exists();
         let search =
             self.search.as_mut().filter(|_| !is_decided && self.parts_with_alleles.contains(part_index as u32));
@@ -168,8 +176,6 @@ impl LookupTarget<'_> {
         let mut excluded_count = 0;
         for finding in findings {
             match *finding {
-                // Counts do not show every hit on a line that fails FILTER.
-                Finding::Listed(counts) if self.query.pass_only && !counts.exists() => return None,
                 Finding::Listed(counts) if counts.has_uncounted_evidence() => return None,
                 Finding::Listed(counts) => {
                     result.counts += counts;

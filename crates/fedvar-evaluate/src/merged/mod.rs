@@ -24,7 +24,7 @@ use crate::row_batch::{BatchKey, RowBatch, RowCursor};
 use crate::row_counts::{CountsWord, RowCounts, decode_counts, encode_counts};
 use crate::row_keys::RowKeys;
 use crate::row_table::{RowTable, RowTotals};
-use crate::{EvaluateError, Selection};
+use crate::{EvaluateError, SampleSet, Selection};
 
 /// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
@@ -264,6 +264,19 @@ impl MergedBlock {
         let rows_size = self.keys.memory_size() + 2 * size_of_val(&*self.entry_starts) + self.encoded_totals.len();
         let entries_size = size_of_val(&*self.entries) + size_of_val(&*self.distinct_entries) + self.other_counts.len();
         rows_size + entries_size + self.baselines.memory_size() + self.parts.iter().map(measure_part).sum::<usize>()
+    }
+
+    /// Returns the parts that can have a call in `interval` which `pass_only` hides, so that their misses need the workers.
+    fn list_parts_with_hidden_calls(&self, interval: Interval) -> SampleSet {
+        let mut part_indexes = SampleSet::default();
+        for row_index in self.select_rows(interval).iter_indexes() {
+            self.visit_entries(row_index, |part_index, counts| {
+                if !counts.exists() || counts.to_counts().filtered_carrier_count > 0 {
+                    part_indexes.insert(part_index as u32);
+                }
+            });
+        }
+        part_indexes
     }
 
     /// Visits the index and the counts, minus its baseline, of each part that lists the row.

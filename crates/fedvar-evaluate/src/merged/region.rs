@@ -14,6 +14,7 @@ use super::{MergedBlock, Part};
 use crate::composite_query::{CompositeQuery, list_region_edges};
 use crate::coverage::Coverage;
 use crate::row_counts::RowCounts;
+use crate::sample_set::SampleSet;
 
 /// The totals of some rows in one part.
 #[derive(Clone, Copy, Default)]
@@ -97,6 +98,8 @@ struct BlockSums<'a> {
     sums: Vec<PartSums>,
     /// The parts that list a structural row.
     structural_part_indexes: Vec<usize>,
+    /// See [`MergedBlock::list_parts_with_hidden_calls`]. Only a dataset without a hit needs them.
+    parts_with_hidden_calls: OnceCell<SampleSet>,
 }
 
 impl<'a> BlockSums<'a> {
@@ -116,7 +119,7 @@ impl<'a> BlockSums<'a> {
             block.visit_entries(row_index as usize, |part_index, _| structural_part_indexes.push(part_index));
         }
         structural_part_indexes.sort_unstable();
-        Self { block, sums, structural_part_indexes }
+        Self { block, sums, structural_part_indexes, parts_with_hidden_calls: OnceCell::new() }
     }
 }
 
@@ -132,6 +135,7 @@ pub struct MergedRegion<'a> {
     interval: Interval,
     blocks: Vec<BlockSums<'a>>,
     sequence: Option<&'a dyn ContigSequence>,
+    pass_only: bool,
     /// Only a dataset without a hit needs them.
     edges: OnceCell<Vec<Edge<'a>>>,
 }
@@ -143,9 +147,10 @@ impl<'a> MergedRegion<'a> {
         interval: Interval,
         blocks: impl Iterator<Item = &'a MergedBlock>,
         sequence: Option<&'a dyn ContigSequence>,
+        pass_only: bool,
     ) -> Self {
         let blocks = blocks.map(|block| BlockSums::new(block, interval)).collect();
-        Self { interval, blocks, sequence, edges: OnceCell::new() }
+        Self { interval, blocks, sequence, pass_only, edges: OnceCell::new() }
     }
 
     /// Returns the variants that exist in the dataset.
@@ -201,8 +206,16 @@ impl<'a> MergedRegion<'a> {
 
     /// Sets the witnesses of a dataset without a hit. Returns `None` if it can have a variant that no row shows.
     fn examine_miss(&self, part_indexes: &[Option<usize>], counts: &mut RegionCounts) -> Option<()> {
-        for (BlockSums { block, structural_part_indexes, .. }, index) in self.list_blocks(part_indexes) {
-            let part = &block.parts[index];
+        let edges = self.edges.get_or_init(|| self.list_edges());
+        let row_interval =
+            edges.iter().map(|edge| edge.query.get_row_interval()).fold(self.interval, Interval::enclose);
+        for (BlockSums { block, structural_part_indexes, parts_with_hidden_calls, .. }, index) in
+            self.list_blocks(part_indexes)
+        {
+            let (part, list_parts) = (&block.parts[index], || block.list_parts_with_hidden_calls(row_interval));
+            if self.pass_only && parts_with_hidden_calls.get_or_init(list_parts).contains(index as u32) {
+                return None;
+            }
             // The verdict depends on whether anybody has a call on a structural row.
             let needs_calls = structural_part_indexes.binary_search(&index).is_ok();
             if needs_calls || part.find_possible_intervals(self.interval).next().is_some() {
@@ -213,7 +226,7 @@ impl<'a> MergedRegion<'a> {
                 .scan_region(bases, TypeSet::SMALL, &mut counts.has_genotypes, &mut counts.has_missing_base)
                 .ok()?;
         }
-        for Edge { query, alleles } in self.edges.get_or_init(|| self.list_edges()) {
+        for Edge { query, alleles } in edges {
             let (block_index, nearby) = alleles.as_ref()?;
             if let Some(part_index) = part_indexes[*block_index]
                 && nearby.has_alleles(part_index)

@@ -157,7 +157,7 @@ impl<'a> LoadedPlan<'a> {
             }
         }
         lines.sort_by(|left, right| left.key().sort_key().cmp(&right.key().sort_key()));
-        let (counted_files, mut spans) = (select_counted_files(&files), CallSpans::new(self.evaluator.options.calls));
+        let (counted_files, mut spans) = (select_counted_files(&files), CallSpans::default());
         // Totals answer only a region with a hit, which needs no tracks.
         for (file, blocks) in files.iter().filter(|_| counted_files.is_none() && !self.plan.has_totals()) {
             spans.add_blocks(blocks, interval, file.column_count, |column| Some(file.numbering.get_person(column)))?;

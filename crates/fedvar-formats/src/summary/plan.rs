@@ -23,7 +23,7 @@ impl Precision {
         if evaluator.strata.is_refined || merges_rows {
             return Self { detail: Detail::Calls, uses_totals: false };
         }
-        let uses_totals = has_totals && evaluator.options.select_totals().is_ok() && !evaluator.coverage.has_ploidies();
+        let uses_totals = has_totals && evaluator.options.select_totals().is_ok() && evaluator.uses_stored_strata();
         Self { detail: evaluator.predict_detail(operation), uses_totals }
     }
 

@@ -51,7 +51,8 @@ fn probe_region(
     probes: &mut [Option<SiteProbe>],
 ) {
     let merge_region = || {
-        MergedRegion::new(interval, blocks.iter().map(|(block, _)| &*block.merged), blocks[0].0.get_sequence(outline))
+        let merged_blocks = blocks.iter().map(|(block, _)| &*block.merged);
+        MergedRegion::new(interval, merged_blocks, blocks[0].0.get_sequence(outline), outline.echo.pass_only)
     };
     let region = target.region.map(|region| (merge_region(), region.is_existence_test));
     // By index among a site's probed datasets, the part in each block.

@@ -240,7 +240,12 @@ impl HotView<'_> {
     /// Returns the variants of each dataset that has parts.
     fn count_region(&self, merger: &mut Merger) -> Vec<u64> {
         let blocks = self.blocks.iter().map(|usable| &*usable.block.merged);
-        let region = MergedRegion::new(self.interval, blocks, self.blocks[0].block.get_sequence(self.plan));
+        let region = MergedRegion::new(
+            self.interval,
+            blocks,
+            self.blocks[0].block.get_sequence(self.plan),
+            self.plan.echo.pass_only,
+        );
         let (mut variant_counts, mut part_indexes) = (vec![0; self.plan.datasets.len()], Vec::new());
         for dataset_index in (0..self.plan.datasets.len()).filter(|&index| self.has_parts(index)) {
             part_indexes.clear();

@@ -18,6 +18,9 @@ struct CombinedGroup {
 pub(super) struct Combination {
     groups: Vec<CombinedGroup>,
     unknown_value_carriers: SampleSet,
+    /// See [`fedvar_evaluate::LookupDetails::unfiltered_carriers`].
+    unfiltered_carriers: SampleSet,
+    has_hidden_record: bool,
     lookup_count: usize,
     /// The lookups whose variant a sites-only file covers.
     sites_only_count: usize,
@@ -48,10 +51,15 @@ impl Combination {
         for (length, result) in results.runs_mut() {
             let details = result.details.get_or_insert_default();
             self.reasons |= result.reasons & Reason::RelatedVariants;
-            let unknown_value_carriers = std::mem::take(&mut details.unknown_value_carriers);
-            match self.lookup_count {
-                0 => self.unknown_value_carriers = unknown_value_carriers,
-                _ => operation.combine_sets(&mut self.unknown_value_carriers, &unknown_value_carriers),
+            self.has_hidden_record |= details.has_hidden_record;
+            for (combined_people, people) in [
+                (&mut self.unknown_value_carriers, std::mem::take(&mut details.unknown_value_carriers)),
+                (&mut self.unfiltered_carriers, std::mem::take(&mut details.unfiltered_carriers)),
+            ] {
+                match self.lookup_count {
+                    0 => *combined_people = people,
+                    _ => operation.combine_sets(combined_people, &people),
+                }
             }
             if !details.related_variants.is_empty() {
                 self.reasons |= Reason::RelatedVariants;
@@ -76,6 +84,14 @@ impl Combination {
     pub fn is_genotyped(&self, variant_count: usize) -> bool {
         let has_person = self.groups.iter().any(|group| !group.people.genotyped_people.is_empty());
         self.lookup_count == variant_count && has_person || self.sites_only_count == variant_count
+    }
+
+    /// Returns whether, in an intersection of `variant_count` variants, `pass_only` or `calls` may hide a carrier.
+    pub fn may_hide_carrier(&self, variant_count: usize) -> bool {
+        let visible_count: u64 = self.groups.iter().map(|group| group.carriers.count_samples()).sum();
+        let hides_carrier =
+            self.unfiltered_carriers.count_samples() > visible_count + self.unknown_value_carriers.count_samples();
+        self.has_hidden_record || (hides_carrier && self.lookup_count == variant_count)
     }
 
     pub fn count_unknown_value_carriers(&self, operation: SetOperation, variant_count: usize) -> u64 {

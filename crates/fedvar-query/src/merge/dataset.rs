@@ -66,6 +66,8 @@ pub(crate) struct DatasetTotals {
     hit_count: usize,
     /// With `combine: all`: every variant exists, and uncounted evidence may belong to a carrier of all.
     pub(super) has_unknown_carriers: bool,
+    /// With `combine: all`: somebody may carry every variant in calls that `pass_only` or `calls` hides.
+    pub(super) may_hide_carrier: bool,
     /// With `combine: all`: see [`Combination::is_genotyped`].
     pub(super) can_show_combination: bool,
     /// It is dropped when the dataset is finished.
@@ -79,7 +81,11 @@ pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
 }
 
 impl DatasetTotals {
-    pub(super) fn add_region(&mut self, answer: RegionAnswer) {
+    pub(super) fn add_region(&mut self, contig_index: u32, mut answer: RegionAnswer) {
+        for (possible, carrier_count) in answer.possible_intervals.drain(..) {
+            let max_count = self.possible_intervals.entry((contig_index, possible)).or_default();
+            *max_count = carrier_count.max(*max_count);
+        }
         let region = self.region.get_or_insert_default();
         region.append(answer);
         self.evidence.counts = region.evidence.counts;
@@ -93,7 +99,7 @@ impl DatasetTotals {
         if region.has_missing_base && !self.evidence.counts.has_hit() {
             self.coverage = self.coverage.min(Some(Coverage::Part));
         }
-        self.unknown_value_carrier_count = region.unknown_value_carriers.take().unwrap_or_default().count_samples();
+        self.unknown_value_carrier_count = region.unknown_value_carrier_count;
         for totals in std::mem::take(&mut region.groups) {
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
@@ -161,7 +167,7 @@ impl DatasetTotals {
 
     /// Adds `length` lookups with the same `result`.
     fn add_run(&mut self, length: u32, result: &LookupResult, is_structural: bool, kind: QueryKind) {
-        let (mut evidence, details) = (result.to_evidence(is_structural), result.details.as_deref());
+        let (mut evidence, details) = (result.to_full_evidence(is_structural), result.details.as_deref());
         if evidence.counts.has_hit() {
             evidence.counts.carrier_count *= u64::from(length);
             evidence.counts.allele_count *= u64::from(length);
@@ -169,8 +175,6 @@ impl DatasetTotals {
             self.hit_count += length as usize;
             self.variant_count += u64::from(length) * u64::from(details.is_none_or(|details| details.rows.is_empty()));
         } else {
-            let has_related_variants = details.is_some_and(|details| !details.related_variants.is_empty());
-            evidence.add_reason_if(has_related_variants, Reason::RelatedVariants);
             self.has_possible_hit |= evidence.has_possible_hit();
             self.evidence.add_decision(evidence.decide_verdict());
         }
@@ -211,6 +215,9 @@ impl DatasetTotals {
                 self.evidence.reasons |= combination.reasons;
                 self.has_possible_hit = self.evidence.has_possible_hit();
             }
+            self.may_hide_carrier = combination.may_hide_carrier(variant_count);
+            self.evidence.add_reason_if(self.may_hide_carrier, Reason::Filtered);
+            self.has_possible_hit |= self.may_hide_carrier;
         }
     }
 

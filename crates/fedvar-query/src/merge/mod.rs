@@ -7,9 +7,9 @@ mod batches;
 mod combination;
 mod dataset;
 mod early_rows;
+mod frequencies;
 mod lookups;
 mod parts;
-mod possible_intervals;
 mod reuse;
 mod rows;
 mod runs;
@@ -131,13 +131,8 @@ impl<'a> Merger<'a> {
                     self.batches[task_index] = Some(Box::new(TaskRows { rows, baseline, spilled: None }));
                 }
                 merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
-                let possible_intervals = std::mem::take(&mut answer.possible_intervals).into_iter();
-                merge
-                    .totals
-                    .possible_intervals
-                    .extend(possible_intervals.map(|(possible, count)| ((task.contig_index, possible), count)));
-                let needs_all_tasks = answer.unknown_value_carriers.is_some();
-                merge.totals.add_region(*answer);
+                let needs_all_tasks = answer.undecided.is_some();
+                merge.totals.add_region(task.contig_index, *answer);
                 // Uncounted evidence is reported only without a carrier, so the search for one goes on.
                 let has_people = self.plan.datasets[dataset_index].dataset.sample_count > 0;
                 let counts = merge.totals.evidence.counts;

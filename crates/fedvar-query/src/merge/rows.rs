@@ -12,10 +12,11 @@ use fedvar_evaluate::{
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
 
+use super::frequencies::{CarrierRow, CarrierRows};
 use super::totals::VariantTotals;
 use super::{Merger, TaskRows};
 use crate::MAX_PAGE_ROW_COUNT;
-use crate::plan::{Locus, Plan};
+use crate::plan::{CommonVariants, Locus, Plan};
 
 /// The position of the merge in one dataset.
 struct Cursor {
@@ -69,6 +70,10 @@ pub(crate) struct RowMerger<'a> {
     lacks_early_baseline: bool,
     /// The rows that all datasets together can still keep for `dataset_limit`.
     dataset_row_budget: u32,
+    /// Empty except in a frequency plan.
+    carrier_rows: CarrierRows,
+    /// A frequency plan collects these, and emits no row.
+    pub common_variants: CommonVariants,
 }
 
 impl<'a> RowMerger<'a> {
@@ -99,6 +104,8 @@ impl<'a> RowMerger<'a> {
             early_positions: Vec::new(),
             lacks_early_baseline: false,
             dataset_row_budget: MAX_PAGE_ROW_COUNT,
+            carrier_rows: CarrierRows::default(),
+            common_variants: CommonVariants::default(),
         }
     }
 
@@ -113,7 +120,10 @@ impl<'a> RowMerger<'a> {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
             while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
-                match cursor.fill_table(&mut self.table, merger, self.contig_index, &mut self.dataset_row_budget) {
+                let visit_hit =
+                    |entry_index, counts| self.carrier_rows.add_row(entry_index, self.next_cursor_index, counts);
+                let (table, budget) = (&mut self.table, &mut self.dataset_row_budget);
+                match cursor.fill_table(table, merger, self.contig_index, budget, visit_hit) {
                     Ok(row_count) => input_row_count += 1 + row_count,
                     Err(task_index) => return Ok(MergeStep::NeedsRows(task_index)),
                 }
@@ -125,6 +135,7 @@ impl<'a> RowMerger<'a> {
             }
             let next_position = self.cursors.iter().filter_map(|cursor| cursor.next_position).min();
             self.table.reset(next_position.unwrap_or(0));
+            self.carrier_rows.clear();
             if next_position.is_none() && !self.start_next_contig() {
                 return self.finish(merger);
             }
@@ -186,7 +197,27 @@ impl<'a> RowMerger<'a> {
         let ploidy = self.plan.get_ploidy(contig_index);
         for (entry_index, RowTotals { counts, site_count }) in rows {
             let key = self.table.get_key(*entry_index);
-            emit(contig_index, &key, VariantTotals::new(counts, *site_count, ploidy.is_unknown(key.span.start)));
+            let totals = VariantTotals::new(counts, *site_count, ploidy.is_unknown(key.span.start));
+            if self.plan.max_rare_frequency.is_none() {
+                emit(contig_index, &key, totals);
+                continue;
+            }
+            let iter_datasets = || {
+                self.carrier_rows.iter_rows(*entry_index).map(|row| {
+                    let cursor = &self.cursors[row.cursor_index];
+                    (u64::from(self.plan.datasets[cursor.dataset_index].dataset.count_people()), cursor, row)
+                })
+            };
+            let count_unexamined_people = |(person_count, cursor, row): (u64, &Cursor, &CarrierRow)| {
+                let baseline_count = cursor.peek_baseline(&key).map_or(0, |counts| counts.count_genotyped_people());
+                person_count.saturating_sub(baseline_count.wrapping_add(row.genotyped_count).max(0) as u64)
+            };
+            self.common_variants.add_row(
+                self.plan,
+                (contig_index, &key, &totals),
+                || iter_datasets().map(|(person_count, ..)| person_count).sum(),
+                || iter_datasets().map(count_unexamined_people).sum(),
+            );
         }
         Ok(())
     }
@@ -233,23 +264,35 @@ fn build_dataset_row(
 impl Cursor {
     /// Adds to each row that starts in `starts` the baseline of the task that would list it. They ascend from call to call.
     fn add_baselines(&mut self, sum: &mut BaselineSum, mut starts: Interval) -> Result<(), EvaluateError> {
-        while self.baselines.len() > 1 && self.baselines[0].0 < starts.end {
-            let (end, mut baseline) = self.baselines.pop_front().expect("there are several");
-            if starts.start <= end {
-                sum.add_baseline(&mut baseline, Interval::new(starts.start, end))?;
-                starts.start = end + 1;
-            }
+        while self.baselines.len() > 1 && self.baselines[0].0 < starts.start {
+            self.baselines.pop_front();
         }
-        self.baselines.front_mut().map_or(Ok(()), |(_, baseline)| sum.add_baseline(baseline, starts))
+        let baseline_count = self.baselines.len();
+        for (count, (end, baseline)) in (1..).zip(&mut self.baselines) {
+            if count == baseline_count || *end >= starts.end {
+                return sum.add_baseline(baseline, starts);
+            }
+            sum.add_baseline(baseline, Interval::new(starts.start, *end))?;
+            starts.start = *end + 1;
+        }
+        Ok(())
+    }
+
+    /// Returns the baseline that the last [`Self::add_baselines`] has added to the row `key`.
+    fn peek_baseline(&self, key: &RowKey<'_>) -> Option<VariantCounts> {
+        let entry = self.baselines.iter().find(|(end, _)| key.span.start <= *end).or(self.baselines.back())?;
+        entry.1.peek_variant(key).ok()
     }
 
     /// Adds the dataset's rows in `table`, and returns their number, or else the task whose rows are on disk.
+    /// Only a frequency plan calls `visit_hit`.
     fn fill_table(
         &mut self,
         table: &mut RowTable,
         merger: &mut Merger,
         contig_index: Option<u32>,
         dataset_row_budget: &mut u32,
+        mut visit_hit: impl FnMut(u32, VariantCounts),
     ) -> Result<usize, usize> {
         let (plan, end, mut row_count) = (merger.plan, table.start + ROW_TABLE_LENGTH, 0);
         let dataset_limit = u64::from(plan.echo.dataset_limit.unwrap_or(0));
@@ -261,7 +304,10 @@ impl Cursor {
                 self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (&key, counts), baseline));
                 *dataset_row_budget -= 1;
             }
-            let added = table.add_rows(&mut self.rows, self.site_index);
+            let added = match plan.max_rare_frequency {
+                None => table.add_rows(&mut self.rows, self.site_index),
+                Some(_) => table.add_and_visit_hits(&mut self.rows, self.site_index, &mut visit_hit),
+            };
             (row_count, self.variant_count) = (row_count + added.row_count, self.variant_count + added.variant_count);
             let next_position = added.next_position;
             let next_task =

@@ -110,6 +110,7 @@ impl Merger<'_> {
             evidence.reasons |= variant.reasons & Reason::RelatedVariants;
             evidence.add_reason_if(variant.totals.carrier_count == 0, Reason::NoGenotypes);
         }
+        evidence.add_reason_if(list_totals().any(|totals| totals.may_hide_carrier), Reason::Filtered);
         evidence.reasons -= Reason::UnknownValues;
         let has_unknown_value_carrier = list_totals().any(|totals| totals.unknown_value_carrier_count > 0);
         evidence.add_reason_if(has_unknown_value_carrier, Reason::UnknownValues);

@@ -10,6 +10,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::task::Selection;
 
 use super::target::Target;
 use super::{Locus, Plan, TargetForm, Work};
@@ -21,8 +22,28 @@ const MIN_STRUCTURAL_OVERLAP: f64 = 1000.0;
 /// The variants this near a selection can be in a composite at its edge, whose frequency is theirs.
 const COMPOSITE_MARGIN: u64 = 100;
 
-/// The contig index and the variant of each row, in ascending order.
-pub(crate) type CommonVariants = Vec<(u32, Variant)>;
+/// The variants that fail `max_carrier_frequency`. Each list has the contig index and the variant, in ascending order.
+#[derive(Default)]
+pub(crate) struct CommonVariants {
+    pub certain: Vec<(u32, Variant)>,
+    /// They would pass with the uncovered and missing people of their carriers' datasets as reference.
+    pub possibly_rare: Vec<(u32, Variant)>,
+}
+
+fn select_variants(
+    variants: &[(u32, Variant)],
+    contig_index: u32,
+    positions: Interval,
+) -> impl Iterator<Item = Variant> {
+    let [start, end] = [positions.start, positions.end + 1]
+        .map(|bound| variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound)));
+    variants[start..end].iter().map(|(_, variant)| variant.clone())
+}
+
+fn compute_excluded_positions(selection: Selection) -> Interval {
+    let positions = Interval::new(selection.min_position, selection.interval.end);
+    positions.extend_left(COMPOSITE_MARGIN).extend_right(COMPOSITE_MARGIN)
+}
 
 pub(super) fn build_matcher(request: &QueryRequest, target: &Target) -> Result<Option<VariantFilter>, QueryError> {
     let Some(filter) = &request.filter else { return Ok(None) };
@@ -64,14 +85,18 @@ impl Plan {
 
     fn select_excluded_variants(&self, contig_index: u32, positions: Interval) -> Vec<Variant> {
         let mut selected = Vec::new();
-        for variants in [&*self.common_variants.read(), &self.target.consequences.excluded_variants] {
-            let [start, end] = [positions.start, positions.end + 1].map(|bound| {
-                variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound))
-            });
-            selected.extend(variants[start..end].iter().map(|(_, variant)| variant.clone()));
+        for variants in [&self.common_variants.read().certain, &self.target.consequences.excluded_variants] {
+            selected.extend(select_variants(variants, contig_index, positions));
         }
         selected.sort();
         selected
+    }
+
+    /// See [`fedvar_protocol::task::EvaluationOptions::possibly_rare_variants`].
+    pub(super) fn select_possibly_rare_variants(&self, task_index: usize) -> Vec<Variant> {
+        let (task, variants) = (&self.tasks[task_index], &self.common_variants.read().possibly_rare);
+        let positions = task.work.get_selection().map(compute_excluded_positions);
+        positions.into_iter().flat_map(|positions| select_variants(variants, task.contig_index, positions)).collect()
     }
 
     /// Returns the filter and the sorted excluded variants of a task.
@@ -79,9 +104,7 @@ impl Plan {
         let Some(matcher) = &self.matcher else { return (None, Vec::new()) };
         let (task, lift_index) = (&self.tasks[task_index], self.get_task_dataset(task_index).lift_index);
         let positions = match &task.work {
-            Work::Selection(selection) => Interval::new(selection.min_position, selection.interval.end)
-                .extend_left(COMPOSITE_MARGIN)
-                .extend_right(COMPOSITE_MARGIN),
+            Work::Selection(selection) => compute_excluded_positions(*selection),
             Work::Lookups(indexes) if lift_index.is_none() => {
                 let [first, last] = [indexes.start, indexes.end - 1].map(|index| &self.target.loci[index as usize]);
                 Interval::new(first.interval.start, last.interval.start)

@@ -44,6 +44,7 @@ use self::filter::build_matcher;
 use self::options::build_frequency_request;
 pub(crate) use self::options::select_hot_totals;
 use self::outline::UnplannedDatasets;
+use self::scope::check_columns;
 pub(crate) use self::scope::{Scope, ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
 use self::target::TargetResolver;
@@ -186,7 +187,14 @@ impl Planner<'_> {
             self.fill_plan(&mut frequency_plan, scope, &dataset_planner, |_| true)?;
             plan.frequency_plan = Some(Arc::new(frequency_plan));
         }
-        self.fill_plan(&mut plan, scope, &dataset_planner, |_| true)?;
+        let mut has_columns = vec![true; scope.datasets.len()];
+        for (dataset, has_columns) in scope.datasets.iter().zip(&mut has_columns).filter(|_| request.people.is_some()) {
+            if let Err(exclusion) = check_columns(dataset, request.people.iter().flat_map(|people| people.keys())) {
+                plan.unconsulted_datasets.push_dataset(dataset, exclusion);
+                *has_columns = false;
+            }
+        }
+        self.fill_plan(&mut plan, scope, &dataset_planner, |index| has_columns[index])?;
         if request.people.is_some() {
             plan.value_plan = self.build_value_plan(&plan, scope).map(Arc::new);
         }
@@ -251,7 +259,11 @@ impl Planner<'_> {
                 .filter(|&index| includes_dataset(index))
                 .try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
             let site = plan.finish_site(site, start);
-            plan.sites.extend((!site.datasets.is_empty()).then_some(site));
+            // A site that is only in the frequencies can be incomplete too.
+            let frequency_site =
+                plan.frequency_plan.as_ref().and_then(|frequency| frequency.sites.get(plan.sites.len()));
+            let has_frequencies = frequency_site.is_some_and(|other| other.site.id == site.site.id);
+            plan.sites.extend((!site.datasets.is_empty() || has_frequencies).then_some(site));
         }
         self.classify_plan(plan);
         plan.check_feasibility(self.decode_thread_count)
@@ -384,9 +396,13 @@ impl Plan {
     /// Returns the sites whose data the query uses.
     pub fn list_queried_sites(&self) -> impl Iterator<Item = &Site> {
         let value_sites = self.value_plan.as_ref().map_or(&[][..], |plan| &plan.sites);
-        let is_queried =
-            |site: &&PlannedSite| site.is_queried() || value_sites.iter().any(|other| other.site.id == site.site.id);
-        self.sites.iter().filter(is_queried).map(|site| &*site.site)
+        let frequency_sites = self.frequency_plan.as_ref().map_or(&[][..], |plan| &plan.sites);
+        let is_queried = |&(index, site): &(usize, &PlannedSite)| {
+            site.is_queried()
+                || frequency_sites.get(index).is_some_and(PlannedSite::is_queried)
+                || value_sites.iter().any(|other| other.site.id == site.site.id)
+        };
+        self.sites.iter().enumerate().filter(is_queried).map(|(_, site)| &*site.site)
     }
 
     pub fn get_ploidy(&self, contig_index: u32) -> ContigPloidy {

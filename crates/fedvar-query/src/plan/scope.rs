@@ -29,6 +29,8 @@ struct ScopeKey {
     datasets: Option<BTreeSet<Name>>,
     /// The columns of `people`, which a dataset must have.
     required_columns: Vec<String>,
+    /// With `max_carrier_frequency`, a dataset without those columns is in the frequencies.
+    has_frequency_filter: bool,
     grouping_columns: Vec<String>,
     /// A field that discloses more than existence.
     disclosing_field: Option<&'static str>,
@@ -51,6 +53,17 @@ impl UnconsultedDatasets {
 
 type Exclusion = (UnconsultedReason, Option<String>);
 
+/// Checks that `dataset` has the `columns` of `people`.
+pub(super) fn check_columns<'a>(
+    dataset: &Dataset,
+    columns: impl IntoIterator<Item = &'a String>,
+) -> Result<(), Exclusion> {
+    match columns.into_iter().find(|&column| !dataset.queryable_columns.iter().any(|name| name == column)) {
+        Some(column) => Err((UnconsultedReason::NotSelected, Some(format!("it has no queryable column {column}")))),
+        None => Ok(()),
+    }
+}
+
 pub(crate) struct ScopeContig {
     /// The spelling in one of the datasets.
     pub name: Name,
@@ -61,7 +74,7 @@ pub(crate) struct ScopeContig {
 pub(crate) struct Scope {
     pub assembly: Arc<Assembly>,
     pub user_groups: Vec<Name>,
-    /// Sorted by site and then by ID.
+    /// Sorted by site and then by ID. With `max_carrier_frequency`, some can lack a column of `people`.
     pub datasets: Arc<Vec<Arc<Dataset>>>,
     /// Each site with its indexes into `datasets`.
     pub sites: Vec<(Arc<Site>, Range<usize>)>,
@@ -129,15 +142,13 @@ impl Scope {
 
 impl ScopeKey {
     fn new(request: &QueryRequest, principal: &Principal, catalog: &Catalog) -> Result<Self, QueryError> {
+        let has_frequency_filter = request.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some());
         let disclosing_fields = [
             ("people", request.people.is_some()),
             ("group_by", request.group_by.is_some()),
             ("combine", request.combine.is_some()),
             ("min_dosage", request.min_dosage > Some(1)),
-            (
-                "max_carrier_frequency",
-                request.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some()),
-            ),
+            ("max_carrier_frequency", has_frequency_filter),
         ];
         Ok(Self {
             assembly: find_assembly(catalog, &request.assembly)?.id.clone(),
@@ -151,6 +162,7 @@ impl ScopeKey {
                 catalog.datasets.contains_key(id)
             })?,
             required_columns: request.people.iter().flat_map(|people| people.keys().cloned()).collect(),
+            has_frequency_filter,
             grouping_columns: request.group_by.clone().unwrap_or_default(),
             disclosing_field: disclosing_fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field)),
         })
@@ -230,11 +242,7 @@ impl ScopeKey {
         if let Some(field) = self.disclosing_field.filter(|_| dataset.max_detail == AnswerDetail::Exists) {
             return Err((UnconsultedReason::KindNotAllowed, Some(format!("max_detail exists does not allow {field}"))));
         }
-        match self.required_columns.iter().find(|&column| !dataset.queryable_columns.iter().any(|name| name == column))
-        {
-            Some(column) => Err((UnconsultedReason::NotSelected, Some(format!("it has no queryable column {column}")))),
-            None => Ok(()),
-        }
+        if self.has_frequency_filter { Ok(()) } else { check_columns(dataset, &self.required_columns) }
     }
 
     /// Roles give no access to data: the restriction of a site's steward also binds an admin.

@@ -68,7 +68,7 @@ impl TaskBuilder {
         };
         let spec = self.specs.entry(key).or_insert_with(|| {
             let spec = plan.build_spec(task_index);
-            self.item_count += spec.options.excluded_variants.len();
+            self.item_count += spec.options.excluded_variants.len() + spec.options.possibly_rare_variants.len();
             let patterns = spec.options.filter.iter().flat_map(|filter| [&filter.reference, &filter.alternate]);
             self.item_count += patterns.flatten().map(|pattern| pattern.len() / PATTERN_ITEM_LENGTH).sum::<usize>();
             self.item_count += spec.people.conditions.iter().flat_map(|(_, condition)| condition.iter_values()).count();
@@ -182,6 +182,7 @@ impl Plan {
             filter,
             consequences: self.build_consequence_filter(task_index),
             excluded_variants,
+            possibly_rare_variants: self.select_possibly_rare_variants(task_index),
             open_allele_positions: task
                 .work
                 .get_selection()
@@ -201,6 +202,7 @@ impl Plan {
             filter: None,
             consequences: None,
             excluded_variants: Vec::new(),
+            possibly_rare_variants: Vec::new(),
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test,

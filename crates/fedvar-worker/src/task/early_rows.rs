@@ -77,10 +77,8 @@ pub(super) async fn list_rows_by_position(
     }
     let mut answer = PartAnswer::combine(early_answers.into_iter().chain([main_answer]));
     answer.max_left_shift = answer.max_left_shift.max(first_base.max_left_shift);
-    // Withdrawn evidence and related variants can start before the selection, and have no row.
     if let TaskAnswer::Region(answer) = &mut answer.value {
-        answer.evidence.witnesses.merge(&first_rows.evidence.witnesses);
-        answer.evidence.reasons |= first_rows.evidence.reasons;
+        answer.add_earlier_evidence(*first_rows);
     }
     Ok(answer)
 }

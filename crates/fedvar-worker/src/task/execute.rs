@@ -7,7 +7,8 @@ use fedvar_evaluate::{CombinedPeople, Group, RowBatch, RowKey, SampleSet, SetOpe
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_protocol::task::{
-    DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, TaskSpec,
+    DataFailure, EvaluationOptions, Lookup, LookupResult, Operation, PeopleQuery, Selection, Task, TaskAnswer,
+    TaskError, TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
@@ -19,6 +20,7 @@ use crate::task::composites::add_related_composites;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::early_rows::{answer_with_repeats, list_rows_by_position};
 use crate::task::groups::{PeopleGroups, divide_people};
+use crate::task::hidden_calls::{add_unfiltered_answer, create_unfiltered_task};
 use crate::task::long_intervals::add_long_intervals;
 use crate::task::pseudoautosomal::CrossingSearch;
 use crate::task::region_sums::keep_region_sums;
@@ -77,7 +79,7 @@ async fn answer_task(
         return answer_groups(access, task, query_id, usage, groups).await;
     };
     let answer_both = async {
-        let undecided_group = Some(PeopleGroups { sets: vec![(Vec::new(), people)], ..PeopleGroups::default() });
+        let undecided_group = Some(PeopleGroups::from_people(people));
         let undecided =
             answer_groups(access, &create_carrier_task(task), query_id, usage.clone(), undecided_group).await?;
         let mut output = answer_groups(access, task, query_id, usage, groups).await?;
@@ -86,6 +88,26 @@ async fn answer_task(
         Ok(output)
     };
     Box::pin(answer_both).await
+}
+
+/// Returns a further evaluation of the target of `task`, which reports no coverage and leaves its people uncounted.
+pub(super) fn derive_task(
+    task: &Task,
+    operation: Operation,
+    options: EvaluationOptions,
+    set_operation: Option<SetOperation>,
+) -> Task {
+    let spec = TaskSpec {
+        contig: task.contig.clone(),
+        operation,
+        options: options.into(),
+        people: PeopleQuery::default(),
+        coverage_intervals: Vec::new(),
+        early_positions: Vec::new(),
+        is_only_task: false,
+        set_operation,
+    };
+    Task { spec: spec.into(), ..task.clone() }
 }
 
 async fn answer_groups(
@@ -97,28 +119,14 @@ async fn answer_groups(
 ) -> Result<TaskOutput, TaskError> {
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
     let execution = Execution { task, access, query_id, groups, usage };
-    let PartAnswer { value: mut answer, max_left_shift } = match &task.operation {
-        Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
-            Box::pin(execution.look_up_with_mates(lookups)).await?
-        }
-        Operation::Lookup(_) => answer_operation(&execution.open_own_contig().await?, &task.operation).await?,
-        &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
-            Box::pin(execution.answer_region(selection)).await?
-        }
-    };
-    if let (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) = (&task.operation, &mut answer) {
-        for search in CrossingSearch::list_searches(&access.dataset.definition.assembly, &task.contig, lookups) {
-            let Some(context) = execution.open_contig(&ContigKey::new("Y")).await? else { break };
-            Box::pin(search.add_hits(&context, results.isolate_result(search.lookup_index))).await?;
-        }
-    }
-    if access.has_long_intervals().await?
-        && let Some(context) = execution.open_contig(&task.contig).await?
-    {
-        Box::pin(add_long_intervals(&context, &task.operation, || execution.list_people(), &mut answer)).await?;
-    }
-    if access.dataset.definition.hides_uncounted_evidence() {
-        remove_uncounted_evidence(&mut answer);
+    let PartAnswer { value: mut answer, mut max_left_shift } = execution.answer_target().await?;
+    if let Some(unfiltered_task) = create_unfiltered_task(task, &answer) {
+        let groups = execution.groups.as_ref().map(|_| PeopleGroups::from_people(execution.list_people()));
+        let second_execution =
+            Execution { task: &unfiltered_task, groups, usage: execution.usage.clone(), ..execution };
+        let unfiltered = Box::pin(second_execution.answer_target()).await?;
+        max_left_shift = max_left_shift.max(unfiltered.max_left_shift);
+        add_unfiltered_answer(task, &mut answer, unfiltered.value);
     }
     let (answer, combined_people) = match task.set_operation {
         Some(operation) => Box::pin(execution.combine_people(answer, operation)).await?,
@@ -145,6 +153,34 @@ struct Execution<'a> {
 }
 
 impl Execution<'_> {
+    async fn answer_target(&self) -> Result<PartAnswer, TaskError> {
+        let Self { task, access, .. } = *self;
+        let mut answer = match &task.operation {
+            Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
+                Box::pin(self.look_up_with_mates(lookups)).await?
+            }
+            Operation::Lookup(_) => answer_operation(&self.open_own_contig().await?, &task.operation).await?,
+            &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
+                Box::pin(self.answer_region(selection)).await?
+            }
+        };
+        if let (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) = (&task.operation, &mut answer.value) {
+            for search in CrossingSearch::list_searches(&access.dataset.definition.assembly, &task.contig, lookups) {
+                let Some(context) = self.open_contig(&ContigKey::new("Y")).await? else { break };
+                Box::pin(search.add_hits(&context, results.isolate_result(search.lookup_index))).await?;
+            }
+        }
+        if access.has_long_intervals().await?
+            && let Some(context) = self.open_contig(&task.contig).await?
+        {
+            Box::pin(add_long_intervals(&context, &task.operation, || self.list_people(), &mut answer.value)).await?;
+        }
+        if access.dataset.definition.hides_uncounted_evidence() {
+            remove_uncounted_evidence(&mut answer.value);
+        }
+        Ok(answer)
+    }
+
     /// Returns `None` if the dataset does not have `contig`.
     async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
         let Some(contig_number) = self.access.dataset.find_contig_number(contig) else { return Ok(None) };

@@ -32,6 +32,12 @@ pub(super) struct PeopleGroups {
     pub memory: Option<MemoryPermit>,
 }
 
+impl PeopleGroups {
+    pub fn from_people(people: SampleSet) -> Self {
+        Self { sets: vec![(Vec::new(), people)], ..Self::default() }
+    }
+}
+
 /// Returns `None` if `task` is about everybody.
 ///
 /// The groups are sorted by their values, because a coordinator adds up those of different workers by their index.

@@ -7,6 +7,7 @@ mod early_rows;
 pub(crate) mod execute;
 pub(crate) mod grid;
 mod groups;
+mod hidden_calls;
 pub(crate) mod list_sums;
 mod long_intervals;
 mod probe;

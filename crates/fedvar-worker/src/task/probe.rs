@@ -25,6 +25,8 @@ struct Prober<'a> {
     target_bins: BinSet,
     /// For the datasets that add no counts.
     existence_options: EvaluationOptions,
+    /// See [`EvaluationOptions::show_all_calls`].
+    unfiltered_options: Option<EvaluationOptions>,
     silent_count: u64,
     answered_count: u64,
 }
@@ -32,9 +34,18 @@ struct Prober<'a> {
 pub(crate) fn probe_datasets(worker: &Arc<Worker>, request: &ProbeDatasets) -> Vec<SiteProbe> {
     let ProbeDatasets { target, versions, dataset_counts } = request;
     let options = target.variant.as_ref().map(|variant| variant.options.clone()).unwrap_or_default();
+    let unfiltered_options = options.show_all_calls();
     let existence_options = EvaluationOptions { is_existence_test: true, ..options };
     let target_bins = BinSet::new(&[target.interval]);
-    let mut prober = Prober { worker, target, target_bins, existence_options, silent_count: 0, answered_count: 0 };
+    let mut prober = Prober {
+        worker,
+        target,
+        target_bins,
+        existence_options,
+        unfiltered_options,
+        silent_count: 0,
+        answered_count: 0,
+    };
     // All datasets of a probe have one assembly.
     worker.datasets.check_references(versions.iter().copied(), 1);
     // A purge waits for the guard, so no dataset is used after its site's pause has been applied.
@@ -117,14 +128,21 @@ impl Prober<'_> {
         variant: &VariantProbe,
     ) -> Option<LookupResult> {
         let options = if adds_counts(dataset, variant) { &variant.options } else { &self.existence_options };
-        let evaluator = create_evaluator(dataset, contig_number, self.target.interval, options)?;
-        let (lookups, mut answer) = (std::slice::from_ref(&variant.lookup), None);
-        probe_resident_pages(self.worker, (dataset, contig_number), &evaluator, lookups, |_, probe| {
-            if let Probe::Answer(result) = probe {
-                answer = Some(result);
-            }
-        });
-        answer
+        let look_up = |options| {
+            let evaluator = create_evaluator(dataset, contig_number, self.target.interval, options)?;
+            let (lookups, mut answer) = (std::slice::from_ref(&variant.lookup), None);
+            probe_resident_pages(self.worker, (dataset, contig_number), &evaluator, lookups, |_, probe| {
+                if let Probe::Answer(result) = probe {
+                    answer = Some(result);
+                }
+            });
+            answer
+        };
+        let mut result = look_up(options)?;
+        if let Some(options) = self.unfiltered_options.as_ref().filter(|_| !result.counts.exists()) {
+            result.add_unfiltered_result(look_up(options)?);
+        }
+        Some(result)
     }
 }
 

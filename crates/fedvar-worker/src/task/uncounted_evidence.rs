@@ -3,7 +3,8 @@
 use fedvar_evaluate::{RowBatch, VariantCounts};
 use fedvar_protocol::task::{LookupResult, TaskAnswer};
 
-/// The dataset must be unverified, so that no removed hit becomes "absent".
+/// The dataset must be unverified, so that no removed hit or reason becomes "absent". A reason does not tell which
+/// record gave it, so all are removed.
 pub(super) fn remove_uncounted_evidence(answer: &mut TaskAnswer) {
     match answer {
         TaskAnswer::Lookup(runs) => {
@@ -13,6 +14,8 @@ pub(super) fn remove_uncounted_evidence(answer: &mut TaskAnswer) {
         }
         TaskAnswer::Region(region) => {
             region.evidence.counts.has_uncounted_evidence = false;
+            region.evidence.reasons.clear();
+            region.possible_intervals.retain(|&(_, carrier_count)| carrier_count > 0);
             let mut rows = RowBatch::default();
             for (key, counts) in region.rows.iter().filter(|(_, counts)| !has_only_uncounted_evidence(counts)) {
                 rows.push_row(&key, VariantCounts { uncounted_evidence_count: 0, ..counts });
@@ -28,9 +31,11 @@ fn has_only_uncounted_evidence(counts: &VariantCounts) -> bool {
 
 fn remove_from_lookup(result: &mut LookupResult) {
     result.counts.uncounted_evidence_count = 0;
+    result.reasons.clear();
     // These hashes do not show which of the variants have a carrier.
     result.overlapping_variants.clear();
     let Some(details) = &mut result.details else { return };
+    details.is_excluded = false;
     details.related_variants.retain(|related| related.carrier_count > 0);
     details.rows.retain(|(_, counts)| !has_only_uncounted_evidence(counts));
     for counts in details.rows.iter_mut().map(|(_, counts)| counts).chain(&mut details.group_counts) {

@@ -80,7 +80,7 @@ impl SampleValues {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Call {
     pub alleles: Vec<Option<usize>>,
     /// The ALTs that the sample makes present without a count.
@@ -141,7 +141,7 @@ impl Call {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Record {
     pub kind: RecordKind,
     pub span: Interval,
@@ -253,7 +253,7 @@ fn format_samples(keys: &[&str], samples: &[SampleValues], span: Interval) -> St
     text
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct File {
     /// By column. Empty for a sites-only file.
     pub people: Vec<u32>,

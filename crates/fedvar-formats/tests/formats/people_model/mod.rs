@@ -42,7 +42,7 @@ fn generate_intervals(random: &mut ChaCha8Rng) -> Vec<Interval> {
     merge_intervals(starts.into_iter().map(|start| Interval::new(start, start + random.random_range(0..120))).collect())
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Model {
     pub files: Vec<File>,
     pub target_sets: [Vec<Interval>; TARGET_SET_COUNT],
@@ -106,21 +106,6 @@ impl Model {
         let lines = self.files.iter().flat_map(|file| file.records.iter().map(move |record| (file, record)));
         lines.filter(|(_, record)| {
             (record.is_passing || !self.pass_only) && record.variants.iter().any(|(_, variant)| is_match(variant))
-        })
-    }
-
-    /// Returns whether a line that fails FILTER shows a variant for which `is_match` holds, among `people`.
-    pub fn has_failing_hit(&self, people: &[u32], is_match: Predicate) -> bool {
-        let lines = self.files.iter().flat_map(|file| file.records.iter().map(move |record| (file, record)));
-        lines.filter(|(_, record)| !record.is_passing).any(|(file, record)| {
-            let has_owner =
-                file.people.is_empty() || file.has_person(people) && !file.has_person(&self.withdrawn_people);
-            record.variants.iter().filter(|(_, variant)| is_match(variant)).any(|&(index, _)| {
-                let mut calls = file.people.iter().zip(&record.calls).filter(|(person, _)| people.contains(person));
-                record.is_uncounted_evidence && has_owner
-                    || calls
-                        .any(|(_, call)| call.alleles.contains(&Some(index)) || call.uncounted_indexes.contains(&index))
-            })
         })
     }
 

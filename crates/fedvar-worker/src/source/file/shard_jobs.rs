@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock, Weak};
 
-use fedvar_evaluate::{BlockOptions, Detail, Unsupported};
+use fedvar_evaluate::{BlockOptions, Detail};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, Selection, TaskError, WorkClass};
 use foldhash::HashMap;
@@ -153,18 +153,17 @@ fn build_slices(context: &TaskContext, cell: CellKey, interval: Interval, lines:
 }
 
 fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellBlocks) {
-    let mut shared_answers = HashMap::default();
+    // By operation, the answers about everybody, each with its options.
+    let mut shared_answers = HashMap::<_, Vec<(_, PartAnswer)>>::default();
     for Waiter { context, operation, sender } in waiters.into_iter().filter(|waiter| !waiter.sender.is_closed()) {
-        let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
-        let answer = match context.select_shared_totals() {
-            Ok(totals) => {
-                let possible_options =
-                    (context.options.lists_possible_intervals, context.options.open_allele_positions);
-                let key = (operation.clone(), totals, possible_options);
-                shared_answers.entry(key).or_insert_with(compute_answer).clone()
-            }
-            Err(Unsupported) => compute_answer(),
-        };
+        let answers = shared_answers.entry(operation.clone()).or_default();
+        let is_shared = context.select_shared_totals().is_ok();
+        let shared_answer = answers.iter().find(|(options, _)| is_shared && *options == context.options);
+        let answer = shared_answer.map(|(_, answer)| answer.clone()).unwrap_or_else(|| {
+            let answer = answer_from_slices(&context, &operation, lines, slices);
+            answers.extend(is_shared.then(|| (context.options.clone(), answer.clone())));
+            answer
+        });
         let _ = sender.send(Ok(answer));
     }
 }

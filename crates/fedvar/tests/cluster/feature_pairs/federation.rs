@@ -52,6 +52,7 @@ pub enum Form {
     DatasetSummary,
 }
 
+#[derive(Clone)]
 pub struct Dataset {
     pub id: String,
     pub site_index: usize,
@@ -61,10 +62,13 @@ pub struct Dataset {
     pub max_detail: AnswerDetail,
     pub model: Model,
     pub people: Vec<u32>,
+    /// Set if `model` hides calls: the dataset with all of them.
+    pub unfiltered: Option<Box<Self>>,
     /// The manifest's files, with those that a withdrawal leaves out of `model`.
     entries: Vec<ManifestEntry>,
 }
 
+#[derive(Clone)]
 struct ManifestEntry {
     text: String,
     person: Option<u32>,
@@ -133,8 +137,14 @@ impl Dataset {
             1 => AnswerDetail::Count,
             _ => AnswerDetail::Records,
         };
-        let model = Model { gaps: Vec::new(), withdrawn_people, ..model };
-        Self { id, site_index, is_lifted, form, max_detail, model, people, entries }
+        let model = Model { gaps: Vec::new(), withdrawn_people, pass_only: false, ..model };
+        Self { id, site_index, is_lifted, form, max_detail, model, people, unfiltered: None, entries }
+    }
+
+    /// Returns the dataset as a query with `pass_only` sees it.
+    pub fn hide_calls(&self, pass_only: bool) -> Self {
+        let model = Model { pass_only, ..self.model.clone() };
+        Self { model, unfiltered: pass_only.then(|| self.clone().into()), ..self.clone() }
     }
 
     fn write_files(&self, site: &TestSite) {

@@ -31,6 +31,13 @@ impl Evidence {
         !self.has_hit && (self.is_uncalled || self.has_related_variants || self.is_filtered || self.has_unknown_values)
     }
 
+    /// Returns whether a hit, or a reason other than the lack of genotypes, is missing from `other`.
+    pub fn shows_more_than(&self, other: &Self) -> bool {
+        self.has_hit
+            || self.has_related_variants && !other.has_related_variants
+            || self.is_filtered && !other.is_filtered
+    }
+
     /// Adds the related variants of people without a status, who may be among the selected ones.
     pub fn add_undecided_related(&mut self, undecided: Self) {
         self.has_related_variants |=

@@ -140,10 +140,10 @@ fn compute_document(question: &Question, datasets: &[&Dataset]) -> Value {
 }
 
 /// The model takes longer than the service, so it runs on all cores.
-fn compute_documents(questions: &[Question], datasets: &mut [Dataset]) -> Vec<Value> {
+fn compute_documents(questions: &[Question], datasets: &[Dataset]) -> Vec<Value> {
     let mut documents = vec![Value::Null; questions.len()];
     for pass_only in [false, true] {
-        datasets.iter_mut().for_each(|dataset| dataset.model.pass_only = pass_only);
+        let datasets = Vec::from_iter(datasets.iter().map(|dataset| dataset.hide_calls(pass_only)));
         let entries = questions.par_iter().zip(&mut documents).filter(|(question, _)| question.pass_only == pass_only);
         entries.for_each(|(question, document)| {
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
@@ -166,12 +166,11 @@ async fn answers_equal_the_model() {
         let loci = draw_loci(random);
         let generate_dataset =
             |index| Dataset::generate(random, format!("d{seed}-{index}"), [0, 1, 2, 0, 2][index], index == 3, &loci);
-        let mut datasets: Vec<_> = (0..5).map(generate_dataset).collect();
+        let datasets: Vec<_> = (0..5).map(generate_dataset).collect();
         federation.register_datasets(&datasets).await;
         let questions = Vec::from_iter((0..QUESTIONS_PER_SEED).map(|_| Question::draw(random, &loci, datasets.len())));
-        let expected_documents = tokio::task::block_in_place(|| compute_documents(&questions, &mut datasets));
+        let expected_documents = tokio::task::block_in_place(|| compute_documents(&questions, &datasets));
         for (question, expected) in questions.iter().zip(expected_documents) {
-            datasets.iter_mut().for_each(|dataset| dataset.model.pass_only = question.pass_only);
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
             let (request, features) = (question.build_request(&datasets), question.list_features(&datasets));
             let document = match federation.cluster.run_query(request.clone()).await {

@@ -42,8 +42,6 @@ struct Lookup {
     has_line_call: bool,
     has_withdrawn_evidence: bool,
     has_witness: bool,
-    /// It exists only without `pass_only`.
-    has_failing_hit: bool,
 }
 
 impl Lookup {
@@ -101,7 +99,6 @@ impl Cohort<'_> {
             lookup.person_counts.push(counts);
             lookup.covered_count += usize::from(is_covered);
         }
-        lookup.has_failing_hit = !lookup.counts.exists() && model.has_failing_hit(&self.people, is_match);
         lookup
     }
 }
@@ -121,6 +118,10 @@ pub struct Oracle<'a> {
     /// The consulted datasets, with those at the incomplete site.
     consulted_datasets: Vec<&'a Dataset>,
     common_variants: BTreeSet<Variant>,
+    /// Those of `common_variants` that are rare with all people of their carriers' datasets.
+    possibly_rare_variants: BTreeSet<Variant>,
+    /// A miss is compared with that among all calls.
+    compares_all_calls: bool,
     common_flanks: Vec<Flank>,
 }
 
@@ -154,6 +155,8 @@ impl<'a> Oracle<'a> {
             is_complete,
             consulted_datasets,
             common_variants: BTreeSet::new(),
+            possibly_rare_variants: BTreeSet::new(),
+            compares_all_calls: true,
             common_flanks: Vec::new(),
         };
         if let Some(max_frequency) = question.max_carrier_frequency.filter(|_| !is_lookup) {
@@ -168,8 +171,18 @@ impl<'a> Oracle<'a> {
             .flat_map(|_| oracle.list_variants(&question.target))
             .collect::<Vec<_>>()
         {
-            let counts = oracle.sum_counts(&locus, &|other| *other == variant, Count);
+            let mut counts = oracle.sum_counts(&locus, &|other| *other == variant, Count);
             if compute_carrier_frequency(&counts) > question.max_carrier_frequency {
+                for cohort in oracle.list_counted_cohorts(Count).filter(|_| !is_lookup) {
+                    let own_counts = cohort.look_up_variant(&locus, &|other| *other == variant).counts;
+                    if own_counts.carrier_count > own_counts.off_target_carrier_count {
+                        counts.unlisted_sample_count +=
+                            cohort.people.len() as i32 - own_counts.count_genotyped_people();
+                    }
+                }
+                if compute_carrier_frequency(&counts) <= question.max_carrier_frequency {
+                    oracle.possibly_rare_variants.insert(variant.clone());
+                }
                 oracle.common_variants.insert(variant);
             }
         }
@@ -213,6 +226,40 @@ impl<'a> Oracle<'a> {
             oracle.select_datasets(|dataset| dataset.id == cohort.dataset.id).evaluate_target(target).0
         };
         oracle.cohorts.iter().map(evaluate_cohort).collect()
+    }
+
+    /// If the question hides calls, returns the oracles of the people of `cohort` alone, as it sees them and with all calls.
+    fn show_all_calls(&self, cohort: &Cohort<'a>) -> Option<[Self; 2]> {
+        let datasets = [cohort.dataset, cohort.dataset.unfiltered.as_deref().filter(|_| self.compares_all_calls)?];
+        Some(datasets.map(|dataset| Self {
+            cohorts: vec![Cohort { dataset, undecided_people: Vec::new(), ..cohort.clone() }],
+            compares_all_calls: false,
+            ..self.clone()
+        }))
+    }
+
+    /// Returns whether somebody may carry all of `queries` in calls that the question hides.
+    fn may_hide_carrier(&self, queries: &[Variant]) -> bool {
+        let undecided_cohorts =
+            self.cohorts.iter().filter(|cohort| !cohort.undecided_people.is_empty()).map(|cohort| {
+                let people = cohort.undecided_people.clone();
+                Cohort { lookup_people: Some(people.clone()), people, ..cohort.clone() }
+            });
+        let mut oracles =
+            self.cohorts.iter().cloned().chain(undecided_cohorts).filter_map(|cohort| self.show_all_calls(&cohort));
+        oracles.any(|oracles| {
+            let has_hidden_record = |query| {
+                let [own, all] = oracles.each_ref().map(|oracle| oracle.evaluate_variant(query).0);
+                let is_excluded = |evidence: &Evidence| evidence.is_excluded && !self.is_rejected(query);
+                all.has_related_variants && !own.has_related_variants
+                    || is_excluded(&all) && !is_excluded(&own)
+                    || all.has_uncounted_evidence && !own.has_uncounted_evidence
+            };
+            let [own_count, count] = oracles
+                .each_ref()
+                .map(|oracle| oracle.evaluate_list(queries, Some(Combine::All)).1["carrier_count"].as_u64());
+            count.unwrap_or(0) > own_count.unwrap_or(0) || queries.iter().any(has_hidden_record)
+        })
     }
 
     /// Returns whether a file of a counted person, or a sites-only file, covers a part of `target`.
@@ -385,7 +432,17 @@ impl<'a> Oracle<'a> {
     fn evaluate_variant(&self, query: &Variant) -> (Evidence, Value) {
         let (kind, is_match) =
             (self.question.kind, &|other: &Variant| matches_query(query, other) && self.is_kept(other));
-        let lookups = self.list_lookups(query, is_match);
+        let (mut lookups, mut has_hidden_hit) = (self.list_lookups(query, is_match), false);
+        for (cohort, lookup) in self.cohorts.iter().zip(&mut lookups).filter(|(_, lookup)| !lookup.counts.exists()) {
+            let Some(oracles) = self.show_all_calls(cohort) else { continue };
+            let [own, all] = oracles.each_ref().map(|oracle| oracle.evaluate_variant(query).0);
+            has_hidden_hit |= all.shows_more_than(&own);
+            if !all.has_hit {
+                let all_lookup = oracles[1].cohorts[0].look_up_variant(query, is_match);
+                lookup.has_witness &= all_lookup.has_witness;
+                lookup.is_listed |= all_lookup.is_listed && all_lookup.counts.called_sample_count == 0;
+            }
+        }
         let unfiltered_lookups = self.list_lookups(query, &|other| matches_query(query, other));
         let has_lookup = |is_selected: fn(&Lookup) -> bool| lookups.iter().any(is_selected);
         let has_hit = has_lookup(|lookup| lookup.counts.exists());
@@ -405,7 +462,7 @@ impl<'a> Oracle<'a> {
             has_carrier: has_lookup(|lookup| lookup.counts.carrier_count > 0),
             has_uncounted_evidence: has_lookup(|lookup| lookup.counts.has_uncounted_evidence()),
             is_excluded: is_filtered,
-            is_filtered: is_filtered || !has_hit && has_lookup(|lookup| lookup.has_failing_hit),
+            is_filtered: is_filtered || !has_hit && has_hidden_hit,
             lacks_genotypes: !has_lookup(Lookup::supports_absence),
             is_uncalled: is_listed_without_genotypes(&lookups) || is_uncalled_structural,
             has_related_variants: has_composite
@@ -515,8 +572,11 @@ impl<'a> Oracle<'a> {
             evidence.lacks_genotypes |= has_unknown_carriers;
             match () {
                 _ if evidence.has_hit || evidence.is_filtered => {}
+                _ if is_genotyped && self.is_complete && entries.iter().any(Evidence::is_absent) => {
+                    evidence = Evidence::default()
+                }
+                _ if self.may_hide_carrier(queries) => evidence.is_filtered = true,
                 _ if !is_genotyped => evidence.lacks_genotypes = true,
-                _ if self.is_complete && entries.iter().any(Evidence::is_absent) => evidence = Evidence::default(),
                 _ => {}
             }
         }
@@ -539,7 +599,10 @@ impl<'a> Oracle<'a> {
         let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };
         let mut kept_lookups = Vec::new();
         for variant in &self.list_unlifted_variants() {
-            let has_other_reading = self.question.filter.is_some_and(|filter| filter.keeps_other_reading(variant));
+            let filter = self.question.filter;
+            let has_other_reading = filter.is_some_and(|filter| filter.keeps_other_reading(variant))
+                || self.possibly_rare_variants.contains(variant)
+                    && filter.is_none_or(|filter| filter.keeps_variant(variant));
             let is_in_target = regions.iter().any(|region| region.overlaps(variant.span()));
             if !is_in_target || !self.is_kept(variant) && !has_other_reading {
                 continue;
@@ -548,20 +611,30 @@ impl<'a> Oracle<'a> {
             let has_lookup = |is_selected: fn(&Lookup) -> bool| lookups.iter().any(is_selected);
             evidence.has_related_variants |= has_lookup(|lookup| lookup.has_withdrawn_evidence)
                 || has_other_reading && has_lookup(|lookup| lookup.counts.exists());
+            let is_uncalled_among_all = |cohort| {
+                let all_lookup = self
+                    .show_all_calls(cohort)
+                    .map(|[_, all]| all.cohorts[0].look_up_variant(variant, &|other| other == variant));
+                all_lookup.is_some_and(|lookup| lookup.is_listed && !lookup.has_line_call)
+            };
             evidence.is_uncalled |= is_structural(variant)
-                && has_lookup(|lookup| lookup.is_listed)
+                && (has_lookup(|lookup| lookup.is_listed) || self.cohorts.iter().any(is_uncalled_among_all))
                 && !has_lookup(|lookup| lookup.has_line_call);
             if !has_other_reading {
                 kept_lookups.push(lookups);
             }
         }
         let has_composite = |Cohort { dataset, people, .. }: &Cohort| {
-            let is_common = &|variant: &Variant| self.common_variants.contains(variant);
+            let is_common = &|variant: &Variant| {
+                self.common_variants.contains(variant) && !self.possibly_rare_variants.contains(variant)
+            };
             has_region_composite(
                 &dataset.model,
                 people,
                 &merge_intervals(regions.to_vec()),
-                &|variant| self.is_kept(variant),
+                &|variant| {
+                    !is_common(variant) && self.question.filter.is_none_or(|filter| filter.keeps_variant(variant))
+                },
                 is_common,
             )
         };
@@ -574,13 +647,18 @@ impl<'a> Oracle<'a> {
         evidence.has_hit = has_hit;
         evidence.has_carrier = list_counts().any(|counts| counts.carrier_count > 0);
         evidence.has_uncounted_evidence = list_counts().any(|counts| counts.has_uncounted_evidence());
+        for oracles in self.cohorts.iter().filter(|_| !has_hit).filter_map(|cohort| self.show_all_calls(cohort)) {
+            let [own, all] = oracles.map(|oracle| oracle.evaluate_regions(regions).0);
+            evidence.is_filtered |= all.shows_more_than(&own);
+        }
         for undecided in self.evaluate_undecided(&Target::Regions(regions.to_vec())) {
-            match undecided.has_carrier {
-                true => evidence.has_unknown_values = true,
-                false => evidence.add_undecided_related(undecided),
+            evidence.has_unknown_values |= undecided.has_carrier;
+            if !undecided.has_carrier {
+                evidence.add_undecided_related(undecided);
+                evidence.is_filtered |= undecided.is_filtered;
             }
         }
-        if evidence.has_related_variants {
+        if evidence.has_related_variants || evidence.is_filtered {
             (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
         }
         let (mut sample_count, mut carrier_count, mut allele_count, mut uncounted_ids) = (0, 0, 0, Vec::new());

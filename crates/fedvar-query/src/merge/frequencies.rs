@@ -1,0 +1,115 @@
+//! Applies `max_carrier_frequency` to the results of a frequency plan.
+
+use std::collections::BTreeMap;
+
+use fedvar_evaluate::{RowKey, VariantCounts};
+
+use super::{Merger, VariantTotals, merge_lookups};
+use crate::plan::{CommonVariants, Plan};
+
+/// One dataset's row of a variant that has carriers on target there.
+pub(super) struct CarrierRow {
+    pub cursor_index: usize,
+    /// Without the baseline.
+    pub genotyped_count: i32,
+    /// The index of the previous dataset's row of the variant.
+    previous_index: Option<u32>,
+}
+
+/// The datasets with carriers of each variant of a [`fedvar_evaluate::RowTable`].
+#[derive(Default)]
+pub(super) struct CarrierRows {
+    rows: Vec<CarrierRow>,
+    /// By entry of the table, an index into `rows`.
+    last_indexes: Vec<Option<u32>>,
+}
+
+impl CarrierRows {
+    pub fn add_row(&mut self, entry_index: u32, cursor_index: usize, counts: VariantCounts) {
+        if counts.carrier_count > counts.off_target_carrier_count {
+            self.last_indexes.resize(self.last_indexes.len().max(entry_index as usize + 1), None);
+            let previous_index = self.last_indexes[entry_index as usize].replace(self.rows.len() as u32);
+            self.rows.push(CarrierRow {
+                cursor_index,
+                genotyped_count: counts.count_genotyped_people(),
+                previous_index,
+            });
+        }
+    }
+
+    pub fn iter_rows(&self, entry_index: u32) -> impl Iterator<Item = &CarrierRow> {
+        let get_row = |index: Option<u32>| Some(&self.rows[index? as usize]);
+        let last_row = get_row(self.last_indexes.get(entry_index as usize).copied().flatten());
+        std::iter::successors(last_row, move |row| get_row(row.previous_index))
+    }
+
+    pub fn clear(&mut self) {
+        self.rows.clear();
+        self.last_indexes.clear();
+    }
+}
+
+/// Returns whether a variant exceeds the limit of `plan` with `added_count` further people as reference.
+fn exceeds_frequency(plan: &Plan, totals: &VariantTotals, added_count: u64) -> bool {
+    let totals = VariantTotals { unlisted_sample_count: totals.unlisted_sample_count + added_count, ..*totals };
+    totals.compute_carrier_frequency() > plan.max_rare_frequency
+}
+
+/// Returns whether a variant fails `max_carrier_frequency`. In a call set without any reference call, a missing call
+/// probably stands for one, so the variant must also fail with those.
+fn fails_frequency(plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool {
+    let mut call_sets = plan.datasets.iter().flat_map(|planned| &planned.dataset.call_sets);
+    !totals.lacks_denominator(alternate)
+        && exceeds_frequency(plan, totals, 0)
+        && (exceeds_frequency(plan, totals, totals.missing_sample_count.unwrap_or(0))
+            || !call_sets.any(|call_set| call_set.may_be_merged()))
+}
+
+impl CommonVariants {
+    /// Adds a row of a region if it fails the limit of `plan`. It is possibly rare if it would pass with the uncovered
+    /// and missing people of its carriers' datasets as reference, whom `count_unexamined_people` returns. That is slow,
+    /// so it is called only if `count_people`, all people of those datasets, would change the outcome.
+    pub(super) fn add_row(
+        &mut self,
+        plan: &Plan,
+        (contig_index, key, totals): (u32, &RowKey<'_>, &VariantTotals),
+        count_people: impl FnOnce() -> u64,
+        count_unexamined_people: impl FnOnce() -> u64,
+    ) {
+        if fails_frequency(plan, key.alternate, totals) {
+            let is_common = exceeds_frequency(plan, totals, count_people())
+                || exceeds_frequency(plan, totals, count_unexamined_people());
+            if is_common { &mut self.certain } else { &mut self.possibly_rare }.push((contig_index, key.to_variant()));
+        }
+    }
+}
+
+impl Merger<'_> {
+    /// Completes `variants`, which have those of the row merge.
+    pub fn finish_common_variants(&self, mut variants: CommonVariants) -> CommonVariants {
+        // A queried variant that the filter leaves out is inconclusive, however common it is.
+        if !self.plan.has_row_tasks() {
+            let rows = merge_lookups(self).into_iter().flat_map(|variant| variant.rows);
+            let rows = rows.filter(|row| fails_frequency(self.plan, &row.variant.alternate, &row.totals));
+            variants.certain.extend(rows.map(|row| (row.contig_index, row.variant)));
+        }
+        // A structural possible interval is common if it is so even with every person of every dataset as covered.
+        let (mut carrier_counts, mut person_count) = (BTreeMap::<_, u64>::new(), 0);
+        for index in self.list_complete_datasets() {
+            let (dataset, intervals) =
+                (&self.plan.datasets[index].dataset, &self.datasets[index].totals.possible_intervals);
+            for (&key, &carrier_count) in intervals.iter().filter(|((_, possible), _)| possible.is_structural()) {
+                *carrier_counts.entry(key).or_default() += u64::from(carrier_count);
+            }
+            person_count += u64::from(dataset.count_people());
+        }
+        carrier_counts.retain(|_, &mut count| Some(count as f64 / person_count as f64) > self.plan.max_rare_frequency);
+        let intervals = carrier_counts.into_keys();
+        variants
+            .certain
+            .extend(intervals.map(|(contig_index, possible)| (contig_index, possible.to_excluded_variant())));
+        variants.certain.sort_unstable();
+        variants.possibly_rare.sort_unstable();
+        variants
+    }
+}

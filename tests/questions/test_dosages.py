@@ -1,0 +1,30 @@
+"""`min_dosage` together with `people` and with half calls."""
+
+from support.simple_gene import create_snv, format_record, get_verdict, list_people, register_gene
+
+TWO_ALLELES = {"gene": "GENE1", "feature": "cds", "min_dosage": 2}
+
+
+def test_people_with_unknown_values_do_not_double_dosages(federation):
+    sequence = register_gene(federation)
+    calls_by_position = {1050: "0/1 0/1 0/0 0/1 0/1", 2050: "0/1 0/0 0/1 0/1 0/0"}
+    records = [format_record(create_snv(sequence, position), calls) for position, calls in calls_by_position.items()]
+    federation.write_table("sheet.tsv", "sample status", "P0 affected", "P1 affected", "P2 control", "P3 ", "P4 ")
+    name = federation.write_vcf("cohort", list_people(5), records)
+    federation.add_dataset(name, "--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+    fields = ("carrier_count", "allele_count", "unknown_value_carrier_count")
+    for status, expected in (("affected", [1, 2, 1]), ("control", [0, 0, 1])):
+        result = federation.get_result(**TWO_ALLELES, people={"status": [status]})
+        assert [result[name] for name in fields] == expected
+
+
+def test_half_call_may_have_a_second_allele(federation):
+    sequence = register_gene(federation)
+    records = [
+        format_record(create_snv(sequence, 1050), "./1 0/0"),
+        format_record(create_snv(sequence, 5000), "0/0 0/1"),
+    ]
+    federation.add_dataset(federation.write_vcf("cohort", "A B", records))
+    assert get_verdict(federation, **TWO_ALLELES) == ["related_variants"]
+    assert get_verdict(federation, **TWO_ALLELES | {"min_dosage": 3}) == "absent"
+    assert get_verdict(federation, region="chr1:4000-6000", min_dosage=2) == "absent"

@@ -1,0 +1,73 @@
+"""The frequency that `max_carrier_frequency` tests."""
+
+import pytest
+from support.simple_gene import (
+    EXONS,
+    STOP_GAINED,
+    create_snv,
+    format_record,
+    format_variant,
+    get_verdict,
+    list_people,
+    register_gene,
+)
+
+RARE_LOSS_OF_FUNCTION = {"gene": "GENE1", "filter": {"consequences": ["lof"], "max_carrier_frequency": 0.05}}
+
+
+def format_calls(carrier_count, reference_count, missing_count=0):
+    return " ".join(["0/1"] * carrier_count + ["0/0"] * reference_count + ["./."] * missing_count)
+
+
+@pytest.mark.parametrize("biobank_site", ["a", "b"])
+def test_dataset_without_the_column_is_in_the_frequency(federation, biobank_site):
+    sequence = register_gene(federation)
+    federation.write_table("sheet.tsv", "sample status", "P0 affected", "P1 affected", "P2 control", "P3 control")
+    clinic = federation.write_vcf("clinic", list_people(4), [format_record(STOP_GAINED, format_calls(1, 3))])
+    federation.add_dataset(clinic, "--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+    records = [format_record(create_snv(sequence, 9000), format_calls(1, 39))]
+    request = RARE_LOSS_OF_FUNCTION | {"people": {"status": ["affected"]}}
+    with federation.start_site("b"):
+        biobank = federation.write_vcf("biobank", list_people(40, "D"), records)
+        federation.add_dataset(biobank, dataset_id="biobank", site_id=biobank_site)
+        result = federation.get_result(**request)
+        assert (result["carrier_count"], result["sample_count"]) == (1, 2)
+        assert [dataset["id"] for dataset in result["unconsulted_datasets"]] == ["biobank"]
+        federation.service.administer("PATCH", f"/v1/sites/{biobank_site}", {"paused": True})
+        document = federation.run_query(**request)
+    assert (document["incomplete_sites"], document["result"]["verdict"]) == ([biobank_site], "inconclusive")
+
+
+def test_singleton_outside_the_targets_of_a_merged_file_is_off_target(federation):
+    sequence, donor = register_gene(federation), (EXONS[0][1] + 1, "G", "A")
+    records = [format_record(donor, format_calls(1, 0, 39))]
+    records.append(format_record(create_snv(sequence, 2050), format_calls(20, 0, 20)))
+    federation.write_table("panel.bed", *(f"chr1 {start - 1} {end}" for start, end in EXONS))
+    name = federation.write_vcf("merged", list_people(40), records)
+    federation.add_dataset(name, "--assay=merged", "--targets=panel.bed", whole_genome=False)
+    result = federation.get_result(variant=format_variant(donor))
+    assert (result["off_target_carrier_count"], result["carrier_frequency"]) == (1, None)
+    assert federation.get_result(**RARE_LOSS_OF_FUNCTION)["carrier_count"] == 1
+
+
+@pytest.mark.parametrize(("carrier_trio_count", "expected"), [(1, ["related_variants"]), (2, "absent")])
+def test_variant_that_only_its_trios_show_may_be_rare(federation, carrier_trio_count, expected):
+    sequence = register_gene(federation)
+    deletion, names = (2010, sequence[2009:2062], sequence[2009]), []
+    for index in range(10):
+        records = [format_record(deletion, format_calls(1, 2))] * (index < carrier_trio_count)
+        records.append(format_record(create_snv(sequence, 9000), format_calls(3, 0)))
+        names.append(federation.write_vcf(f"trio{index}", list_people(3, f"T{index}-"), records))
+    federation.add_dataset(*names)
+    assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION) == expected
+
+
+def test_only_the_unexamined_people_of_a_carriers_dataset_can_make_a_variant_rare(federation):
+    sequence = register_gene(federation)
+    other_record = format_record(create_snv(sequence, 9000), format_calls(1, 39))
+    records = [format_record(STOP_GAINED, format_calls(0, 0, 40)), other_record]
+    federation.add_dataset(federation.write_vcf("uncalled", list_people(40, "U"), records), dataset_id="uncalled")
+    for calls, expected in (((1, 3, 36), ["related_variants"]), ((3, 36, 1), "absent"), ((1, 39, 0), "present")):
+        records = [format_record(STOP_GAINED, format_calls(*calls)), other_record]
+        federation.add_dataset(federation.write_vcf(f"families{calls[1]}", list_people(40), records), "--replace")
+        assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION) == expected, calls
