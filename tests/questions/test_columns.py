@@ -19,6 +19,7 @@ name: All
 [Term]
 id: HP:0001250
 name: Seizure
+alt_id: HP:0002125
 alt_id: HP:0002279
 def: "A \\"fit\\"." [HPO:example]
 is_a: HP:0000001 ! All
@@ -38,6 +39,17 @@ id: HP:0002266
 name: obsolete Focal seizure
 is_obsolete: true
 replaced_by: HP:0007359
+
+[Term]
+id: HP:0002125
+name: obsolete Fit
+is_obsolete: true
+
+[Term]
+id: HP:0002391
+name: obsolete Attack
+is_obsolete: true
+consider: HP:0001250
 
 [Term]
 id: HP:0001251
@@ -107,6 +119,9 @@ def count_groups(federation, column):
         ({"status": ["Unaffected"]}, [4]),
         ({"age": {"min": 52, "max": 70.5}}, [1, 2, 4]),
         ({"age": {"max": 50}}, [3]),
+        ({"age": ["50", "70.5"]}, [3, 4]),
+        ({"age": {"none": ["51"], "max": 52}}, [2, 3]),
+        ({"hpo": ["HP:0002125"]}, [0, 1, 2, 3]),
         ({"hpo": [SEIZURE]}, [0, 1, 2, 3]),
         ({"hpo": ["HP:0002266"]}, [0, 1]),
         ({"hpo": {"all": ["HP:0002279", ATAXIA]}}, [0]),
@@ -121,6 +136,18 @@ def test_condition_selects_its_people(declared, people, expected):
     assert declared.get_result(region="chr1:1-5000", people=people)["unknown_value_carrier_count"] == 1
 
 
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_carrier_with_a_missing_value_or_an_obsolete_term_is_not_absent(federation, is_declared):
+    declare_columns(federation)
+    if not is_declared:
+        federation.run_command("column", "remove", "status")
+    rows = ["NA NULL HP:0002391 None", f"affected 50 {SEIZURE} G40", "unaffected 60 HP:0002125 N18"]
+    register_rows(federation, rows, "--min-cohort-size=1")
+    for people in ({"status": ["affected"]}, {"age": {"min": 1}}, {"hpo": [SEIZURE]}, {"icd": ["N"]}):
+        assert federation.get_result(variant="chr1:100:A:G", people=people)["verdict_reasons"] == ["unknown_values"]
+    assert list_carriers(federation, {"hpo": [SEIZURE]}) == [1, 2]
+
+
 def test_groups_have_the_declared_spelling(declared):
     assert count_groups(declared, "status") == {"affected": 4, "unaffected": 1, None: 1}
     assert count_groups(declared, "hpo") == dict.fromkeys(
@@ -133,7 +160,8 @@ def test_groups_have_the_declared_spelling(declared):
     [
         ({"status": ["afected"]}, "unknown_value"),
         ({"hpo": ["HP:9999999"]}, "unknown_value"),
-        ({"age": ["50"]}, "use min and max"),
+        ({"age": ["fifty"]}, "use min and max"),
+        ({"hpo": ["HP:0002391"]}, f"obsolete; consider {SEIZURE}"),
         ({"age": {"min": 2, "max": 1}}, "min is above max"),
         ({"status": {"min": 1}}, "declared as number"),
         ({"age": {"minimum": 1}}, "minimum"),

@@ -6,10 +6,7 @@ use indexmap::IndexSet;
 use itertools::Itertools;
 use ordered_float::OrderedFloat;
 
-use crate::column::{ColumnType, split_cell};
-
-/// Statistics programs write these for a missing number or term.
-const MISSING_VALUE_TEXTS: [&str; 2] = ["NA", "."];
+use crate::column::{ColumnType, is_missing_value, parse_number, split_cell};
 
 pub(crate) type CellIndex = u32;
 /// The index of [`Cell::Unknown`] in every column.
@@ -79,16 +76,18 @@ impl Column {
     /// Returns `None` if the column's type does not allow `text`.
     pub fn parse_cell(&mut self, text: &str) -> Option<CellIndex> {
         let is_category = matches!(*self.column_type, ColumnType::Category { .. });
-        if text.is_empty() || (!is_category && MISSING_VALUE_TEXTS.contains(&text)) {
+        // A category keeps a text such as `none`, if it is declared or can be a value.
+        if text.is_empty()
+            || is_missing_value(text) && (!is_category || self.column_type.resolve_value(text).is_empty())
+        {
             return Some(UNKNOWN_CELL_INDEX);
         }
         if let ColumnType::Number = *self.column_type {
-            // The addition turns -0 into 0.
-            let number = OrderedFloat(text.parse::<f64>().ok().filter(|number| number.is_finite())? + 0.0);
+            let number = OrderedFloat(parse_number(text)?);
             return Some(self.insert_cell(Cell::Interval { min: number, max: number }));
         }
         let values = split_cell(text).map(|value| self.column_type.resolve_value(value)).collect_vec();
-        if values.iter().any(Vec::is_empty) {
+        if values.iter().any(Vec::is_empty) || !is_category && split_cell(text).any(is_missing_value) {
             return None;
         }
         let indexes = self.insert_values(values.concat());

@@ -41,6 +41,12 @@ impl ColumnType {
         }
     }
 
+    /// Returns the terms to consider instead of a resolved `value`, if it is an obsolete term that nothing replaces.
+    pub fn find_obsolete_term(&self, value: &str) -> Option<&[String]> {
+        let Self::Terms(Hierarchy::Ontology(ontology)) = self else { return None };
+        ontology.find_obsolete_term(value)
+    }
+
     /// Completes "the value is not".
     pub fn describe_values(&self) -> String {
         match self {
@@ -51,6 +57,22 @@ impl ColumnType {
             Self::Terms(Hierarchy::Prefix) => "a code of letters, digits and dots".into(),
         }
     }
+}
+
+/// Returns whether `cell` is empty, as a person, R, pandas, SQL, a spreadsheet or bcftools writes that.
+pub fn is_missing_value(cell: &str) -> bool {
+    const SPELLINGS: [&str; 17] = [
+        "", ".", "-", "?", "NA", "N/A", "n.a.", "#N/A", "#NV", "#N/D", "<NA>", "NaN", "None", "NULL", "\\N", "unknown",
+        "missing",
+    ];
+    // These two are names.
+    !["Na", "Nan"].contains(&cell) && SPELLINGS.iter().any(|spelling| cell.eq_ignore_ascii_case(spelling))
+}
+
+/// Returns `None` unless `text` is a finite number.
+pub fn parse_number(text: &str) -> Option<f64> {
+    // The addition turns -0 into 0.
+    Some(text.parse::<f64>().ok().filter(|number| number.is_finite())? + 0.0)
 }
 
 /// Returns the values of a sheet's cell.

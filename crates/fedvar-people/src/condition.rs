@@ -4,14 +4,16 @@ use ordered_float::OrderedFloat;
 use serde::{Deserialize, Serialize};
 
 use crate::cell::{Cell, Column};
-use crate::column::ColumnType;
+use crate::column::{ColumnType, is_missing_value};
 use crate::hierarchy::Relation;
+
+pub type NumberInterval = [OrderedFloat<f64>; 2];
 
 /// Its values come from [`ColumnType::resolve_value`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
-    /// Both bounds are inclusive.
-    Interval { min: OrderedFloat<f64>, max: OrderedFloat<f64> },
+    /// The person's number is in one of the inclusive intervals of each list in `required`, and in none of `excluded`.
+    Numbers { required: Vec<Vec<NumberInterval>>, excluded: Vec<NumberInterval> },
     /// The person has a value of each list in `required`, and none of `excluded`.
     Values { required: Vec<Vec<String>>, excluded: Vec<String> },
 }
@@ -35,13 +37,17 @@ impl Truth {
 }
 
 impl Condition {
-    pub fn from_bounds(min: Option<f64>, max: Option<f64>) -> Self {
-        Self::Interval { min: min.unwrap_or(f64::MIN).into(), max: max.unwrap_or(f64::MAX).into() }
+    /// The number is within the bounds, is one of `numbers` unless that is empty, and is none of `excluded_numbers`.
+    pub fn from_numbers([min, max]: [Option<f64>; 2], numbers: &[f64], excluded_numbers: &[f64]) -> Self {
+        let list_intervals = |numbers: &[f64]| Vec::from_iter(numbers.iter().map(|&number| [number.into(); 2]));
+        let mut required = vec![vec![[min.unwrap_or(f64::MIN).into(), max.unwrap_or(f64::MAX).into()]]];
+        required.extend((!numbers.is_empty()).then(|| list_intervals(numbers)));
+        Self::Numbers { required, excluded: list_intervals(excluded_numbers) }
     }
 
     pub fn iter_values(&self) -> impl Iterator<Item = &String> {
         let (required, excluded) = match self {
-            Self::Interval { .. } => (&[][..], &[][..]),
+            Self::Numbers { .. } => (&[][..], &[][..]),
             Self::Values { required, excluded } => (&required[..], &excluded[..]),
         };
         required.iter().flatten().chain(excluded)
@@ -50,20 +56,27 @@ impl Condition {
     /// Returns the truth for each cell of `column`.
     pub(crate) fn evaluate_cells(&self, column: &Column) -> Vec<Truth> {
         match self {
-            Self::Interval { min, max } => column.cells.iter().map(|cell| is_in_interval(cell, min, max)).collect(),
+            Self::Numbers { required, excluded } => combine_lists(required, excluded, |intervals| {
+                let is_in_any = |cell| intervals.iter().map(|interval| is_in_interval(cell, interval)).max();
+                column.cells.iter().map(|cell| is_in_any(cell).unwrap_or(Truth::False)).collect()
+            }),
             Self::Values { required, excluded } => {
-                let mut truths: Vec<_> = has_any_value(column, excluded).into_iter().map(Truth::negate).collect();
-                for values in required {
-                    let operands = truths.iter_mut().zip(has_any_value(column, values));
-                    operands.for_each(|(truth, other)| *truth = other.min(*truth));
-                }
-                truths
+                combine_lists(required, excluded, |values| has_any_value(column, values))
             }
         }
     }
 }
 
-fn is_in_interval(cell: &Cell, queried_min: &OrderedFloat<f64>, queried_max: &OrderedFloat<f64>) -> Truth {
+/// `evaluate_list` returns for each cell whether it has any item of a list.
+fn combine_lists<T>(required: &[Vec<T>], excluded: &[T], evaluate_list: impl Fn(&[T]) -> Vec<Truth>) -> Vec<Truth> {
+    let mut truths: Vec<_> = evaluate_list(excluded).into_iter().map(Truth::negate).collect();
+    for items in required {
+        truths.iter_mut().zip(evaluate_list(items)).for_each(|(truth, other)| *truth = other.min(*truth));
+    }
+    truths
+}
+
+fn is_in_interval(cell: &Cell, [queried_min, queried_max]: &NumberInterval) -> Truth {
     match cell {
         Cell::Interval { min, max } if queried_min <= min && max <= queried_max => Truth::True,
         Cell::Interval { min, max } if max < queried_min || queried_max < min => Truth::False,
@@ -76,7 +89,14 @@ fn has_any_value(column: &Column, values: &[String]) -> Vec<Truth> {
     if values.is_empty() {
         return vec![Truth::False; column.cells.len()];
     }
-    let relate_category = |value| if values.contains(value) { Relation::Contained } else { Relation::Disjoint };
+    let relate_category = |value: &String| match *column.column_type {
+        _ if values.contains(value) => Relation::Contained,
+        // Beside `+`, a minus is the opposite result.
+        _ if value == "-" && values.iter().any(|queried| queried == "+") => Relation::Disjoint,
+        // Only a declaration tells whether `none` or `NA` is a value.
+        ColumnType::Category { values: None } if is_missing_value(value) => Relation::Undetermined,
+        _ => Relation::Disjoint,
+    };
     let relations = match &*column.column_type {
         ColumnType::Terms(hierarchy) => hierarchy.relate_terms(column.values.iter(), values),
         _ => column.values.iter().map(relate_category).collect(),
@@ -88,10 +108,10 @@ fn has_any_value(column: &Column, values: &[String]) -> Vec<Truth> {
         {
             Truth::True
         }
-        Cell::Values(_) => Truth::False,
+        Cell::Values(indexes) if !has_relation(indexes, Relation::Undetermined) => Truth::False,
         Cell::Ancestors { possible_terms, possible_ancestors: Some(ancestors), .. } => {
             let is_possible =
-                has_relation(possible_terms, Relation::Contained) || has_relation(ancestors, Relation::Overlapping);
+                has_relation(possible_terms, Relation::Undetermined) || has_relation(ancestors, Relation::Overlapping);
             if is_possible { Truth::Unknown } else { Truth::False }
         }
         _ => Truth::Unknown,

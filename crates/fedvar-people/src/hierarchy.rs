@@ -20,6 +20,8 @@ pub(crate) enum Relation {
     Disjoint,
     /// One of its descendants is a descendant of the set.
     Overlapping,
+    /// Its meaning is unknown, so it can be in the set.
+    Undetermined,
     /// It is in the set, or is a descendant of it.
     Contained,
 }
@@ -84,6 +86,9 @@ pub struct TermDefinition {
     pub alternative_ids: Vec<String>,
     /// The terms that replace an obsolete one.
     pub replacement_ids: Vec<String>,
+    pub is_obsolete: bool,
+    /// The terms that can apply instead of an obsolete one.
+    pub suggested_ids: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -95,8 +100,10 @@ pub struct Term {
 
 #[derive(Clone, Debug)]
 pub struct Ontology {
-    /// Each term follows its parents.
+    /// Each term follows its parents. The obsolete terms that nothing replaces are last.
     terms: Vec<Term>,
+    /// For each of those, the terms to consider instead.
+    suggested_ids: Vec<Vec<String>>,
     /// By [`normalize_id`] of an ID, an alternative ID or the ID of a replaced term.
     indexes_by_id: BTreeMap<String, Vec<u32>>,
 }
@@ -117,35 +124,47 @@ fn normalize_id(id: &str) -> String {
 impl Ontology {
     /// A parent or a replacement that `definitions` lack is ignored, because it belongs to another ontology.
     pub fn new(definitions: &[TermDefinition]) -> Result<Self, OntologyError> {
-        let mut ontology = Self { terms: Vec::new(), indexes_by_id: BTreeMap::new() };
-        for definition in sort_definitions(definitions)? {
-            let find_indexes = |ids: &[String]| {
-                let indexes = ids.iter().filter_map(|id| ontology.indexes_by_id.get(&normalize_id(id)));
-                indexes.flatten().copied().unique().collect_vec()
-            };
-            let (mut indexes, parent_indexes) =
-                (find_indexes(&definition.replacement_ids), find_indexes(&definition.parent_ids));
-            if indexes.is_empty() {
-                indexes.push(ontology.terms.len() as u32);
-                ontology.terms.push(Term {
-                    id: definition.id.clone(),
-                    label: definition.label.clone(),
-                    parent_indexes,
-                });
-            }
-            ontology.indexes_by_id.insert(normalize_id(&definition.id), indexes);
-        }
-        for definition in definitions {
-            let indexes = ontology.indexes_by_id[&normalize_id(&definition.id)].clone();
-            for id in &definition.alternative_ids {
-                ontology.indexes_by_id.entry(normalize_id(id)).or_insert_with(|| indexes.clone());
+        let mut ontology = Self { terms: Vec::new(), suggested_ids: Vec::new(), indexes_by_id: BTreeMap::new() };
+        let (obsolete, current): (Vec<_>, Vec<_>) =
+            sort_definitions(definitions)?.into_iter().partition(|definition| definition.is_obsolete);
+        for definitions in [current, obsolete] {
+            definitions.iter().for_each(|definition| ontology.add_definition(definition));
+            for definition in definitions {
+                let indexes = ontology.indexes_by_id[&normalize_id(&definition.id)].clone();
+                for id in &definition.alternative_ids {
+                    ontology.indexes_by_id.entry(normalize_id(id)).or_insert_with(|| indexes.clone());
+                }
             }
         }
         if ontology.terms.is_empty() { Err(OntologyError::Empty) } else { Ok(ontology) }
     }
 
+    fn add_definition(&mut self, definition: &TermDefinition) {
+        let find_indexes = |ids: &[String]| {
+            let indexes = ids.iter().filter_map(|id| self.indexes_by_id.get(&normalize_id(id)));
+            indexes.flatten().copied().unique().collect_vec()
+        };
+        let (mut indexes, parent_indexes) =
+            (find_indexes(&definition.replacement_ids), find_indexes(&definition.parent_ids));
+        // HPO marks some merges only by the `alt_id` of the current term.
+        if indexes.is_empty() && definition.is_obsolete {
+            indexes = find_indexes(std::slice::from_ref(&definition.id));
+        }
+        if indexes.is_empty() {
+            indexes.push(self.terms.len() as u32);
+            self.terms.push(Term { id: definition.id.clone(), label: definition.label.clone(), parent_indexes });
+            self.suggested_ids.extend(definition.is_obsolete.then(|| definition.suggested_ids.clone()));
+        }
+        self.indexes_by_id.insert(normalize_id(&definition.id), indexes);
+    }
+
+    /// Returns the terms that are not obsolete.
     pub fn list_terms(&self) -> &[Term] {
-        &self.terms
+        &self.terms[..self.terms.len() - self.suggested_ids.len()]
+    }
+
+    pub(crate) fn find_obsolete_term(&self, resolved_term: &str) -> Option<&[String]> {
+        Some(&self.suggested_ids[self.get_index(resolved_term).checked_sub(self.list_terms().len())?])
     }
 
     fn get_index(&self, resolved_term: &str) -> usize {
@@ -165,6 +184,9 @@ impl Ontology {
             for &parent in &term.parent_indexes {
                 relations[parent as usize] = relations[parent as usize].max(parent_relation);
             }
+        }
+        for relation in &mut relations[self.list_terms().len()..] {
+            *relation = Relation::Undetermined.max(*relation);
         }
         relations
     }

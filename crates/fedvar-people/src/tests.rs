@@ -33,6 +33,10 @@ fn create_types() -> ColumnTypes {
     let mut definitions = TERMS.map(|(id, parent_ids)| create_definition(id, parent_ids)).to_vec();
     definitions[4].alternative_ids.push("HP:40".into());
     definitions.push(TermDefinition { replacement_ids: vec!["HP:5".into()], ..create_definition("HP:50", &[]) });
+    for id in ["HP:60", "HP:70"] {
+        definitions.insert(0, TermDefinition { is_obsolete: true, ..create_definition(id, &[]) });
+    }
+    definitions.iter_mut().find(|definition| definition.id == "HP:6").unwrap().alternative_ids.push("HP:60".into());
     let types = [
         ("status", ColumnType::Category { values: Some(vec!["Affected".into(), "Unaffected".into()]) }),
         ("age", ColumnType::Number),
@@ -126,16 +130,47 @@ fn class_excludes_the_terms_that_none_of_its_people_can_have_and_shows_no_rare_o
 #[test]
 fn term_matches_its_descendants_its_alternative_ids_and_the_terms_that_it_replaces() {
     let table = create_table(&["phenotypes"], &[(1, "HP:7"), (1, "hp_40"), (1, "HP:50;HP:6"), (1, "HP:1"), (1, "NA")]);
-    let list_truths = |required: &[&str], excluded: &[&str]| {
-        let required = required.iter().map(|&term| vec![term.to_owned()]).collect();
-        let condition = Condition::Values { required, excluded: excluded.iter().map(|&term| term.into()).collect() };
-        let truths = evaluate_people(&table, &[(0, condition)]).into_values();
-        truths.map(|truth| format!("{truth:?}").remove(0)).collect::<String>()
-    };
+    let list_truths = |required: &[&str], excluded: &[&str]| format_truths(&table, required, excluded);
     assert_eq!(list_truths(&["HP:4"], &[]), "TTFFU");
     assert_eq!(list_truths(&["HP:5"], &[]), "FFTFU");
     assert_eq!(list_truths(&["HP:2", "HP:3"], &[]), "TFTFU");
     assert_eq!(list_truths(&[], &["HP:3"]), "FTFTU");
+}
+
+/// Returns the first letter of each person's truth.
+fn format_truths(table: &PeopleTable, required: &[&str], excluded: &[&str]) -> String {
+    let required = required.iter().map(|&value| vec![value.to_owned()]).collect();
+    let condition = Condition::Values { required, excluded: excluded.iter().map(|&value| value.into()).collect() };
+    evaluate_people(table, &[(0, condition)]).into_values().map(|truth| format!("{truth:?}").remove(0)).collect()
+}
+
+#[test]
+fn obsolete_term_is_its_merged_term_or_can_be_any() {
+    let table = create_table(&["phenotypes"], &[(1, "HP:60"), (1, "HP:70"), (1, "HP:70;HP:6"), (1, "HP:5")]);
+    assert_eq!(format_truths(&table, &["HP:3"], &[]), "TUTF");
+    assert_eq!(format_truths(&table, &["HP:2"], &[]), "FUUT");
+    assert_eq!(format_truths(&table, &[], &["HP:3"]), "FUFT");
+    for count in [1, 5] {
+        let rows = [(count, "HP:70;HP:7"), (4, "HP:70;HP:6"), (1, "HP:70;HP:3"), (5, "HP:5")];
+        let table = create_table(&["phenotypes"], &rows).generalize(5).0;
+        assert_eq!(format_truths(&table, &["HP:9"], &[]), "U".repeat(5 + count as usize) + "FFFFF");
+    }
+}
+
+#[test]
+fn text_for_a_missing_value_excludes_nobody() {
+    let rows = [(1, "NA"), (1, "None"), (1, "nan"), (1, "NULL"), (1, "unknown"), (1, "-")];
+    for (column, value) in [("undeclared", "a"), ("status", "Affected"), ("codes", "N"), ("phenotypes", "HP:2")] {
+        let table = create_table(&[column], &rows);
+        assert_eq!([format_truths(&table, &[value], &[]), format_truths(&table, &[], &[value])], ["UUUUUU"; 2]);
+    }
+    let table = create_table(&["undeclared"], &[(1, "none"), (1, "+"), (1, "-"), (1, "+;NA")]);
+    assert_eq!(format_truths(&table, &["none"], &[]), "TFUU");
+    assert_eq!(format_truths(&table, &["+"], &[]), "UTFT");
+    let types = [("drug".into(), Arc::new(ColumnType::Category { values: Some(vec!["none".into(), "a".into()]) }))];
+    let mut table = PeopleTable::new(["drug"], &types.into());
+    (0..).zip(["None", "NA"]).for_each(|(person, text)| assert_eq!(table.add_person(person, [text]), None));
+    assert_eq!(format_truths(&table, &["a"], &[]), "FU");
 }
 
 #[test]
@@ -177,7 +212,7 @@ fn draw_condition(random: &mut ChaCha8Rng, column: &str, types: &ColumnTypes) ->
     let column_type = types.get(column).cloned().unwrap_or_default();
     if let ColumnType::Number = *column_type {
         let bounds = draw_values(random, column, 2).iter().map(|text| text.parse::<f64>().unwrap()).collect_vec();
-        return Condition::from_bounds(Some(bounds[0]), bounds.get(1).map(|max| max.max(bounds[0])));
+        return Condition::from_numbers([Some(bounds[0]), bounds.get(1).map(|max| max.max(bounds[0]))], &[], &[]);
     }
     let (required_count, has_exclusion) = (random.random_range(0..3), random.random_bool(0.3));
     let mut draw_list =

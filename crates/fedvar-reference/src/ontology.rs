@@ -45,6 +45,8 @@ fn convert_term(term: &TermFrame) -> TermDefinition {
             TermClause::IsA(id) => definition.parent_ids.push(id.to_string()),
             TermClause::AltId(id) => definition.alternative_ids.push(id.to_string()),
             TermClause::ReplacedBy(id) => definition.replacement_ids.push(id.to_string()),
+            TermClause::IsObsolete(is_obsolete) => definition.is_obsolete = *is_obsolete,
+            TermClause::Consider(id) => definition.suggested_ids.push(id.to_string()),
             _ => {}
         }
     }

@@ -8,6 +8,8 @@ mod targets;
 
 use std::io::Read;
 
+use fedvar_people::column::is_missing_value;
+
 pub use self::manifest::parse_manifest;
 pub use self::queryable_columns::QueryableColumns;
 pub use self::sheet::{Sheet, SheetRow, check_misplaced_withdrawals, parse_new_sheet, parse_sheet};
@@ -124,14 +126,6 @@ fn has_title(row: &Row, title: &str) -> bool {
 
 fn is_title(cell: &str, title: &str) -> bool {
     cell.strip_prefix('#').unwrap_or(cell).eq_ignore_ascii_case(title)
-}
-
-/// Returns whether `cell` is empty, as a person, R, pandas, SQL, a spreadsheet or bcftools writes that.
-fn is_missing_value(cell: &str) -> bool {
-    let spellings =
-        ["", ".", "-", "?", "NA", "N/A", "#N/A", "#NV", "#N/D", "<NA>", "NaN", "None", "NULL", "\\N", "unknown"];
-    // These two are names.
-    !["Na", "Nan"].contains(&cell) && spellings.iter().any(|spelling| cell.eq_ignore_ascii_case(spelling))
 }
 
 fn is_comment(row: &Row) -> bool {

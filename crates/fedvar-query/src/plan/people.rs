@@ -2,7 +2,7 @@
 
 use fedvar_api::people::PeopleOperators;
 use fedvar_api::query::QueryRequest;
-use fedvar_people::column::is_ontology_id;
+use fedvar_people::column::{is_ontology_id, parse_number};
 use fedvar_people::{ColumnType, Condition};
 use fedvar_protocol::task::PeopleQuery;
 use itertools::Itertools;
@@ -44,9 +44,16 @@ fn resolve_condition(
     let refuse = |message: &str| Err(QueryError::unanswerable("invalid_condition", message).in_field("people", column));
     let [min, max] = [&operators.min, &operators.max].map(|bound| bound.as_ref()?.as_f64());
     match column_type {
-        ColumnType::Number if operators.iter_values().next().is_some() => refuse("it holds numbers; use min and max"),
+        ColumnType::Number if !operators.all.is_empty() => refuse("a person has one number; use any, none, min or max"),
         ColumnType::Number if min.zip(max).is_some_and(|(min, max)| min > max) => refuse("min is above max"),
-        ColumnType::Number => Ok(Condition::from_bounds(min, max)),
+        ColumnType::Number => {
+            let parse_numbers =
+                |texts: &[String]| texts.iter().map(|text| parse_number(text)).collect::<Option<Vec<_>>>();
+            match parse_numbers(&operators.any).zip(parse_numbers(&operators.none)) {
+                Some((numbers, excluded)) => Ok(Condition::from_numbers([min, max], &numbers, &excluded)),
+                None => refuse("it holds numbers; list numbers with a decimal point, or use min and max"),
+            }
+        }
         _ if operators.has_bound() => refuse("min and max need a column that an admin has declared as number"),
         _ => {
             let resolve_values = |texts: &[String]| -> Result<Vec<_>, _> {
@@ -68,8 +75,11 @@ fn resolve_value(column: &str, column_type: &ColumnType, text: &str) -> Result<V
                        ontology (`fedvar column add`)";
         return refuse("missing_ontology", message);
     }
-    match column_type.resolve_value(text) {
-        values if values.is_empty() => refuse("unknown_value", &format!("not {}", column_type.describe_values())),
-        values => Ok(values),
+    let values = column_type.resolve_value(text);
+    match values.iter().find_map(|value| column_type.find_obsolete_term(value)) {
+        None if values.is_empty() => refuse("unknown_value", &format!("not {}", column_type.describe_values())),
+        None => Ok(values),
+        Some([]) => refuse("unknown_value", "the term is obsolete, and nothing replaces it"),
+        Some(ids) => refuse("unknown_value", &format!("the term is obsolete; consider {}", ids.join(", "))),
     }
 }
