@@ -1,7 +1,8 @@
-"""A row whose rsID is queried is refused if its change is another variant."""
+"""A row is refused if its change is another variant than its rsID or its coordinates."""
 
 import pytest
 from support.federation import format_snv, start_federation
+from support.genes import Gene, register_genes, register_records
 from support.sample_data import write_reference
 
 
@@ -54,4 +55,33 @@ def test_change_on_another_transcript_is_compared(tmp_path):
         federation.service.register_resource("assemblies/GRCh38", assembly)
         federation.add_dataset(federation.write_vcf("P1", "P1", map(format_snv, positions)))
         entries = federation.get_result(variants=list(expected))["variants"]
+    assert {entry["input"]: entry.get("verdict") or entry["error"]["code"] for entry in entries} == expected
+
+
+@pytest.mark.parametrize("strand", "+-")
+def test_change_on_a_missing_transcript_is_compared_with_its_gene(federation, strand):
+    gene, other_gene = Gene(strand, dict.fromkeys(range(10, 14), "GGG")), Gene(strand, seed=2, offset=9000)
+    register_genes(federation, [gene, other_gene], gene.format_annotation())
+    register_records(federation, [gene.format_record(gene.map_codon(10), 1, "A")])
+
+    def format_entry(owner, position, change, base="A"):
+        contig, anchor_position, _, ref, alt = owner.format_record(position, 1, base).split()[:5]
+        return f"{contig}:{anchor_position}:{ref}:{alt} ALSO={change}"
+
+    position, change = gene.map_codon(10), "c.28G>A"
+    distant_position = other_gene.bases.index("G", 7000 if strand == "+" else 1000) + 1
+    expected = {
+        format_entry(gene, position, f"NM_1.0:{change}"): "present",
+        format_entry(gene, position, f"NM_9.1(GENE1):{change}"): "present",
+        # The older version can have one codon less.
+        format_entry(gene, position + 3, f"NM_1.0:{change}"): "absent",
+        format_entry(gene, position + 1, f"NM_1.0:{change}"): "ambiguous_variant",
+        format_entry(gene, position, f"NM_1.0:{change}", "T"): "ambiguous_variant",
+        format_entry(gene, gene.bases.index("G", 3000) + 1, f"NM_1.0:{change}"): "ambiguous_variant",
+        format_entry(other_gene, distant_position, f"NM_1.0:{change}"): "ambiguous_variant",
+        format_entry(other_gene, distant_position, f"NM_9.1(GENE1):{change}"): "ambiguous_variant",
+        format_entry(other_gene, distant_position, "GENE1 c.20210G>A"): "ambiguous_variant",
+        format_entry(other_gene, distant_position, f"NM_9.1:{change}"): "absent",
+    }
+    entries = federation.get_result(variants=list(expected))["variants"]
     assert {entry["input"]: entry.get("verdict") or entry["error"]["code"] for entry in entries} == expected

@@ -2,6 +2,7 @@
 
 import pytest
 from support.federation import format_snv, start_federation
+from support.genes import Gene, register_genes, register_records
 from support.sample_data import write_dataset, write_reference
 
 
@@ -65,3 +66,22 @@ def test_target_and_bed_file_on_hg19_are_not_read_as_the_cambridge_sequence(tmp_
             options = ["--assembly", "GRCh37", "--regions-file", path, "--format", "json"]
             process = federation.run_command("query", "count", *options, check=False)
             assert expected in process.stdout + process.stderr, line
+
+
+def test_genomic_change_can_name_its_gene(federation):
+    gene = Gene(codons={20: "GTG"}, contig="chrM")
+    register_genes(
+        federation, [gene], [*gene.format_annotation(), gene.format_line("gene", (20, 90), "ID=g2;Name=TRNF")]
+    )
+    register_records(federation, [gene.format_record(gene.map_codon(20), 1, "A", "1")])
+    change = f"{gene.map_codon(20)}G>A"
+    expected = {
+        f"NC_012920.1(MT-GENE1):m.{change}": "present",
+        f"GENE1 m.{change}": "present",
+        f"chrM(GENE1):g.{change}": "present",
+        f"MT-TRNF m.{change}": "ambiguous_variant",
+        f"GENE2 m.{change}": "unknown_gene",
+        f"m.{change} ALSO=GENE1 m.201A>C": "ambiguous_variant",
+    }
+    entries = federation.get_result(variants=list(expected))["variants"]
+    assert [entry.get("verdict") or entry["error"]["code"] for entry in entries] == list(expected.values())

@@ -111,11 +111,12 @@ impl RowFilter {
                 TypeSet::from_types(&types.collect::<Result<Vec<_>, _>>()?)
             }
         };
-        let consequence_types = self.build_condition()?.map_or(TypeSet::ALL, |condition| condition.get_types());
+        let implied_types = self.build_condition()?.map_or(TypeSet::ALL, |condition| condition.get_types());
         let create_bounds =
             |minimum: Option<u64>, maximum: Option<u64>| minimum.unwrap_or(0)..=maximum.unwrap_or(u64::MAX);
         Ok(VariantFilter {
-            variant_types: variant_types.intersect(consequence_types),
+            variant_types,
+            implied_types,
             lengths: create_bounds(self.min_length, self.max_length),
             region_start: 0,
             positions: create_bounds(self.min_position, self.max_position),
@@ -129,10 +130,37 @@ impl RowFilter {
 
 #[cfg(test)]
 mod tests {
-    use fedvar_genome::variant::Variant;
+    use fedvar_genome::ambiguity::compute_repeat_extension;
+    use fedvar_genome::target::parse_variant;
+    use fedvar_genome::variant::{Variant, VariantAttributes};
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn pattern_may_match_each_spelling_in_a_repeat() {
+        let sequence = b"TTGCACACACTT".to_vec();
+        for (text, filter, expected) in [
+            ("1:3:G:GCA", json!({"alt": "CAC", "min_position": 10, "max_position": 10}), true),
+            ("1:3:G:GCA", json!({"ref": "N", "alt": "ACA", "min_position": 9, "max_position": 9}), true),
+            ("1:3:G:GCA", json!({"ref": "", "alt": "AC"}), true),
+            ("1:3:G:GCA", json!({"ref": "", "alt": "AC", "min_position": 11, "max_position": 11}), true),
+            ("1:3:G:GCA", json!({"alt": "CAC", "min_position": 9, "max_position": 9}), false),
+            ("1:3:G:GCA", json!({"alt": "ACA", "min_position": 11}), false),
+            ("1:3:G:GCA", json!({"ref": "", "alt": "AG"}), false),
+            ("1:3:GCA:G", json!({"ref": "CAC", "alt": "N", "min_position": 8, "max_position": 8}), true),
+            ("1:3:GCA:G", json!({"ref": "AC", "alt": "", "min_position": 9, "min_end": 10}), true),
+            ("1:3:GCA:G", json!({"ref": "CA", "alt": "", "min_position": 9}), false),
+            ("1:2:T:TAC", json!({"ref": "", "alt": "CA"}), false),
+        ] {
+            let variant = parse_variant(text).unwrap().normalize(Some(&sequence)).unwrap();
+            let attributes =
+                VariantAttributes::from_repeat_extension(compute_repeat_extension(&variant, Some(&sequence)));
+            let matcher = serde_json::from_value::<RowFilter>(filter.clone()).unwrap().build_matcher().unwrap();
+            assert!(!matcher.matches(&variant, attributes), "{text} {filter}");
+            assert_eq!(matcher.may_match(&variant, attributes), expected, "{text} {filter}");
+        }
+    }
 
     #[test]
     fn filter_selects_the_expected_alleles() {

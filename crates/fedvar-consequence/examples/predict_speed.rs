@@ -9,7 +9,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use fedvar_consequence::{Condition, ConsequenceFilter, GeneticCode, LOSS_OF_FUNCTION};
+use fedvar_consequence::{Condition, ConsequenceFilter, FilterParts, GeneticCode, LOSS_OF_FUNCTION};
 use random_genome::RandomGenome;
 
 fn main() {
@@ -17,12 +17,8 @@ fn main() {
     let variants = genome.draw_variants(100_000);
     let create_filter = |model: &_| {
         let condition = Condition { terms: LOSS_OF_FUNCTION, protein_change: None };
-        ConsequenceFilter::new(
-            condition,
-            GeneticCode::Standard,
-            vec![(Arc::new(Clone::clone(model)), true)],
-            Vec::new(),
-        )
+        let transcripts = vec![(Arc::new(Clone::clone(model)), true)];
+        ConsequenceFilter::new(condition, GeneticCode::Standard, FilterParts { transcripts, ..FilterParts::default() })
     };
     let filters: Vec<_> = genome.models.iter().map(create_filter).collect();
     for _ in 0..5 {

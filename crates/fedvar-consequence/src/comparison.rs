@@ -55,7 +55,8 @@ impl TranscriptModel {
 impl Translation {
     fn replace_bases(&self, offsets: Range<usize>, inserted: &[u8]) -> ProteinEffect {
         let Some(suffix) = self.bases.get(offsets.end..) else { return ProteinEffect::Unknown };
-        let is_frameshift = inserted.len() % 3 != offsets.len() % 3;
+        let length_change = inserted.len() as isize - offsets.len() as isize;
+        let is_frameshift = length_change % 3 != 0;
         let mut codons = offsets.start / 3..offsets.end.div_ceil(3);
         let suffix = if is_frameshift || codons.end >= self.protein.len() {
             codons.end = self.protein.len();
@@ -65,7 +66,7 @@ impl Translation {
         };
         let bases = self.bases[3 * codons.start..offsets.start].iter().chain(inserted).chain(suffix);
         let mut residues = Vec::new();
-        for residue in self.code.translate_bases(bases.copied()) {
+        for residue in self.translate_edited(codons.start, bases.copied(), length_change) {
             residues.push(residue);
             if residue == STOP {
                 break;

@@ -81,6 +81,17 @@ impl Edit {
         self.span.start + shift as i64..self.span.end + shift as i64
     }
 
+    /// Returns whether it replaces several bases by as many.
+    pub fn is_mnv(&self) -> bool {
+        self.deleted.len() > 1 && self.deleted.len() == self.inserted.len()
+    }
+
+    /// Yields each base that a substitution changes.
+    pub fn list_changed_bases(&self) -> impl Iterator<Item = Span> {
+        let pairs = self.deleted.iter().zip(&self.inserted).zip(self.span.clone());
+        pairs.filter(|((old, new), _)| old != new).map(|(_, coordinate)| coordinate..coordinate + 1)
+    }
+
     pub fn get_inserted(&self, shift: usize) -> Bases {
         rotate_bases(&self.inserted, shift)
     }

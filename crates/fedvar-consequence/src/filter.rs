@@ -7,17 +7,18 @@ use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{TypeSet, VariantClass};
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::change::{Agreement, ProteinChange};
+use crate::edit::{Edit, touches_site};
 use crate::effect::Effect;
 use crate::model::{FLANK_LENGTH, TranscriptModel};
 use crate::protein_edit::{CodingEffect, ProteinEdit};
 use crate::protein_target::ProteinTarget;
 use crate::residue::GeneticCode;
 use crate::term::Consequence::*;
-use crate::term::{ConsequenceSet, LENGTH_CHANGE, LOSS_OF_FUNCTION};
+use crate::term::{CODON_CHANGE, ConsequenceSet, LENGTH_CHANGE, LOSS_OF_FUNCTION};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Match {
@@ -41,8 +42,10 @@ pub struct ConsequenceFilter {
     code: GeneticCode,
     /// By their first position.
     transcripts: Vec<FilterTranscript>,
-    /// The sorted exons and splice sites of the genes whose main transcript does not map to the reference.
+    /// The sorted bases in which no transcript tells the consequence.
     unmapped_intervals: Vec<Interval>,
+    /// The sorted spans of genes, in which no variant is intergenic.
+    gene_intervals: Vec<Interval>,
     required_intervals: Vec<Interval>,
     /// The filter lacks the transcripts after this position.
     last_position: u64,
@@ -71,13 +74,32 @@ struct PreparedTranscript {
     target: Option<ProteinTarget>,
 }
 
+/// What an annotation has on one contig for a [`Condition`].
+#[derive(Default)]
+pub struct FilterParts {
+    /// Each has whether it is its gene's main one, and must fit the condition.
+    pub transcripts: Vec<(Arc<TranscriptModel>, bool)>,
+    /// The exons and splice sites of the genes whose main transcript does not map to the reference.
+    pub unmapped_main_intervals: Vec<Interval>,
+    /// The coding bases and splice sites that only other such transcripts have. They support no "absent".
+    pub unmapped_other_intervals: Vec<Interval>,
+    /// The spans of the genes, if the condition [keeps intergenic variants](Condition::keeps_intergenic).
+    pub gene_intervals: Vec<Interval>,
+}
+
 impl Condition {
     /// Returns false if the protein change states other residues than those of `model`.
     pub fn fits_transcript(&self, model: &TranscriptModel) -> bool {
         self.protein_change.is_none() || self.find_target(model).is_some()
     }
 
-    fn keeps_intergenic(&self) -> bool {
+    /// Returns whether a change of any coding base or splice site can meet it.
+    pub fn keeps_coding_changes(&self) -> bool {
+        let terms = CODON_CHANGE | LENGTH_CHANGE | LOSS_OF_FUNCTION | CodingSequence;
+        self.protein_change.is_none() && !self.terms.is_disjoint(terms)
+    }
+
+    pub fn keeps_intergenic(&self) -> bool {
         self.terms.contains(Intergenic) && self.protein_change.is_none()
     }
 
@@ -91,16 +113,20 @@ impl Condition {
 
     /// Returns the types of the variants that can meet the condition.
     pub fn get_types(&self) -> TypeSet {
+        use VariantClass::{Duplication, LongDeletion, LongInsertion, SymbolicDeletion, SymbolicInsertion};
+        const MIN_RESIDUE_COUNT: isize = MIN_STRUCTURAL_LENGTH.div_ceil(3) as isize;
         let structural_terms = TranscriptAblation | TranscriptAmplification | FeatureElongation | FeatureTruncation;
-        let changes_length = self.protein_change.as_ref().map(ProteinChange::changes_length);
-        if structural_terms.is_superset(self.terms) {
-            TypeSet::STRUCTURAL
-        } else if (LENGTH_CHANGE | structural_terms).is_superset(self.terms) || changes_length == Some(Some(true)) {
-            TypeSet::SHORT_INDELS.union(TypeSet::STRUCTURAL)
-        } else if (Missense | Synonymous).is_superset(self.terms) || changes_length == Some(Some(false)) {
-            TypeSet::SUBSTITUTIONS
-        } else {
-            TypeSet::ALL
+        let indel_types = TypeSet::SHORT_INDELS.union(TypeSet::STRUCTURAL);
+        match self.protein_change.as_ref().and_then(ProteinChange::count_added_residues) {
+            _ if structural_terms.is_superset(self.terms) => TypeSet::STRUCTURAL,
+            Some(count) if count <= -MIN_RESIDUE_COUNT => TypeSet::from_iter([LongDeletion, SymbolicDeletion]),
+            Some(MIN_RESIDUE_COUNT..) => TypeSet::from_iter([LongInsertion, SymbolicInsertion, Duplication]),
+            _ if (LENGTH_CHANGE | structural_terms).is_superset(self.terms) => indel_types,
+            Some(0) => TypeSet::SUBSTITUTIONS,
+            Some(_) => indel_types,
+            None if self.protein_change.as_ref().is_some_and(ProteinChange::requires_indel) => indel_types,
+            None if (Missense | Synonymous).is_superset(self.terms) => TypeSet::SUBSTITUTIONS,
+            None => TypeSet::ALL,
         }
     }
 }
@@ -126,6 +152,17 @@ impl PreparedTranscript {
         !terms.is_disjoint(condition.terms) && self.target.as_ref().is_none_or(meets_target)
     }
 
+    fn has_effect(&self, condition: &Condition, effect: &Effect<'_>) -> bool {
+        // The name of a silent MNV also spans the codons between its changes.
+        let changes_codon = |(target, edit): (&ProteinTarget, &Edit)| {
+            let [codons, _] = target.map_codons(&self.model);
+            edit.list_changed_bases().any(|base| touches_site(&base, codons.clone()))
+        };
+        let silent_mnv = effect.edit.as_ref().filter(|edit| edit.is_mnv() && effect.terms.contains(Synonymous));
+        self.meets_condition(condition, effect.terms - Intergenic, effect.protein_edit.as_ref())
+            && self.target.as_ref().zip(silent_mnv).is_none_or(changes_codon)
+    }
+
     /// `effect` is that of `variant`, and does not meet `condition`.
     fn may_meet_condition(
         &self,
@@ -133,25 +170,47 @@ impl PreparedTranscript {
         (variant, effect): (&Variant, &Effect<'_>),
         sequence: &dyn ContigSequence,
     ) -> bool {
-        let may_have_terms = |terms: ConsequenceSet| !terms.is_disjoint(condition.terms);
-        let is_possible = match (&condition.protein_change, &self.target) {
-            (Some(change), Some(target)) if effect.protein_edit.is_some() || !effect.possible_terms.is_empty() => {
-                let is_unknown = effect.protein_edit.is_none() && !effect.terms.contains(Frameshift) && {
-                    let [codons, _] = target.list_intervals(&self.model);
-                    overlaps_any(&codons, variant.span())
-                        && effect.possible_terms.contains(match effect.edit {
-                            Some(_) => Missense,
-                            None => InframeDeletion,
-                        })
-                };
-                // Annotators differ in the residue by which they name a frameshift.
-                may_have_terms(effect.terms | effect.possible_terms)
-                    && (is_unknown || change.compare_variant(&self.model, variant, sequence) == Agreement::Confirmed)
-            }
-            (Some(_), _) => false,
-            (None, _) => may_have_terms(effect.possible_terms - Intergenic),
+        let all_terms = (effect.terms | effect.possible_terms) - Intergenic;
+        let Some((change, target)) = condition.protein_change.as_ref().zip(self.target.as_ref()) else {
+            return !all_terms.is_disjoint(condition.terms) || self.may_meet_in_split_codon(condition, effect);
         };
-        is_possible || self.may_meet_in_split_codon(condition, effect)
+        let is_unknown = effect.unknown_span.as_ref().is_some_and(|span| {
+            let [_, codons] = target.map_codons(&self.model);
+            // An insertion beside the codons can be named by them.
+            let span = if span.is_empty() { span.start - 1..span.end + 1 } else { span.clone() };
+            (effect.edit.is_some() || change.count_added_residues() != Some(0))
+                && self.model.list_exon_parts(codons).any(|part| touches_site(&span, part))
+        });
+        // Annotators differ in the residue by which they name a frameshift.
+        let has_other_name = || {
+            (effect.protein_edit.is_some() || !effect.possible_terms.is_empty())
+                && change.compare_variant(&self.model, variant, sequence) == Agreement::Confirmed
+        };
+        !all_terms.is_disjoint(condition.terms) && (is_unknown || has_other_name())
+            || effect.edit.as_ref().is_some_and(|edit| self.may_meet_in_part(condition, target, edit))
+            || self.may_meet_in_split_codon(condition, effect)
+    }
+
+    /// Returns whether the part of an MNV or a complex allele in the codons of `target` meets `condition`.
+    fn may_meet_in_part(&self, condition: &Condition, target: &ProteinTarget, edit: &Edit) -> bool {
+        if edit.deleted.is_empty() || edit.inserted.is_empty() || edit.deleted.len() + edit.inserted.len() == 2 {
+            return false;
+        }
+        let (span, [codons, _]) = (edit.get_span(0), target.map_codons(&self.model));
+        let length_change = edit.inserted.len() as i64 - edit.deleted.len() as i64;
+        self.model.list_coding_parts(&(span.start.max(codons.start)..span.end.min(codons.end))).any(|part| {
+            let Some(offsets) = self.model.find_coding_offsets(&part) else { return false };
+            let [start, end] = [part.start, part.end].map(|coordinate| coordinate - span.start);
+            // The change of length is after the part, in it, or before it.
+            [(0, 0), (0, length_change), (length_change, length_change)].into_iter().any(|(left_shift, right_shift)| {
+                let bounds = usize::try_from(start + left_shift).ok().zip(usize::try_from(end + right_shift).ok());
+                bounds.and_then(|(start, end)| edit.inserted.get(start..end)).is_some_and(|inserted| {
+                    let effect = self.model.describe_codons(offsets.clone(), inserted);
+                    *inserted != edit.deleted[start as usize..end as usize]
+                        && self.meets_condition(condition, effect.terms, effect.protein_edit.as_ref())
+                })
+            })
+        })
     }
 
     /// The search for a person's nearby variants does not cross an intron, so each base beyond one counts as carried.
@@ -187,13 +246,8 @@ impl PreparedTranscript {
 }
 
 impl ConsequenceFilter {
-    /// Each of `transcripts` has whether it is its gene's main one, and must fit `condition`.
-    pub fn new(
-        condition: Condition,
-        code: GeneticCode,
-        mut transcripts: Vec<(Arc<TranscriptModel>, bool)>,
-        unmapped_intervals: Vec<Interval>,
-    ) -> Self {
+    pub fn new(condition: Condition, code: GeneticCode, parts: FilterParts) -> Self {
+        let FilterParts { mut transcripts, unmapped_main_intervals, unmapped_other_intervals, gene_intervals } = parts;
         transcripts.sort_by_key(|(model, _)| model.get_transcript().get_span());
         let (mut max_end, mut required_intervals) = (0, Vec::new());
         let create_entry = |(model, is_main): (Arc<TranscriptModel>, bool)| {
@@ -208,10 +262,17 @@ impl ConsequenceFilter {
             FilterTranscript { transcript, is_main, max_end, prepared: prepared.into() }
         };
         let transcripts: Vec<_> = transcripts.into_iter().map(create_entry).collect();
-        required_intervals.extend(&unmapped_intervals);
+        required_intervals.extend(&unmapped_main_intervals);
         required_intervals.extend(condition.keeps_intergenic().then_some(Interval::WHOLE_CONTIG));
-        let [unmapped_intervals, required_intervals] = [unmapped_intervals, required_intervals].map(merge_intervals);
-        Self { condition, code, transcripts, unmapped_intervals, required_intervals, last_position: MAX_POSITION }
+        Self {
+            condition,
+            code,
+            transcripts,
+            unmapped_intervals: merge_intervals([unmapped_main_intervals, unmapped_other_intervals].concat()),
+            gene_intervals: merge_intervals(gene_intervals),
+            required_intervals: merge_intervals(required_intervals),
+            last_position: MAX_POSITION,
+        }
     }
 
     /// Such a target stands for a few variants, so it follows their rules for witnesses and filtered calls.
@@ -232,14 +293,13 @@ impl ConsequenceFilter {
         let is_selected = |entry: &&FilterTranscript| {
             get_span(entry).overlaps(reach) || entry.is_main && get_span(entry).start > reach.end
         };
+        let known_interval = Interval::new(reach.start, last_position);
         Self {
             condition: self.condition.clone(),
             code: self.code,
             transcripts: entries.filter(is_selected).cloned().collect(),
-            unmapped_intervals: intersect_intervals(
-                &[Interval::new(reach.start, last_position)],
-                &self.unmapped_intervals,
-            ),
+            unmapped_intervals: intersect_intervals(&[known_interval], &self.unmapped_intervals),
+            gene_intervals: intersect_intervals(&[known_interval], &self.gene_intervals),
             required_intervals: intersect_intervals(&[interval], &self.required_intervals),
             last_position,
         }
@@ -260,7 +320,9 @@ impl ConsequenceFilter {
             let [_, searched] = self.get_prepared(transcript, sequence).list_intervals(self.condition.terms);
             searched
         });
-        merge_intervals(intervals.chain(self.required_intervals.iter().copied()).collect())
+        merge_intervals(
+            intervals.chain(self.required_intervals.iter().chain(&self.unmapped_intervals).copied()).collect(),
+        )
     }
 
     /// Takes the translations of the first transcripts from a cache, which spares each decoded filter its own. The
@@ -292,16 +354,17 @@ impl ConsequenceFilter {
 
     /// Returns whether `variant` meets the condition on a main transcript. `sequence` is the filter's contig.
     pub fn matches(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> bool {
-        let mut is_intergenic = !overlaps_any(&self.unmapped_intervals, variant.span());
+        let mut is_intergenic =
+            self.condition.keeps_intergenic() && !overlaps_any(&self.gene_intervals, variant.span());
         for entry in self.list_nearby(variant).filter(|entry| entry.is_main) {
             let prepared = self.get_prepared(entry, sequence);
             let effect = prepared.model.predict_effect(variant, attributes, sequence);
-            if prepared.meets_condition(&self.condition, effect.terms - Intergenic, effect.protein_edit.as_ref()) {
+            if prepared.has_effect(&self.condition, &effect) {
                 return true;
             }
             is_intergenic &= effect.terms == Intergenic;
         }
-        is_intergenic && self.condition.keeps_intergenic()
+        is_intergenic
     }
 
     pub fn classify(&self, variant: &Variant, attributes: VariantAttributes, sequence: &dyn ContigSequence) -> Match {
@@ -311,7 +374,7 @@ impl ConsequenceFilter {
         let may_match = |entry: &FilterTranscript| {
             let prepared = self.get_prepared(entry, sequence);
             let effect = prepared.model.predict_effect(variant, attributes, sequence);
-            prepared.meets_condition(&self.condition, effect.terms - Intergenic, effect.protein_edit.as_ref())
+            prepared.has_effect(&self.condition, &effect)
                 || prepared.may_meet_condition(&self.condition, (variant, &effect), sequence)
         };
         let is_unmapped = overlaps_any(&self.unmapped_intervals, attributes.extend_span(variant.span()))

@@ -39,7 +39,7 @@ mod translation;
 pub use change::{Agreement, ProteinChange, ProteinTargetError};
 pub use comparison::ProteinEffect;
 pub use effect::Effect;
-pub use filter::{Condition, ConsequenceFilter, Match};
+pub use filter::{Condition, ConsequenceFilter, FilterParts, Match};
 pub use model::{FLANK_LENGTH, TranscriptModel};
 pub use residue::GeneticCode;
 pub use term::{Consequence, ConsequenceSet, LOSS_OF_FUNCTION, SPLICE_SITE, UnknownConsequence, parse_consequences};

@@ -183,7 +183,7 @@ impl TranscriptModel {
             (FivePrimeUtr, part.start < coding.start || part.end <= coding.start),
             (ThreePrimeUtr, part.end > coding.end || part.start >= coding.end),
             (CodingSequence, touches_site(&part, coding.clone())),
-            (StartLost, touches_site(&part, first_codon.clone())),
+            (StartLost, translation.has_start && touches_site(&part, first_codon.clone())),
             (StopLost, translation.has_stop() && touches_site(&part, last_codon.clone())),
         ];
         terms.into_iter().filter_map(|(term, applies)| applies.then_some(term)).collect()
@@ -197,6 +197,17 @@ impl TranscriptModel {
     pub(crate) fn list_exon_parts(&self, span: Span) -> impl Iterator<Item = Span> {
         let parts = self.exons.iter().map(move |exon| exon.span.start.max(span.start)..exon.span.end.min(span.end));
         parts.filter(|part| !part.is_empty())
+    }
+
+    /// Returns the parts of the coding sequence in `span`.
+    pub(crate) fn list_coding_parts(&self, span: &Span) -> impl Iterator<Item = Span> {
+        let coding_span = self.coding.as_ref().map_or(0..0, |coding| coding.span.clone());
+        self.list_exon_parts(span.start.max(coding_span.start)..span.end.min(coding_span.end))
+    }
+
+    /// Returns the sorted bases of the coding sequence.
+    pub fn list_coding_intervals(&self) -> Vec<Interval> {
+        self.convert_to_intervals(self.list_coding_parts(&self.get_span()))
     }
 
     pub(crate) fn convert_to_intervals(&self, spans: impl IntoIterator<Item = Span>) -> Vec<Interval> {

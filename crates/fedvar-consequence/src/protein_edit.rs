@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::edit::Bases;
 use crate::residue::{STOP, UNKNOWN, get_residue_name};
 use crate::term::Consequence::*;
 use crate::term::{CODON_CHANGE, ConsequenceSet};
@@ -34,7 +35,7 @@ pub(crate) enum ProteinEdit {
 /// What a change of coding bases does.
 pub(crate) struct CodingEffect {
     pub terms: ConsequenceSet,
-    /// Those that depend on an unknown residue.
+    /// Those that depend on an unknown residue, and those of other annotators.
     pub possible_terms: ConsequenceSet,
     pub protein_edit: Option<ProteinEdit>,
 }
@@ -159,9 +160,10 @@ impl Translation {
         }
         let suffix = self.bases.get(offsets.end..).unwrap_or_default();
         let bases = self.bases[3 * codons.start..offsets.start].iter().chain(inserted).chain(suffix).copied();
-        let residues = self.code.translate_bases(bases.clone());
-        if offsets.start < 3 && !bases.clone().take(3).eq(self.bases[..3].iter().copied()) {
-            if length_change == 0 && codons.len() == 1 && bases.take(3).eq(*b"ATG") {
+        let residues = self.translate_edited(codons.start, bases.clone(), length_change);
+        if self.has_start && offsets.start < 3 && !bases.clone().take(3).eq(self.bases[..3].iter().copied()) {
+            let first_codon: Bases = bases.take(3).collect();
+            if length_change == 0 && codons.len() == 1 && self.code.retains_start(&self.bases[..3], &first_codon) {
                 return CodingEffect::new(StartRetained, ProteinEdit::Silent(codons));
             }
             let residue = residues.clone().next().filter(|_| length_change == 0);
@@ -192,7 +194,9 @@ impl Translation {
             _ if has_old_stop || length_change != 0 => StopRetained.into(),
             _ => Synonymous.into(),
         };
-        CodingEffect::new(terms, edit)
+        // bcftools and SnpEff name an indel inside a codon by its change of length.
+        let possible_terms = if terms == ProteinAltering { length_terms } else { ConsequenceSet::new() };
+        CodingEffect { possible_terms, ..CodingEffect::new(terms, edit) }
     }
 
     /// `residues` replace the protein from `first_index`. The flags tell whether the changed codons had and have a stop.

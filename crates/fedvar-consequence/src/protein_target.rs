@@ -5,10 +5,11 @@ use std::ops::Range;
 use fedvar_genome::interval::Interval;
 
 use crate::change::{Operation, ProteinChange};
+use crate::edit::Span;
 use crate::model::TranscriptModel;
 use crate::protein_edit::ProteinEdit;
 use crate::residue::STOP;
-use crate::term::{Consequence, ConsequenceSet};
+use crate::term::{Consequence, ConsequenceSet, LENGTH_CHANGE};
 
 /// A frameshift can keep this many residues by chance, beyond those of a repeat, before the first that differs.
 const FRAMESHIFT_MARGIN: usize = 10;
@@ -44,6 +45,10 @@ impl ProteinTarget {
             }
             Operation::Replacement(inserted) => replace_range(range, inserted),
             Operation::Insertion(inserted) => replace_range(index + 1..index + 1, inserted),
+            // What follows the stop codon is not translated.
+            Operation::Duplication if protein[range.end - 1] == STOP => {
+                Self::Edit(ProteinEdit::Silent(range.end - 1..range.end))
+            }
             Operation::Duplication => replace_range(range.end..range.end, &protein[range]),
             Operation::Unspecified | Operation::Frameshift(_) if index == 0 => Self::Edit(ProteinEdit::StartLost(None)),
             Operation::Frameshift(residue) => Self::NewTail { index, residue: *residue, length },
@@ -57,6 +62,11 @@ impl ProteinTarget {
         match (self, edit) {
             (Self::Residues(_), Silent(_)) => false,
             (Self::Residues(_), Replacement { range, .. }) if range.is_empty() => false,
+            // An MNV can leave residues between its changes as they are.
+            (Self::Residues(residues), Replacement { range, inserted }) if terms.is_disjoint(LENGTH_CHANGE) => range
+                .clone()
+                .zip(inserted)
+                .any(|(index, &residue)| residues.contains(&index) && protein[index] != residue),
             (Self::Residues(residues), _) => {
                 let extent = edit.compute_extent(protein);
                 !terms.contains(Consequence::Frameshift) && extent.start < residues.end && residues.start < extent.end
@@ -77,7 +87,7 @@ impl ProteinTarget {
     }
 
     /// Returns the residues whose codons a selected variant usually changes.
-    fn compute_extent(&self, protein: &[u8]) -> Range<usize> {
+    pub fn compute_extent(&self, protein: &[u8]) -> Range<usize> {
         match self {
             Self::Residues(range) => range.clone(),
             Self::Edit(edit) => edit.compute_extent(protein),
@@ -87,6 +97,11 @@ impl ProteinTarget {
 
     /// Returns the bases that a file must cover, and those that every selected variant overlaps.
     pub fn list_intervals(&self, model: &TranscriptModel) -> [Vec<Interval>; 2] {
+        self.map_codons(model).map(|span| model.convert_to_intervals(model.list_exon_parts(span)))
+    }
+
+    /// Returns the spans of [`Self::list_intervals`], with their introns.
+    pub fn map_codons(&self, model: &TranscriptModel) -> [Span; 2] {
         let coding = model.coding.as_ref().expect("a target fits a protein");
         let protein = &coding.translation.protein;
         let extent = self.compute_extent(protein);
@@ -110,7 +125,7 @@ impl ProteinTarget {
         };
         [extent, searched].map(|residues| {
             let [start, end] = [residues.start, residues.end].map(|index| coding.indexes.start + 3 * index as i64);
-            model.convert_to_intervals(model.list_exon_parts(model.map_indexes(start..end)))
+            model.map_indexes(start..end)
         })
     }
 }

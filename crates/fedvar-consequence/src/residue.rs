@@ -4,6 +4,7 @@ use fedvar_genome::contig::ContigKey;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const STOP: u8 = b'*';
+pub(crate) const SELENOCYSTEINE: u8 = b'U';
 /// The residue of a codon with an ambiguous base, or of a stop codon that the ribosome reads through.
 pub(crate) const UNKNOWN: u8 = b'?';
 
@@ -29,6 +30,16 @@ pub enum GeneticCode {
 impl GeneticCode {
     pub fn for_contig(contig: &ContigKey) -> Self {
         if contig.as_str() == "MT" { Self::VertebrateMitochondrial } else { Self::Standard }
+    }
+
+    /// Returns whether a first codon that changes from `old_codon` to `new_codon` gives the same protein.
+    pub(crate) fn retains_start(self, old_codon: &[u8], new_codon: &[u8]) -> bool {
+        let translate_codon = |codon: &[u8]| self.translate_bases(codon.iter().copied()).next();
+        // Each mitochondrial codon of isoleucine and of methionine is a start codon.
+        new_codon == b"ATG"
+            || self == Self::VertebrateMitochondrial
+                && new_codon.starts_with(b"AT")
+                && translate_codon(old_codon) == translate_codon(new_codon)
     }
 
     /// Yields the residue of each whole codon of `bases`.

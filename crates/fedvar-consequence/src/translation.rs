@@ -4,7 +4,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 
-use crate::residue::{GeneticCode, STOP, UNKNOWN};
+use crate::residue::{GeneticCode, SELENOCYSTEINE, STOP, UNKNOWN};
 
 /// The bases after the coding sequence that are kept, for the new stop after a frameshift or a lost stop codon.
 const TAIL_BASE_COUNT: u64 = 3000;
@@ -18,6 +18,8 @@ pub enum TranslationError {
     InternalStop { codon_number: usize },
     #[error("its coding sequence continues past the contig's end")]
     BeyondContig,
+    #[error("its coding sequence starts at its first base and not with ATG, so its start is unknown")]
+    UnknownStart,
 }
 
 #[derive(Clone, Debug)]
@@ -27,6 +29,8 @@ pub(crate) struct Translation {
     pub bases: Vec<u8>,
     /// With its stop, unless the transcript lacks one.
     pub protein: Vec<u8>,
+    /// False if the first codon is not the start codon.
+    pub has_start: bool,
 }
 
 impl Translation {
@@ -37,14 +41,22 @@ impl Translation {
         sequence: &dyn ContigSequence,
         code: GeneticCode,
     ) -> Result<Self, TranslationError> {
-        let (base_count, is_nuclear) = (indexes.base_count() as usize, code == GeneticCode::Standard);
+        let base_count = indexes.base_count() as usize;
+        let is_checked = code == GeneticCode::Standard && !transcript.is_approximate;
         // The poly(A) tail completes the stop codon of several mitochondrial genes.
-        if base_count < 3 || base_count % 3 != 0 && is_nuclear && !transcript.has_incomplete_end {
+        if base_count < 3 || !base_count.is_multiple_of(3) && is_checked && !transcript.has_incomplete_end {
             return Err(TranslationError::PartialCodon { base_count });
         }
         let bases = transcript.read_bases(Interval::new(indexes.start, indexes.end + TAIL_BASE_COUNT), sequence);
         if bases.len() < base_count {
             return Err(TranslationError::BeyondContig);
+        }
+        // Ensembl's GFF3 lacks the tag `cds_start_NF`. An incomplete codon can precede the first whole one.
+        let first_indexes = if transcript.is_approximate { 0..3 } else { 0..1 };
+        let has_start =
+            code != GeneticCode::Standard || !first_indexes.contains(&indexes.start) || bases.starts_with(b"ATG");
+        if is_checked && !has_start {
+            return Err(TranslationError::UnknownStart);
         }
         let mut residues = code.translate_bases(bases.iter().copied());
         let mut protein: Vec<_> = residues.by_ref().take(base_count / 3).collect();
@@ -55,12 +67,33 @@ impl Translation {
         drop(residues);
         let internal_count = protein.len().saturating_sub(1);
         for (index, residue) in protein[..internal_count].iter_mut().enumerate().filter(|entry| *entry.1 == STOP) {
-            if is_nuclear && !transcript.has_recoded_stop {
+            if is_checked && !transcript.has_recoded_stop {
                 return Err(TranslationError::InternalStop { codon_number: index + 1 });
             }
-            *residue = UNKNOWN;
+            let is_selenocysteine = transcript.has_selenocysteine && bases[3 * index..].starts_with(b"TGA");
+            *residue = if is_selenocysteine { SELENOCYSTEINE } else { UNKNOWN };
         }
-        Ok(Self { code, bases, protein })
+        Ok(Self { code, bases, protein, has_start })
+    }
+
+    /// Yields the residues of `bases`, which start at the codon `first_index` and have an edit with `length_change`.
+    ///
+    /// A TGA is a selenocysteine only where the reference has one, before the edit or after it.
+    pub fn translate_edited(
+        &self,
+        first_index: usize,
+        bases: impl Iterator<Item = u8> + Clone,
+        length_change: isize,
+    ) -> impl Iterator<Item = u8> + Clone {
+        self.code.translate_bases(bases.clone()).enumerate().map(move |(offset, residue)| {
+            let index = first_index + offset;
+            let shifted_index = index.checked_add_signed(-length_change / 3).filter(|_| length_change % 3 == 0);
+            let was_selenocysteine = |index: usize| self.protein.get(index) == Some(&SELENOCYSTEINE);
+            let is_selenocysteine = residue == STOP
+                && (was_selenocysteine(index) || shifted_index.is_some_and(was_selenocysteine))
+                && bases.clone().skip(3 * offset).take(3).eq(*b"TGA");
+            if is_selenocysteine { SELENOCYSTEINE } else { residue }
+        })
     }
 
     pub fn has_stop(&self) -> bool {

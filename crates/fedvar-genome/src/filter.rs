@@ -16,6 +16,9 @@ use crate::variant_type::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VariantFilter {
     pub variant_types: TypeSet,
+    /// The types that can meet a condition on consequences. They narrow only the types that a file must cover, because
+    /// a variant of another type can still be a related one.
+    pub implied_types: TypeSet,
     /// A variant of unknown length is kept, unless these lengths are all short and it is not known to be.
     pub lengths: RangeInclusive<u64>,
     pub positions: RangeInclusive<u64>,
@@ -141,7 +144,7 @@ impl VariantFilter {
         let classes = classes.into_iter().filter(|(class, lengths, distances)| {
             overlaps(lengths, &self.lengths) && overlaps(distances, &kept_distances) && self.fits_patterns(*class)
         });
-        self.variant_types.intersect(classes.map(|(class, ..)| class).collect())
+        self.variant_types.intersect(self.implied_types).intersect(classes.map(|(class, ..)| class).collect())
     }
 
     /// Returns the distances from its position to its end that a kept variant can have.
@@ -239,12 +242,36 @@ impl VariantFilter {
         self.positions.contains(&position) && matches!(self.alternate.as_deref(), None | Some("" | "N" | "n"))
     }
 
-    /// Returns whether `variant` can meet the limits on its position and its end further right in its repeat.
+    /// Returns whether a spelling of `variant` further right in its repeat meets the conditions.
     fn keeps_shifted_indel(&self, variant: &Variant, attributes: VariantAttributes) -> bool {
         let (position, end) = (variant.position, variant.end);
-        let shift = self.positions.start().saturating_sub(position).max(self.ends.start().saturating_sub(end));
-        (1..=attributes.extend_span(variant.span()).end - end).contains(&shift)
-            && self.matches(&Variant { position: position + shift, end: end + shift, ..variant.clone() }, attributes)
+        let extension = attributes.extend_span(variant.span()).end - end;
+        // Without its anchor base, an indel is one position further right.
+        let min_position = self.positions.start().saturating_sub(self.has_pattern().into());
+        let min_shift = min_position.saturating_sub(position).max(self.ends.start().saturating_sub(end));
+        let move_variant = |shift: u64| Variant { position: position + shift, end: end + shift, ..variant.clone() };
+        if !self.has_pattern() {
+            return (1..=extension).contains(&min_shift) && self.matches(&move_variant(min_shift), attributes);
+        }
+        let is_insertion = variant.alternate.len() > variant.reference.len();
+        let long_allele = if is_insertion { &variant.alternate } else { &variant.reference };
+        // The extension of an insertion includes the base after its repeat.
+        let (unit, max_shift) = (&long_allele[1..], extension.saturating_sub(is_insertion.into()));
+        if max_shift == 0 || unit.is_empty() {
+            return false;
+        }
+        let (repeat, first_shift) = (unit.repeat(2), min_shift.max(1));
+        let long_pattern = if is_insertion { &self.alternate } else { &self.reference }.as_deref();
+        (first_shift..=max_shift.min(first_shift + unit.len() as u64)).any(|shift| {
+            let long_allele = &repeat[(shift - 1) as usize % unit.len()..][..unit.len() + 1];
+            let alleles = [&long_allele[..1], long_allele];
+            let [reference, alternate] = if is_insertion { alleles } else { [alleles[1], alleles[0]] };
+            let create_spelling =
+                || Variant { reference: reference.into(), alternate: alternate.into(), ..move_variant(shift) };
+            // This spares a long allele its copies.
+            [0, 1].iter().any(|&anchor_length| matches_pattern(&long_allele.as_bytes()[anchor_length..], long_pattern))
+                && self.matches(&create_spelling(), attributes)
+        })
     }
 }
 

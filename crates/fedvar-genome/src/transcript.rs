@@ -43,7 +43,7 @@ pub enum MappingError {
     NotInIntron { number: u64, offset: i64 },
 }
 
-/// A transcript that aligns to its contig without gaps.
+/// The exons of a transcript on its contig.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Transcript {
     /// Sorted, disjoint and not empty.
@@ -55,8 +55,12 @@ pub struct Transcript {
     pub has_stop_codon: bool,
     /// The annotation states that the end of the coding sequence is unknown.
     pub has_incomplete_end: bool,
-    /// The annotation states that a stop codon is translated, as for selenocysteine.
+    /// The annotation states that a stop codon is translated.
     pub has_recoded_stop: bool,
+    /// That stop codon is a selenocysteine.
+    pub has_selenocysteine: bool,
+    /// The transcript is incomplete or aligns with gaps, so its frame can be wrong. It only shows what a variant may do.
+    pub is_approximate: bool,
 }
 
 impl Transcript {
@@ -116,6 +120,15 @@ impl Transcript {
         let span = self.coding_span?;
         let (left, right) = (self.find_index(span.start)?, self.find_index(span.end)?);
         Some(Interval::new(left.min(right), left.max(right)))
+    }
+
+    /// Starts the coding sequence `base_count` bases later, if it is longer than that.
+    pub fn skip_coding_bases(&mut self, base_count: u64) {
+        let Some(indexes) = self.find_coding_indexes().filter(|indexes| indexes.base_count() > base_count) else {
+            return;
+        };
+        let ends = self.locate_index(indexes.start + base_count).zip(self.locate_index(indexes.end));
+        self.coding_span = ends.map(|(first, last)| Interval::new(first.min(last), first.max(last)));
     }
 
     /// Returns the bases at `indexes` of the spliced transcript, on its strand, or fewer at its end.

@@ -42,7 +42,7 @@ chr1 . biological_region 5 9 . . . .";
         assert_eq!(annotation.suggest_genes("acb1"), ["ABC1"]);
         let [transcript] = annotation.find_transcripts("ENST1")[..] else { panic!("expected one transcript") };
         assert_eq!((transcript.id.as_str(), transcript.rank), ("ENST1.2", TranscriptRank::ManeSelect));
-        assert_eq!(transcript.alignment.as_ref().unwrap().coding_span, Some(Interval::new(810, 842)));
+        assert_eq!(transcript.get_alignment().unwrap().coding_span, Some(Interval::new(810, 842)));
     }
 }
 
@@ -96,7 +96,7 @@ async fn transcript_with_a_gap_has_no_alignment() {
     ] {
         let text = format!("1 . exon 10 60 . + . Parent=rna-NM_1.1\n1 . mRNA 10 60 . + . ID=rna-NM_1.1;gene=A{suffix}");
         let annotation = open_annotation(&text).await.unwrap();
-        assert_eq!(annotation.find_transcripts("NM_1.1")[0].alignment.is_some(), expected, "{suffix}");
+        assert_eq!(annotation.find_transcripts("NM_1.1")[0].get_alignment().is_some(), expected, "{suffix}");
     }
 }
 

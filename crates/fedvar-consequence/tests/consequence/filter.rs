@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use fedvar_consequence::Match::{Certain, No, Possible};
 use fedvar_consequence::{
-    Condition, ConsequenceFilter, ConsequenceSet, GeneticCode, LOSS_OF_FUNCTION, ProteinChange, ProteinTargetError,
-    TranscriptModel,
+    Condition, ConsequenceFilter, ConsequenceSet, FilterParts, GeneticCode, LOSS_OF_FUNCTION, ProteinChange,
+    ProteinTargetError, TranscriptModel,
 };
 use fedvar_genome::ambiguity::compute_certain_interval;
 use fedvar_genome::interval::{Interval, overlaps_any};
@@ -16,7 +16,7 @@ use crate::gene::{CODING_BASES, Gene};
 use crate::random_genome::RandomGenome;
 
 /// `text` is a protein target or a term.
-fn parse_condition(text: &str) -> Condition {
+pub fn parse_condition(text: &str) -> Condition {
     match fedvar_consequence::parse_consequences(text) {
         Ok(terms) => Condition { terms, protein_change: None },
         Err(_) => {
@@ -25,15 +25,17 @@ fn parse_condition(text: &str) -> Condition {
     }
 }
 
-fn create_filter(condition: Condition, model: &TranscriptModel) -> ConsequenceFilter {
-    ConsequenceFilter::new(condition, GeneticCode::Standard, vec![(Arc::new(model.clone()), true)], Vec::new())
+pub fn create_filter(condition: Condition, model: &TranscriptModel) -> ConsequenceFilter {
+    let parts = FilterParts { transcripts: vec![(Arc::new(model.clone()), true)], ..FilterParts::default() };
+    ConsequenceFilter::new(condition, GeneticCode::Standard, parts)
 }
 
 #[test]
 fn filter_selects_the_variants_with_the_effect() {
     let cases = [
         ("p.Asp2Glu", "c.6T>A c.6T>G", Certain),
-        ("p.Asp2Glu", "c.6T>C c.4G>A c.6_7delinsAC c.6del", No),
+        ("p.Asp2Glu", "c.6T>C c.4G>A c.6del", No),
+        ("p.Asp2Glu", "c.6_7delinsAC", Possible),
         ("p.Asp2", "c.6T>A c.4G>A c.4_6del c.6_7delinsAC c.4_6delinsTAA", Certain),
         ("p.Asp2", "c.6T>C c.6del c.7A>C c.6_7insCCC", No),
         ("p.Lys3del", "c.7_9del c.13_15del", Certain),
@@ -75,7 +77,8 @@ fn match_on_another_transcript_is_possible() {
     let models = [(gene.transcript.clone(), true), (other, false)].map(|(transcript, is_main)| {
         (Arc::new(TranscriptModel::new(transcript, &gene.sequence, GeneticCode::Standard).unwrap()), is_main)
     });
-    let filter = ConsequenceFilter::new(parse_condition("lof"), GeneticCode::Standard, models.into(), Vec::new());
+    let parts = FilterParts { transcripts: models.into(), ..FilterParts::default() };
+    let filter = ConsequenceFilter::new(parse_condition("lof"), GeneticCode::Standard, parts);
     assert_eq!(filter.classify(&gene.map_change("c.11A>G").unwrap(), Default::default(), &gene.sequence), Possible);
     assert_eq!(filter.get_required_intervals(), [Interval::new(11, 29), Interval::new(46, 63)]);
 }

@@ -51,6 +51,20 @@ impl TranscriptText<'_> {
         self.positions.iter().any(|position| position.origin == Origin::AfterStopCodon)
     }
 
+    /// Returns the most bases by which a position can be outside the exons: in an intron, or in a flank.
+    pub fn compute_max_exon_distance(&self) -> u64 {
+        let compute_distance = |position: &TranscriptPosition| match position.origin {
+            Origin::BeforeStartCodon | Origin::AfterStopCodon => position.number,
+            Origin::TranscriptStart | Origin::StartCodon => 0,
+        } + position.intron_offset.unsigned_abs();
+        self.positions.iter().map(compute_distance).max().unwrap_or(0)
+    }
+
+    /// Returns whether each position is a number of a coding base.
+    pub fn is_coding(&self) -> bool {
+        self.positions.iter().all(|position| position.origin == Origin::StartCodon && position.intron_offset == 0)
+    }
+
     /// Returns the variant on the forward strand of `sequence`, the contig of `transcript`.
     pub fn normalize(
         &self,

@@ -188,6 +188,13 @@ fn parse_fields(text: &str) -> Result<VariantText<'_>, TargetError> {
     let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
         TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, HGVS, SPDI or an rsID".into())
     })?;
+    let separators = text.strip_suffix(alternate).unwrap_or_default().as_bytes();
+    if matches!(separators, [.., previous, b'-'] if !previous.is_ascii_alphabetic()) && !alternate.starts_with('<') {
+        return Err(TargetError::Syntax(
+            "a minus before ALT can mark deleted bases, as in VarScan; write the deletion as in VCF, such as ATC:A"
+                .into(),
+        ));
+    }
     let mut variant = VariantText::from_fields(contig, position, reference, alternate)?;
     if let Some(end) = end {
         let length = parse_position(end)?.checked_sub(variant.edit.start);

@@ -7,6 +7,7 @@ use fedvar_api::query::VariantConsequence;
 use fedvar_consequence::{Consequence, ConsequenceSet, Effect, FLANK_LENGTH, TranscriptModel};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, Reference};
@@ -45,7 +46,7 @@ pub(crate) struct AnnotationCursor<'a> {
 /// Sorts by rank, and then by the lengths of the coding sequence and of the exons.
 pub(crate) fn sort_by_preference(mut transcripts: Vec<&AnnotatedTranscript>) -> Vec<&AnnotatedTranscript> {
     transcripts.sort_by_cached_key(|transcript| {
-        let lengths = transcript.alignment.as_ref().map(|alignment| {
+        let lengths = transcript.get_alignment().map(|alignment| {
             let exon_length: u64 = alignment.exons.iter().map(|exon| exon.base_count()).sum();
             (alignment.find_coding_indexes().map(Interval::base_count), exon_length)
         });
@@ -74,9 +75,10 @@ impl Annotator {
         AnnotationCursor { annotator: self, window: None, nearby_transcripts: Vec::new() }
     }
 
-    fn find_main_transcript<'a>(&self, gene: &'a GeneLocus) -> MainTranscript<'a> {
+    /// Yields the transcripts of `gene` that map to the reference, the main one first.
+    fn list_mapped_transcripts<'a>(&'a self, gene: &'a GeneLocus) -> impl Iterator<Item = NamedTranscript> {
         let translate = |transcript: &AnnotatedTranscript| {
-            let model = self.reference.translate_transcript(&gene.contig, transcript.alignment.as_ref()?)?.ok()?;
+            let model = self.reference.translate_transcript(&gene.contig, transcript.get_alignment()?)?.ok()?;
             Some(NamedTranscript {
                 gene: gene.name.clone(),
                 id: transcript.id.clone(),
@@ -84,7 +86,39 @@ impl Annotator {
                 model,
             })
         };
-        sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().find_map(translate).ok_or(gene)
+        sort_by_preference(self.annotation.list_transcripts(gene)).into_iter().filter_map(translate)
+    }
+
+    fn find_main_transcript<'a>(&self, gene: &'a GeneLocus) -> MainTranscript<'a> {
+        self.list_mapped_transcripts(gene).next().ok_or(gene)
+    }
+
+    /// Describes a `variant` that is far from the queried or the main transcripts, if it is in a gene.
+    fn annotate_in_gene(
+        &self,
+        contig: &ContigKey,
+        variant: &Variant,
+        sequence: &dyn ContigSequence,
+    ) -> Option<VariantConsequence> {
+        let genes = self.annotation.list_genes_in(contig, variant.span());
+        let transcripts = Vec::from_iter(genes.iter().flat_map(|gene| self.list_mapped_transcripts(gene)));
+        let effects =
+            transcripts.iter().map(|named| (named, named.model.predict_effect(variant, Default::default(), sequence)));
+        let effects = effects.filter(|(_, effect)| effect.get_most_severe() < Consequence::Upstream);
+        Some(match effects.min_by_key(|(_, effect)| effect.get_most_severe()) {
+            Some((named, effect)) => describe_effect(named, &effect),
+            None => VariantConsequence { gene: Some(genes.first()?.name.clone()), ..Default::default() },
+        })
+    }
+}
+
+fn describe_effect(named: &NamedTranscript, effect: &Effect<'_>) -> VariantConsequence {
+    VariantConsequence {
+        gene: Some(named.gene.clone()),
+        transcript: Some(named.id.clone()),
+        consequence: Some(Name::const_new(effect.get_most_severe().get_name())),
+        hgvs_c: effect.format_transcript_change(),
+        hgvs_p: effect.format_protein_change(),
     }
 }
 
@@ -135,19 +169,15 @@ impl<'a> AnnotationCursor<'a> {
             return (VariantConsequence { gene: Some(gene.name.clone()), ..Default::default() }, false);
         }
         let Some((named, effect)) = most_severe else {
+            if let Some(consequence) = annotator.annotate_in_gene(contig, variant, sequence) {
+                return (consequence, false);
+            }
             let consequence = Some(Name::const_new(Consequence::Intergenic.get_name()));
             return (
                 VariantConsequence { consequence, ..Default::default() },
                 annotator.terms.contains(Consequence::Intergenic),
             );
         };
-        let consequence = VariantConsequence {
-            gene: Some(named.gene.clone()),
-            transcript: Some(named.id.clone()),
-            consequence: Some(Name::const_new(effect.get_most_severe().get_name())),
-            hgvs_c: effect.format_transcript_change(),
-            hgvs_p: effect.format_protein_change(),
-        };
-        (consequence, has_terms(&effect))
+        (describe_effect(named, &effect), has_terms(&effect))
     }
 }

@@ -10,6 +10,7 @@ mod protein_target;
 mod stated_transcripts;
 mod transcript_change;
 mod unknown_genes;
+mod unresolved_changes;
 mod variant;
 
 use std::collections::BTreeMap;

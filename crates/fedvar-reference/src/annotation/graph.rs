@@ -6,6 +6,7 @@ use fedvar_genome::Name;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::transcript::Transcript;
+use itertools::Itertools;
 use noodles_gff::feature::record::Strand;
 
 use super::line::{FeatureLine, LineAttributes, LineKind, TranscriptRank};
@@ -28,8 +29,8 @@ struct Node {
     attributes: LineAttributes,
     exons: Vec<Interval>,
     exon_numbers: Vec<u32>,
-    /// Each interval of the coding sequence, and whether it starts within a codon.
-    coding_parts: Vec<(Interval, bool)>,
+    /// Each interval of the coding sequence, and its phase.
+    coding_parts: Vec<(Interval, u8)>,
     has_stop_codon: bool,
 }
 
@@ -91,7 +92,7 @@ impl FeatureGraph {
             for &locus_index in &locus_indexes {
                 node.extend_locus(&mut annotation.loci[locus_index]);
             }
-            if !node.exons.is_empty() {
+            if node.iter_parts().next().is_some() {
                 annotation.add_transcript(self.build_transcript(node), &locus_indexes);
             }
         }
@@ -128,30 +129,33 @@ impl FeatureGraph {
 
     fn build_transcript(&self, node: &Node) -> AnnotatedTranscript {
         let (attributes, is_reverse) = (&node.attributes, node.strand == Strand::Reverse);
-        let own_id = ["transcript:", "rna-"].iter().find_map(|prefix| node.key.1.strip_prefix(prefix));
+        let own_id = ["transcript:", "rna-", "gene-"].iter().find_map(|prefix| node.key.1.strip_prefix(prefix));
         let accession = attributes.name.as_deref().filter(|name| super::is_transcript_accession(name));
         let mut id = Name::from(attributes.transcript_id.as_deref().or(accession).or(own_id).unwrap_or(&node.key.1));
         if let Some(version) = attributes.transcript_version.as_ref().filter(|_| !id.contains('.')) {
             id = format!("{id}.{version}").into();
         }
-        let mut exons = node.exons.clone();
-        exons.sort_unstable();
-        exons.dedup();
+        let exons = node.list_exons();
         let coding_parts = node.coding_parts.iter();
         let first_coding_part = if is_reverse { coding_parts.max() } else { coding_parts.min() };
-        let has_gaps = attributes.has_gaps
+        let phase = first_coding_part.map_or(0, |&(_, phase)| u64::from(phase));
+        let is_approximate = attributes.has_gaps
             || self.gapped_transcripts.contains(&(node.key.0.clone(), id.clone()))
-            || first_coding_part.is_some_and(|&(_, has_phase_offset)| has_phase_offset)
+            || phase > 0
             || exons.windows(2).any(|pair| pair[1].start <= pair[0].end + MAX_FRAMESHIFT_INTRON_LENGTH + 1);
-        let alignment = (!has_gaps && (is_reverse || node.strand == Strand::Forward)).then(|| Transcript {
-            exons,
+        let mut transcript = Transcript {
+            exons: if is_approximate { merge_intervals(exons) } else { exons },
             is_reverse,
             coding_span: node.coding_parts.iter().map(|part| part.0).reduce(Interval::enclose),
             has_stop_codon: node.has_stop_codon && !attributes.lacks_stop_codon,
             has_incomplete_end: attributes.lacks_stop_codon,
-            has_recoded_stop: attributes.has_recoded_stop,
-        });
-        AnnotatedTranscript { id, gene: Name::default(), contig: node.key.0.clone(), rank: attributes.rank, alignment }
+            has_recoded_stop: attributes.has_recoded_stop || attributes.has_selenocysteine,
+            has_selenocysteine: attributes.has_selenocysteine,
+            is_approximate,
+        };
+        transcript.skip_coding_bases(phase);
+        let layout = (is_reverse || node.strand == Strand::Forward).then_some(transcript);
+        AnnotatedTranscript { id, gene: Name::default(), contig: node.key.0.clone(), rank: attributes.rank, layout }
     }
 }
 
@@ -226,10 +230,10 @@ impl Node {
         if line.kind == LineKind::Exon {
             self.exons.push(line.interval);
             self.exon_numbers.extend(line.attributes.exon_number);
-        } else if line.kind == LineKind::RecodedStop {
-            self.attributes.has_recoded_stop = true;
+        } else if line.kind == LineKind::Selenocysteine {
+            self.attributes.has_selenocysteine = true;
         } else {
-            self.coding_parts.push((line.interval, line.has_phase_offset));
+            self.coding_parts.push((line.interval, line.phase));
         }
     }
 
@@ -252,6 +256,7 @@ impl Node {
         attributes.has_gaps |= other.has_gaps;
         attributes.lacks_stop_codon |= other.lacks_stop_codon;
         attributes.has_recoded_stop |= other.has_recoded_stop;
+        attributes.has_selenocysteine |= other.has_selenocysteine;
     }
 
     fn get_gene_key(&self) -> Option<&Name> {
@@ -260,6 +265,17 @@ impl Node {
 
     fn iter_parts(&self) -> impl Iterator<Item = Interval> {
         self.exons.iter().copied().chain(self.coding_parts.iter().map(|part| part.0))
+    }
+
+    /// Returns the sorted exons. Without exon lines, they are the coding parts, of which GTF has the stop codon apart.
+    fn list_exons(&self) -> Vec<Interval> {
+        if !self.exons.is_empty() {
+            return self.exons.iter().copied().sorted_unstable().dedup().collect();
+        }
+        let join_adjacent = |left: Interval, right: Interval| {
+            if left.end + 1 == right.start { Ok(left.enclose(right)) } else { Err((left, right)) }
+        };
+        self.iter_parts().sorted_unstable().dedup().coalesce(join_adjacent).collect()
     }
 
     /// A gene covers its own lines and its transcripts, and not the bases between two copies.

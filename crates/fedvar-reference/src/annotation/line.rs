@@ -14,8 +14,7 @@ pub(super) enum LineKind {
     Exon,
     Cds,
     StopCodon,
-    /// A stop codon that is translated.
-    RecodedStop,
+    Selenocysteine,
     /// RefSeq's alignment of one exon of a transcript.
     Alignment,
     /// A whole contig.
@@ -52,6 +51,7 @@ pub(super) struct LineAttributes {
     pub has_gaps: bool,
     pub lacks_stop_codon: bool,
     pub has_recoded_stop: bool,
+    pub has_selenocysteine: bool,
     has_sequence_exception: bool,
     has_substitution_note: bool,
 }
@@ -62,7 +62,8 @@ pub(super) struct FeatureLine {
     pub kind: LineKind,
     pub interval: Interval,
     pub strand: Strand,
-    pub has_phase_offset: bool,
+    /// The bases before the first whole codon.
+    pub phase: u8,
     pub attributes: LineAttributes,
 }
 
@@ -103,7 +104,11 @@ impl FeatureLine {
             kind: classify_type(decode_text(&record.ty()).trim()),
             interval,
             strand: record.strand().unwrap_or(Strand::Unknown),
-            has_phase_offset: matches!(record.phase(), Some(Ok(Phase::One | Phase::Two))),
+            phase: match record.phase() {
+                Some(Ok(Phase::One)) => 1,
+                Some(Ok(Phase::Two)) => 2,
+                _ => 0,
+            },
             attributes,
         })
     }
@@ -120,7 +125,7 @@ fn classify_type(name: &str) -> LineKind {
         "stop_codon" => LineKind::StopCodon,
         "cdna_match" => LineKind::Alignment,
         "region" | "chromosome" => LineKind::Contig,
-        name if name.ends_with("selenocysteine") => LineKind::RecodedStop,
+        name if name.ends_with("selenocysteine") => LineKind::Selenocysteine,
         "start_codon" | "intron" => LineKind::OtherPart,
         name if name.ends_with("utr") => LineKind::OtherPart,
         name if name.ends_with("gene") => LineKind::Gene,
@@ -151,7 +156,9 @@ impl LineAttributes {
             // GENCODE's lifted annotation: bases of the feature were not lifted, or the contig has an insertion in it.
             (b"remap_status", "partial" | "full_fragment") => self.has_gaps = true,
             (b"tag", "cds_end_NF") => self.lacks_stop_codon = true,
-            (b"tag", "seleno" | "stop_codon_readthrough") | (b"transl_except", _) => self.has_recoded_stop = true,
+            (b"tag", "seleno") => self.has_selenocysteine = true,
+            (b"transl_except", _) if value.contains("aa:Sec") => self.has_selenocysteine = true,
+            (b"tag", "stop_codon_readthrough") | (b"transl_except", _) => self.has_recoded_stop = true,
             (b"Gap", _) => self.has_gaps |= value.contains(['I', 'D', 'F', 'R']),
             (b"gap_count", _) => self.has_gaps |= value != "0",
             (b"Target", _) => self.add_alignment_target(value, interval),

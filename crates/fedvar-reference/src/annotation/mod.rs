@@ -65,8 +65,15 @@ pub struct AnnotatedTranscript {
     pub gene: Name,
     pub contig: ContigKey,
     pub rank: TranscriptRank,
-    /// `None` if the transcript is incomplete, has no strand, or aligns with gaps.
-    pub alignment: Option<Transcript>,
+    /// `None` if the transcript has no strand.
+    pub layout: Option<Transcript>,
+}
+
+impl AnnotatedTranscript {
+    /// Returns `None` if the transcript is incomplete, has no strand, or aligns with gaps.
+    pub fn get_alignment(&self) -> Option<&Transcript> {
+        self.layout.as_ref().filter(|layout| !layout.is_approximate)
+    }
 }
 
 /// Indexes by upper-case name.
@@ -155,6 +162,13 @@ impl Annotation {
             }
         }
         aliases.iter().for_each(|alias| add_name(&mut self.alias_indexes, alias, index));
+        if contig.as_str() == "MT" {
+            // RefSeq has the approved symbol `MT-CO1` as the alias `MTCO1`, and `MT-ND4` as `ND4`.
+            let suffixes = aliases.iter().filter_map(|alias| alias.strip_prefix("MT"));
+            for suffix in suffixes.chain(names.first().map(|name| name.as_str())).filter(|name| !name.contains('-')) {
+                add_name(&mut self.alias_indexes, &format!("MT-{suffix}"), index);
+            }
+        }
         self.loci.push(GeneLocus {
             name: names.first().map_or_else(Name::default, |&name| name.clone()),
             contig: contig.clone(),

@@ -5,19 +5,20 @@ use std::sync::Arc;
 
 use fedvar_api::query::{GeneFeature, QueryRequest, VariantConsequence};
 use fedvar_consequence::{
-    Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, GeneticCode, SPLICE_SITE, TranscriptModel,
+    Condition, ConsequenceFilter, ConsequenceSet, FLANK_LENGTH, FilterParts, GeneticCode, SPLICE_SITE,
 };
-use fedvar_genome::interval::{Interval, intersect_intervals};
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::PastedTarget;
+use fedvar_genome::target::{PastedTarget, TargetError};
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_reference::{AnnotatedTranscript, Annotation, Feature, GeneLocus, TranscriptRank};
 use itertools::Itertools;
 
 use super::gene::{add_suggestions, format_choices};
+use super::transcript_change::PlacedTranscript;
 use super::variant::ResolvedVariant;
-use super::{Target, TargetContig, TargetForm, TargetResolver};
+use super::{Target, TargetContig, TargetForm, TargetResolver, is_primary_contig};
 use crate::QueryError;
 use crate::plan::annotator::{Annotator, NamedTranscript, sort_by_preference};
 
@@ -30,15 +31,8 @@ pub(super) struct ConsequenceQuery {
     pub annotator: Arc<Annotator>,
     annotation: Arc<Annotation>,
     condition: Option<Condition>,
-    /// The request's transcript, or else the main one of its gene.
+    /// The request's transcript, or else the main one of each gene with its symbol.
     transcripts: Vec<NamedTranscript>,
-}
-
-/// The inputs of one contig's [`ConsequenceFilter`].
-#[derive(Default)]
-struct FilterParts {
-    transcripts: Vec<(Arc<TranscriptModel>, bool)>,
-    unmapped_intervals: Vec<Interval>,
 }
 
 impl TargetResolver<'_> {
@@ -89,7 +83,9 @@ impl TargetResolver<'_> {
             (None, None) => Vec::new(),
         };
         let transcripts: Vec<_> = copies.iter().map(|copy| self.name_transcript(copy)).try_collect()?;
-        echo.transcript = copies.first().map(|copy| copy.id.to_string());
+        // One transcript would not stand for several genes with one symbol.
+        let is_one_transcript = echo.transcript.is_some() || copies.iter().map(|copy| &copy.id).all_equal();
+        echo.transcript = copies.first().filter(|_| is_one_transcript).map(|copy| copy.id.to_string());
         let reference = self.reference.expect("transcripts need a reference").clone();
         let terms = condition.as_ref().map_or(ConsequenceSet::all(), |condition| condition.terms);
         let annotator = Annotator::new(annotation.clone(), reference, transcripts.clone(), terms).into();
@@ -115,15 +111,18 @@ impl TargetResolver<'_> {
         condition: Option<&Condition>,
     ) -> Result<Vec<&'a AnnotatedTranscript>, QueryError> {
         let suggest_genes = |error| add_suggestions(error, annotation, gene);
-        let transcripts = sort_by_preference(self.list_gene_transcripts(annotation, gene).map_err(suggest_genes)?);
-        let mapped = transcripts.into_iter().find(|transcript| self.place_transcript(transcript).is_ok());
-        match (mapped, condition) {
-            (None, None) => Ok(Vec::new()),
-            (Some(transcript), None | Some(Condition { protein_change: None, .. })) => {
-                self.find_transcript(annotation, &[&transcript.id])
-            }
-            _ => self.find_transcript(annotation, &[gene]),
+        let loci = self.find_gene(annotation, gene).map_err(suggest_genes)?;
+        let find_mapped = |locus: &GeneLocus| {
+            let mut transcripts = sort_by_preference(annotation.list_transcripts(locus)).into_iter();
+            transcripts.find(|transcript| self.place_transcript(transcript).is_ok())
+        };
+        let mut mapped = sort_by_preference(loci.into_iter().filter_map(find_mapped).collect());
+        if condition.is_some_and(|condition| condition.protein_change.is_some() || mapped.is_empty()) {
+            return self.find_transcript(annotation, &[gene]);
         }
+        self.remove_secondary_copies(&mut mapped);
+        let ids = mapped.iter().map(|transcript| transcript.id.as_str()).unique();
+        ids.map(|id| self.find_transcript(annotation, &[id])).flatten_ok().collect()
     }
 
     fn name_transcript(&self, transcript: &AnnotatedTranscript) -> Result<NamedTranscript, QueryError> {
@@ -174,33 +173,40 @@ impl TargetResolver<'_> {
         if let Some(transcript) = query.transcripts.iter().find(|named| !condition.fits_transcript(&named.model)) {
             return Err(self.refuse_residue(query, echo, condition, transcript));
         }
-        let (mut narrowed, mut transcript_count) = (Target::new(TargetForm::Regions, Vec::new(), Vec::new()), 0);
+        let mut narrowed = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
+        let (mut transcript_count, mut has_required_base) = (0, false);
         for loci in target.loci.chunk_by(|left, right| left.contig_index == right.contig_index) {
             let contig = &target.contigs[loci[0].contig_index as usize];
-            let Some(sequence) = self.get_sequence(&contig.key) else { continue };
+            let sequence = self.get_sequence(&contig.key).ok_or(TargetError::ReferenceRequired)?;
             let regions = loci.iter().map(|locus| locus.interval).collect_vec();
             let mut parts = FilterParts::default();
             let genes = self.list_filtered_genes(query, echo, contig, &regions)?;
             for &gene in &genes {
                 tokio::task::coop::consume_budget().await;
+                let old_count = parts.transcripts.len();
                 self.add_gene_transcripts(query, condition, (gene, contig), &mut parts);
-                if transcript_count + parts.transcripts.len() > MAX_FILTER_TRANSCRIPT_COUNT {
+                let models = parts.transcripts[old_count..].iter();
+                transcript_count += models.filter(|(model, _)| !model.get_transcript().is_approximate).count();
+                if transcript_count > MAX_FILTER_TRANSCRIPT_COUNT {
                     return Err(QueryError::too_large(format!(
                         "filter.consequences applies to at most {MAX_FILTER_TRANSCRIPT_COUNT} transcripts; query fewer genes"
                     )));
                 }
             }
-            transcript_count += parts.transcripts.len();
-            let code = GeneticCode::for_contig(&contig.key);
-            let filter = ConsequenceFilter::new(condition.clone(), code, parts.transcripts, parts.unmapped_intervals);
+            if condition.keeps_intergenic() {
+                let genes = regions.iter().flat_map(|&region| query.annotation.list_genes_in(&contig.key, region));
+                parts.gene_intervals.extend(genes.flat_map(|gene| gene.get_intervals(Feature::Gene)));
+            }
+            let filter = ConsequenceFilter::new(condition.clone(), GeneticCode::for_contig(&contig.key), parts);
             let intervals = intersect_intervals(&regions, &filter.list_searched_intervals(sequence));
-            if !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty() {
+            has_required_base |= !intersect_intervals(&intervals, filter.get_required_intervals()).is_empty();
+            if !intervals.is_empty() {
                 let span_start = self.find_first_gene_start(&genes, contig).into_iter().chain([regions[0].start]).min();
                 self.push_regions(&mut narrowed, contig.clone(), intervals, span_start)?;
                 narrowed.consequences.filters.push(filter);
             }
         }
-        if narrowed.loci.is_empty() {
+        if !has_required_base {
             let message = "no base of the target can have filter.consequences on a main transcript; check the target, \
                            its feature and its transcript";
             return Err(QueryError::unanswerable("unsupported_target", message));
@@ -233,29 +239,39 @@ impl TargetResolver<'_> {
         parts: &mut FilterParts,
     ) {
         let transcripts = sort_by_preference(query.annotation.list_transcripts(gene));
-        let place_transcript = |transcript: &&AnnotatedTranscript| {
-            let placed = self.place_transcript(transcript).ok().filter(|placed| placed.contig == *contig)?;
-            Some((query.transcripts.iter().any(|named| named.id == transcript.id), placed.model))
-        };
-        let (is_stated, models): (Vec<_>, Vec<_>) = transcripts.iter().filter_map(place_transcript).unzip();
-        // A further copy of the gene can have other identifiers.
-        let (main_index, has_main) =
-            (is_stated.iter().position(|&is_stated| is_stated).unwrap_or(0), !models.is_empty());
-        let entries = models.into_iter().enumerate().map(|(index, model)| (model, index == main_index));
-        parts.transcripts.extend(entries.filter(|(model, is_main)| {
-            (*is_main || model.get_protein().is_some()) && condition.fits_transcript(model)
-        }));
-        let is_unmapped = |transcript: &&AnnotatedTranscript| {
-            (transcript.rank > TranscriptRank::Other || !has_main) && self.place_transcript(transcript).is_err()
-        };
-        if gene.contig == contig.key
-            && condition.protein_change.is_none()
-            && transcripts.first().is_some_and(is_unmapped)
-        {
+        let is_stated =
+            |transcript: &AnnotatedTranscript| query.transcripts.iter().any(|named| named.id == transcript.id);
+        let has_stated = transcripts.iter().copied().any(is_stated);
+        // A copy on an alternate contig can have other identifiers. Another gene with the same symbol has no main one.
+        let mut needs_main = !has_stated && (query.transcripts.is_empty() || !is_primary_contig(&contig.key));
+        let (is_queried, mut is_main_unmapped) = (has_stated || needs_main, false);
+        let mut placed_intervals = Vec::new();
+        for (index, &transcript) in transcripts.iter().enumerate() {
+            let exact = self.place_transcript(transcript).ok();
+            let is_exact = exact.is_some();
+            is_main_unmapped |= index == 0 && !is_exact && transcript.rank > TranscriptRank::Other;
+            let placed = exact.or_else(|| self.approximate_transcript(transcript));
+            let Some(PlacedTranscript { model, .. }) = placed.filter(|placed| placed.contig == *contig) else {
+                continue;
+            };
+            let is_main = is_exact && (is_stated(transcript) || std::mem::take(&mut needs_main));
+            if is_exact {
+                placed_intervals.extend(model.list_coding_intervals());
+            }
+            let is_searched = is_main || model.get_protein().is_some() || index == 0 && !is_exact;
+            if is_searched && condition.fits_transcript(&model) {
+                parts.transcripts.push((model, is_main));
+            }
+        }
+        let add_splice_sites = |part: &Interval| part.extend_left(SPLICE_SITE_LENGTH).extend_right(SPLICE_SITE_LENGTH);
+        if is_queried && condition.protein_change.is_none() && (is_main_unmapped || needs_main) {
             let feature = if gene.get_intervals(Feature::Cds).is_empty() { Feature::Exon } else { Feature::Cds };
-            let add_splice_sites =
-                |exon: &Interval| exon.extend_left(SPLICE_SITE_LENGTH).extend_right(SPLICE_SITE_LENGTH);
-            parts.unmapped_intervals.extend(gene.get_intervals(feature).iter().map(add_splice_sites));
+            let intervals = self.list_gene_intervals(gene, feature, contig);
+            parts.unmapped_main_intervals.extend(intervals.iter().map(add_splice_sites));
+        } else if condition.keeps_coding_changes() {
+            let coding_intervals = self.list_gene_intervals(gene, Feature::Cds, contig);
+            let intervals = intersect_intervals(&coding_intervals, &complement(&merge_intervals(placed_intervals)));
+            parts.unmapped_other_intervals.extend(intervals.iter().map(add_splice_sites));
         }
     }
 

@@ -80,10 +80,21 @@ impl TargetResolver<'_> {
 
     /// Returns the first base of `genes` on `contig`, with their pseudoautosomal parts on X.
     pub(super) fn find_first_gene_start(&self, genes: &[&GeneLocus], contig: &TargetContig) -> Option<u64> {
-        let spans =
-            genes.iter().flat_map(|gene| gene.get_intervals(Feature::Gene).iter().map(|&span| (&gene.contig, span)));
-        let parts = spans.flat_map(|(key, span)| self.split_region(key.as_str(), span).unwrap_or_default());
-        parts.filter(|(own_contig, _)| own_contig == contig).map(|(_, part)| part.start).min()
+        let spans = genes.iter().flat_map(|gene| self.list_gene_intervals(gene, Feature::Gene, contig));
+        spans.map(|span| span.start).min()
+    }
+
+    /// Returns the sorted parts of a `feature` of `gene` on `contig`, with the pseudoautosomal ones on X.
+    pub(super) fn list_gene_intervals(
+        &self,
+        gene: &GeneLocus,
+        feature: Feature,
+        contig: &TargetContig,
+    ) -> Vec<Interval> {
+        let split_interval =
+            |&interval: &Interval| self.split_region(gene.contig.as_str(), interval).unwrap_or_default();
+        let parts = gene.get_intervals(feature).iter().flat_map(split_interval);
+        parts.filter(|(own_contig, _)| own_contig == contig).map(|(_, part)| part).collect()
     }
 
     /// Returns at least one locus. A symbol or an identifier takes precedence over another gene's alias.
@@ -154,16 +165,21 @@ impl TargetResolver<'_> {
                 return Err(refuse_transcript(format!("the transcript is not on {accession}")));
             }
         }
-        prefer_primary_copies(&mut copies, |copy| copy.contig.clone());
-        if copies.iter().any(|copy| copy.contig.as_str() == "X") {
-            copies.retain(|copy| !self.is_pseudoautosomal_copy(copy));
-        }
+        self.remove_secondary_copies(&mut copies);
         Ok(copies)
     }
 
+    /// Removes the copies on alternate contigs beside a primary one, and the pseudoautosomal ones of Y beside those of X.
+    pub(super) fn remove_secondary_copies(&self, copies: &mut Vec<&AnnotatedTranscript>) {
+        prefer_primary_copies(copies, |copy| copy.contig.clone());
+        if copies.iter().any(|copy| copy.contig.as_str() == "X") {
+            copies.retain(|copy| !self.is_pseudoautosomal_copy(copy));
+        }
+    }
+
     fn is_pseudoautosomal_copy(&self, transcript: &AnnotatedTranscript) -> bool {
-        let exons = transcript.alignment.iter().flat_map(|alignment| alignment.exons.iter().copied());
-        exons.reduce(Interval::enclose).is_some_and(|span| self.move_to_x(&transcript.contig, span.start).is_some())
+        let start = transcript.layout.as_ref().map(|layout| layout.get_span().start);
+        start.is_some_and(|start| self.move_to_x(&transcript.contig, start).is_some())
     }
 }
 
@@ -174,7 +190,15 @@ pub(super) fn partition_names<'a>(annotation: &Annotation, names: &[&'a str]) ->
             || annotation.find_gene(name).is_empty() && !annotation.find_transcripts(name).is_empty()
     };
     // A RefSeqGene sequence only gives the introns, which here are the assembly's.
-    names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_")).partition(is_transcript)
+    let names = names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_"));
+    let (mut ids, mut genes): (Vec<_>, Vec<_>) = names.partition(is_transcript);
+    // RefSeq names a mitochondrial transcript like its gene.
+    if let ([], [_, _]) = (&ids[..], &genes[..])
+        && let Some(index) = genes.iter().position(|name| !annotation.find_transcripts(name).is_empty())
+    {
+        ids.push(genes.remove(index));
+    }
+    (ids, genes)
 }
 
 pub(super) fn add_suggestions(mut error: QueryError, annotation: &Annotation, name: &str) -> QueryError {

@@ -1,6 +1,6 @@
 //! Compares the notations of an entry such as `17-101-A-G ALSO=rs11 ALSO=p.Thr3Ala` with the queried one.
 //!
-//! All must agree. One that the assembly cannot resolve is not compared, because the variant does not depend on it.
+//! All must agree. One that the assembly cannot resolve is compared as far as it is known.
 
 use fedvar_consequence::{Agreement, ProteinChange};
 use fedvar_genome::contig::ContigKey;
@@ -78,18 +78,18 @@ fn has_symbolic_allele(locus: &Locus) -> bool {
 }
 
 /// Returns the bases of every spelling of the variant of `locus`, and the neighbors of an indel.
-fn compute_site(locus: &Locus) -> Interval {
+pub(super) fn compute_site(locus: &Locus) -> Interval {
     locus.variant.as_ref().map_or(locus.interval, |variant| {
         let margin = u64::from(compute_length_change(variant) != 0);
         locus.interval.enclose(variant.span()).extend_left(margin).extend_right(margin)
     })
 }
 
-fn describe_variant(variant: &ResolvedVariant) -> String {
+pub(super) fn describe_variant(variant: &ResolvedVariant) -> String {
     abbreviate_text(&format_locus(&variant.contig, &variant.locus))
 }
 
-fn refuse_other_variant(text: &str, other: &ResolvedVariant, variant: &ResolvedVariant) -> QueryError {
+pub(super) fn refuse_other_variant(text: &str, other: &ResolvedVariant, variant: &ResolvedVariant) -> QueryError {
     let message = format!(
         "{} is {}, and not {}; check the assembly, the coordinate base and the transcript, or remove one notation",
         abbreviate_text(text),
@@ -99,7 +99,10 @@ fn refuse_other_variant(text: &str, other: &ResolvedVariant, variant: &ResolvedV
     QueryError::unanswerable("ambiguous_variant", message)
 }
 
-fn list_local_transcripts<'a>(annotation: &'a Annotation, variant: &ResolvedVariant) -> Vec<&'a AnnotatedTranscript> {
+pub(super) fn list_local_transcripts<'a>(
+    annotation: &'a Annotation,
+    variant: &ResolvedVariant,
+) -> Vec<&'a AnnotatedTranscript> {
     annotation.list_transcripts_at(&variant.contig.key, variant.locus.interval.start)
 }
 
@@ -187,7 +190,11 @@ impl TargetResolver<'_> {
         let lacks_name = text.starts_with("g.") || is_transcript_change(text);
         let located_text = lacks_name.then(|| format!("{}:{text}", variant.contig.name));
         let (result, is_identifier) = match parse_spelling(located_text.as_deref().unwrap_or(text)) {
-            Ok(VariantSpelling::Genomic(other)) => {
+            Ok(VariantSpelling::Genomic(mut other)) => {
+                // A notation that is not stored must not refuse the entry, or a takeover would accept it.
+                if !self.has_unknown_gene(text).await {
+                    self.take_gene_names(&mut other);
+                }
                 findings.protein_changes.extend(other.protein_change.map(str::to_owned));
                 (Ok(Vec::from_iter(self.resolve_compared_coordinates(text, other, variant)?)), false)
             }
@@ -197,6 +204,9 @@ impl TargetResolver<'_> {
                 change.names.retain(|_| !lacks_name);
                 let named = self.list_named_transcripts(annotation, &change, variant, notations.is_identifier_queried);
                 let transcripts = self.find_agreeing_transcripts(annotation, named, (text, &change), variant).await?;
+                if transcripts.is_empty() {
+                    self.check_unresolved_change(annotation, (text, &change), variant).await?;
+                }
                 if let Some(protein_change) = change.protein_change {
                     self.check_protein_change(variant, protein_change, &transcripts).await?;
                 }
@@ -408,7 +418,7 @@ impl TargetResolver<'_> {
 
     /// An rsID names a site, and annotators give it to every allele there. Other notations of a symbolic allele spell
     /// its bases, so they can only be compared by their site too.
-    fn can_be_same_variant(&self, variant: &ResolvedVariant, other: &Locus, is_identifier: bool) -> bool {
+    pub(super) fn can_be_same_variant(&self, variant: &ResolvedVariant, other: &Locus, is_identifier: bool) -> bool {
         let ResolvedVariant { contig, locus, .. } = variant;
         let [change, other_change] =
             [locus, other].map(|locus| locus.variant.as_ref().map_or(0, compute_length_change));

@@ -30,18 +30,32 @@ impl TargetResolver<'_> {
     }
 
     pub(super) fn place_transcript(&self, transcript: &AnnotatedTranscript) -> Result<PlacedTranscript, QueryError> {
+        self.place_layout(transcript, transcript.get_alignment())
+    }
+
+    /// Places a transcript that [`Self::place_transcript`] refuses as if it had no gap.
+    pub(super) fn approximate_transcript(&self, transcript: &AnnotatedTranscript) -> Option<PlacedTranscript> {
+        let layout = Transcript { is_approximate: true, ..transcript.layout.clone()? };
+        self.place_layout(transcript, Some(&layout)).ok()
+    }
+
+    fn place_layout(
+        &self,
+        transcript: &AnnotatedTranscript,
+        layout: Option<&Transcript>,
+    ) -> Result<PlacedTranscript, QueryError> {
         let refuse = |cause: &str| {
             let message = format!("transcript {} {cause}; use genomic coordinates", transcript.id);
             QueryError::unanswerable("unmappable_position", message)
         };
-        let Some(alignment) = &transcript.alignment else {
+        let Some(layout) = layout else {
             return Err(refuse("is incomplete or does not align to the genome without gaps"));
         };
-        let moved_alignment = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, alignment);
-        let contig = self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
+        let moved_layout = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, layout);
+        let contig = self.resolve_contig(if moved_layout.is_some() { "X" } else { transcript.contig.as_str() })?;
         self.check_cambridge_sequence(&contig.key)?;
-        let alignment = moved_alignment.as_ref().unwrap_or(alignment);
-        let model = (self.reference.and_then(|reference| reference.translate_transcript(&contig.key, alignment)))
+        let layout = moved_layout.as_ref().unwrap_or(layout);
+        let model = (self.reference.and_then(|reference| reference.translate_transcript(&contig.key, layout)))
             .ok_or(TargetError::ReferenceRequired)?
             .map_err(|error| refuse(&format!("does not fit the reference, because {error}")))?;
         Ok(PlacedTranscript { contig, model })

@@ -3,17 +3,23 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_api::query::VariantConsequence;
+use fedvar_consequence::FLANK_LENGTH;
 use fedvar_evaluate::Surroundings;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::overlaps_any;
 use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
-use fedvar_genome::target::{IdentifierText, PastedTarget, TargetError, VariantSpelling, VariantText, parse_spelling};
+use fedvar_genome::target::{
+    IdentifierText, PastedTarget, TargetError, VariantSpelling, VariantText, is_accession, is_name_separator,
+    parse_spelling,
+};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
+use fedvar_reference::Feature;
 
 use super::consequences::ConsequenceQuery;
 use super::counted_sequence::CountedSequence;
-use super::gene::format_choices;
-use super::other_spellings::{Reading, split_spellings};
+use super::gene::{add_suggestions, format_choices};
+use super::other_spellings::{Reading, compute_site, split_spellings};
 use super::stated_transcripts::StatedTranscripts;
 use super::unknown_genes::check_placeholder;
 use super::{
@@ -69,11 +75,16 @@ impl TargetResolver<'_> {
         let spelling = parse_spelling(text)?;
         let notations = self.collect_notations(&spelling, other_texts).await?;
         let mut variant = match spelling {
-            VariantSpelling::Genomic(variant) => {
+            VariantSpelling::Genomic(mut variant) => {
+                let genes = self.take_gene_names(&mut variant);
                 if is_hg19 && !variant.is_mitochondrial_hgvs {
                     self.check_hg19_contig(variant.contig)?;
                 }
-                self.resolve_genomic_variant(variant)?
+                let variant = self.resolve_genomic_variant(variant)?;
+                for gene in genes {
+                    Box::pin(self.check_stated_gene(gene, &variant)).await?;
+                }
+                variant
             }
             VariantSpelling::Transcript(mut change) => {
                 let is_new = |id: &&str| !change.names.iter().any(|name| name.eq_ignore_ascii_case(id));
@@ -91,6 +102,41 @@ impl TargetResolver<'_> {
             self.annotate_variant(query, &mut variant)?;
         }
         Ok(variant)
+    }
+
+    /// Leaves only the contig of HGVS such as `NC_012920.1(MT-ND1):m.3460G>A` or `MT-ND1 m.3460G>A` in `text`.
+    pub(super) fn take_gene_names<'a>(&self, text: &mut VariantText<'a>) -> Vec<&'a str> {
+        let has_names = text.is_mitochondrial_hgvs || text.contig.contains(['(', ' ']);
+        if !has_names || self.is_contig(text.contig) {
+            return Vec::new();
+        }
+        let names = text.contig.split(is_name_separator).filter(|name| !name.is_empty());
+        let (contigs, genes): (Vec<_>, Vec<_>) = names.partition(|name| is_accession(name) || self.is_contig(name));
+        text.contig = match contigs[..] {
+            [contig] => contig,
+            [] if text.is_mitochondrial_hgvs && !genes.iter().any(|name| ContigKey::new(name).is_mitochondrial()) => {
+                "MT"
+            }
+            _ => return Vec::new(),
+        };
+        genes
+    }
+
+    async fn check_stated_gene(&self, name: &str, variant: &ResolvedVariant) -> Result<(), QueryError> {
+        let annotation = self.open_annotation().await.map_err(|mut error| {
+            error.message += if error.code == "no_annotation" { " without a gene" } else { "" };
+            error
+        })?;
+        let genes = self.find_gene(&annotation, name).map_err(|error| add_suggestions(error, &annotation, name))?;
+        // Mitochondrial genes are adjacent, and have no promoters of their own.
+        let distance = if variant.contig.key.is_mitochondrial() { 0 } else { FLANK_LENGTH };
+        let site = compute_site(&variant.locus).extend_left(distance).extend_right(distance);
+        if genes.iter().any(|gene| overlaps_any(&self.list_gene_intervals(gene, Feature::Gene, &variant.contig), site))
+        {
+            return Ok(());
+        }
+        let message = format!("the position is not in gene {}; check the assembly, or omit the gene", genes[0].name);
+        Err(QueryError::unanswerable("ambiguous_variant", message))
     }
 
     pub(super) fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {

@@ -1,0 +1,188 @@
+"""A gene or a protein change is absent only if nothing that somebody carries could be it."""
+
+import random
+
+import pytest
+from support.genes import CODING_PARTS, DISTANT_EXON, OPTIONAL_EXON, Gene, register_genes, register_records
+
+LOSS = {"consequences": ["lof"]}
+OPTIONAL_PARTS = [*CODING_PARTS[:2], OPTIONAL_EXON, CODING_PARTS[2]]
+CODONS = {19: "GAT", 20: "GTG", 21: "AAA", 49: "GTC", 50: "TTC", 51: "TGG", 60: "TGG", 90: "CAT", 100: "CAT"}
+each_strand = pytest.mark.parametrize("strand", "+-")
+
+
+def get_verdict(federation, **request):
+    document = federation.run_query(**request)
+    return document["error"]["code"] if "error" in document else document["result"]["verdict"]
+
+
+def format_distant_snv(gene, calls="0/1"):
+    return gene.format_record(5000, 1, "A" if gene.bases[4999] != "A" else "C", calls)
+
+
+@pytest.mark.parametrize(("strand", "contig"), [("+", "chr1"), ("-", "chr1"), ("+", "chrM")])
+def test_variant_of_unknown_effect_is_related_to_a_protein_target(federation, strand, contig):
+    gene = Gene(strand, CODONS, contig)
+    register_genes(federation, [gene], gene.format_annotation())
+    for edit, expected in [
+        ((gene.map_codon(49) + 1, 8, ""), {"Val49fs": "inconclusive", "Val49Leu": "inconclusive", "Asp19fs": "absent"}),
+        ((500, 400, "<DEL>"), {"Trp51_His100del": "inconclusive", "Trp60Cys": "absent", "Asp19del": "absent"}),
+        ((gene.map_codon(60), 93, "<DUP:TANDEM>"), {"Trp60_His90dup": "inconclusive", "Trp60Cys": "absent"}),
+        ((gene.map_codon(19) + 2, 3, "AAA"), {"Val20Lys": "inconclusive", "Val20Arg": "absent"}),
+    ]:
+        register_records(federation, [gene.format_record(*edit), format_distant_snv(gene)])
+        assert {change: get_verdict(federation, target=f"GENE1 p.{change}") for change in expected} == expected
+
+
+@each_strand
+def test_long_protein_deletion_needs_files_that_can_show_it(federation, strand):
+    gene = Gene(strand, CODONS | {75: "TAC"})
+    register_genes(federation, [gene], gene.format_annotation())
+    register_records(federation, [format_distant_snv(gene)])
+    for change in ("Trp60_His90del", "Trp60_His90dup"):
+        assert federation.get_result(target=f"GENE1 p.{change}")["verdict_reasons"] == ["no_genotypes"]
+    assert get_verdict(federation, target="GENE1 p.Trp60_Tyr75del") == "absent"
+    register_records(federation, [gene.format_record(3000, 2000, "<DEL>")], dataset_id="structural")
+    assert get_verdict(federation, target="GENE1 p.Trp60_His90del") == "absent"
+
+
+@each_strand
+def test_coding_bases_of_an_unmappable_transcript_are_searched(federation, strand):
+    gene = Gene(strand, CODONS)
+    lines = gene.format_transcript("NM_2.1", ";partial=true", OPTIONAL_PARTS)
+    register_genes(federation, [gene], gene.format_annotation() + lines)
+    missense = gene.format_record(gene.map_codon(20), 1, "A")
+    for records, expected in [
+        ([gene.format_record(OPTIONAL_EXON[0] + 12, 1, "T")], "inconclusive"),
+        ([gene.format_record(OPTIONAL_EXON[1] + 1, 1, "A")], "inconclusive"),
+        ([format_distant_snv(gene)], "absent"),
+    ]:
+        register_records(federation, [*records, missense])
+        for target in ({"gene": "GENE1"}, {"region": "chr1"}):
+            assert get_verdict(federation, **target, filter=LOSS) == expected, records
+
+
+@each_strand
+def test_making_a_transcript_unmappable_makes_no_miss_absent(federation, strand):
+    """The other transcript has an exon of its own, another donor, and so another frame in the last exon."""
+    gene, generator = (
+        Gene(strand, CODONS | dict.fromkeys(range(101, 150), "CAC") | {148: "CTA", 149: "ACC"}),
+        random.Random(4),
+    )
+    parts = [CODING_PARTS[0], (601, 720), (851, 879), (1001, 1145)]
+    positions = [generator.randint(start - 3, end + 3) for start, end in parts for _ in range(6)] + [721, 1143]
+    edits = [(position, 1, generator.choice("ACGT".replace(gene.bases[position - 1], ""))) for position in positions]
+    records = [
+        gene.format_record(*edit, calls=" ".join("0/1" if edit is other else "0/0" for other in edits))
+        for edit in edits
+    ]
+    sheet = federation.write_table("people.tsv", "sample name", *(f"P{index} P{index}" for index in range(len(edits))))
+    filters = [{"consequences": [term]} for term in ("lof", "missense", "synonymous", "stop_lost", "splice_region")]
+    verdicts = []
+    for attributes in ("", ";partial=true"):
+        register_genes(
+            federation, [gene], gene.format_annotation() + gene.format_transcript("NM_2.1", attributes, parts)
+        )
+        if not verdicts:
+            assert get_verdict(federation, target="NM_2.1:c.1A>G") == "no_coverage"
+            records.sort(key=lambda line: int(line.split()[1]))
+            path = federation.write_vcf("lab", " ".join(f"P{index}" for index in range(len(edits))), records)
+            options = ["--samples", sheet.name, "--queryable-columns", "name", "--min-cohort-size", 1]
+            federation.add_dataset(path, *options)
+        requests = [
+            {"filter": each, "people": {"name": [f"P{index}"]}} for each in filters for index in range(len(edits))
+        ]
+        verdicts.append([get_verdict(federation, gene="GENE1", **request) for request in requests])
+    pairs = set(zip(*verdicts, strict=True))
+    assert {("absent", "absent"), ("present", "present"), ("inconclusive", "inconclusive")} <= pairs
+    assert pairs <= {(verdict, verdict) for verdict in verdicts[0]} | {("absent", "inconclusive")}
+
+
+@pytest.mark.parametrize(("strand", "contig"), [("+", "chrM"), ("-", "chr1")])
+def test_gene_without_exon_lines_has_consequences(federation, strand, contig):
+    gene = Gene(strand, {20: "CAA"}, contig)
+    lines = [gene.format_gene(), *(gene.format_line("CDS", part, "Parent=g1", 0) for part in CODING_PARTS)]
+    lines += [
+        gene.format_line(kind, (20, 90), text) for kind, text in [("gene", "ID=g2;Name=TRNA"), ("exon", "Parent=g2")]
+    ]
+    register_genes(federation, [gene], lines)
+    register_records(federation, [gene.format_record(gene.map_codon(20), 1, "T")])
+    for target in ({"region": contig}, {"gene": "GENE1"}):
+        assert get_verdict(federation, **target, filter=LOSS) == "present"
+
+
+def test_contig_with_only_another_transcript_is_searched(federation):
+    first, second = Gene(), Gene(contig="chr2")
+    lines = first.format_annotation() + first.format_transcript("NM_2.1", parts=OPTIONAL_PARTS)
+    lines += [second.format_gene("GENE2", "g2"), *second.format_transcript("NM_3.1", gene_id="g2")]
+    register_genes(federation, [first, second], lines)
+    regions = [first.format_region(*OPTIONAL_EXON), second.format_region(*CODING_PARTS[0])]
+    for calls, expected in [("0/1", "inconclusive")]:
+        stop = first.format_record(OPTIONAL_EXON[0] + 12, 1, "T", calls)
+        register_records(federation, [stop, format_distant_snv(second)])
+        assert get_verdict(federation, regions=regions, filter=LOSS) == expected
+    assert get_verdict(federation, regions=regions[:1], filter=LOSS) == "unsupported_target"
+
+
+@each_strand
+def test_selenocysteine_has_consequences(federation, strand):
+    gene = Gene(strand, {50: "TGA"})
+    register_genes(federation, [gene], [gene.format_gene(), *gene.format_transcript(attributes=";tag=seleno")])
+    edits = [(gene.map_codon(50), 1, "G", "0/1 0/0"), (gene.map_codon(50) + 1, 1, "A", "0/0 0/1")]
+    register_records(federation, [gene.format_record(*edit) for edit in edits], "P1 P2")
+    assert federation.get_result(gene="GENE1", filter=LOSS)["carrier_count"] == 1
+    assert [get_verdict(federation, target=f"GENE1 {text}") for text in ("U50G", "W50*")] == [
+        "present",
+        "protein_mismatch",
+    ]
+
+
+@each_strand
+def test_transcript_without_a_known_start_has_no_start_codon(federation, strand):
+    gene = Gene(strand, {1: "TAC"})
+    register_genes(federation, [gene], [gene.format_gene(), *gene.format_transcript(utr_length=0)])
+    register_records(federation, [gene.format_record(gene.map_codon(1) + 2, 1, "A")])
+    [row] = federation.get_result(kind="records", region="chr1", include_consequences=True)["records"]
+    assert (row["gene"], row["consequence"]) == ("GENE1", None)
+    assert get_verdict(federation, region="chr1", filter=LOSS) == "inconclusive"
+
+
+@pytest.mark.parametrize("second_fields", [{"offset": 9000}, {"contig": "chr2"}])
+def test_second_gene_with_the_symbol_counts_only_for_the_symbol(federation, second_fields):
+    first, second = Gene(codons=CODONS), Gene(codons=CODONS, seed=2, **second_fields)
+    lines = [second.format_gene(gene_id="g2"), *second.format_transcript("NM_2.1", gene_id="g2")]
+    register_genes(federation, [first, second], first.format_annotation() + lines)
+    register_records(federation, [format_distant_snv(first), second.format_record(second.map_codon(60) + 2, 1, "A")])
+    assert get_verdict(federation, target="NM_1.1:p.Trp60Ter") == "inconclusive"
+    assert get_verdict(federation, gene="GENE1", transcript="NM_1.1", filter=LOSS) == "inconclusive"
+    document = federation.run_query(kind="records", gene="GENE1", filter=LOSS)
+    assert [row["transcript"] for row in document["result"]["records"]] == ["NM_2.1"]
+    assert "transcript" not in document["query"]
+
+
+@each_strand
+def test_variant_in_a_gene_is_not_intergenic(federation, strand):
+    gene = Gene(strand)
+    lines = gene.format_transcript("NM_2.1", ";tag=cds_end_NF", [CODING_PARTS[0], DISTANT_EXON])
+    register_genes(federation, [gene], gene.format_annotation() + lines)
+    edits = [(DISTANT_EXON[0] + 12, 1, "T"), (8090, 1, "TT"), (8500, 1, "TT")]
+    register_records(federation, [gene.format_record(*edit) for edit in edits])
+
+    def list_rows(**request):
+        rows = federation.get_result(kind="records", include_consequences=True, **request)["records"]
+        return [(row["gene"], row["transcript"], row["consequence"]) for row in rows][:: 1 if strand == "+" else -1]
+
+    expected = [("GENE1", "NM_2.1", "stop_gained"), ("GENE1", None, None), (None, None, "intergenic_variant")]
+    assert list_rows(region="chr1") == expected
+    assert list_rows(gene="GENE1") == expected[:2]
+    assert list_rows(region="chr1", filter={"consequences": ["intergenic"]}) == expected[2:]
+
+
+def test_mitochondrial_transcript_can_have_the_name_of_its_gene(federation):
+    gene = Gene(codons=CODONS, contig="chrM")
+    lines = [gene.format_gene("COX1", attributes=";gene_synonym=COI,MTCO1"), *gene.format_transcript("COX1")]
+    register_genes(federation, [gene], lines)
+    register_records(federation, [gene.format_record(gene.map_codon(19), 1, "A", "1")])
+    for name in ("COX1", "MT-CO1", "MT-COX1"):
+        assert get_verdict(federation, target=f"{name} D19N") == "present", name
+        assert get_verdict(federation, gene=name, transcript="COX1", filter=LOSS) == "absent", name
