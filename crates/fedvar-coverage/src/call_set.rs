@@ -61,9 +61,18 @@ pub struct CallSet {
     /// The classes that its files show, or have shown.
     pub inferred_classes: ClassSet,
     pub declared_classes: ClassSet,
+    /// The structural classes that only long spelled indels among small variants show. They are inferred only while
+    /// most files have one.
+    pub spelled_classes: ClassSet,
+    /// For a caller of only deletions and duplications, the length below which it is taken to see none.
+    pub min_copy_number_length: u64,
     pub has_reference_blocks: bool,
     /// A file shows an array, imputation or a repeat genotyper.
     pub shows_listed_assay: bool,
+    /// PLINK has written one of its files.
+    pub is_from_plink: bool,
+    /// See [`fedvar_genome::call_statistics::CallStatistics::lacks_singletons`]. `None` if they were not counted.
+    pub lacks_singletons: Option<bool>,
     pub declared_assay: Option<Assay>,
     /// A file has a line of a variant that one of its people does not carry.
     pub has_reference_calls: bool,
@@ -79,7 +88,19 @@ impl CallSet {
     }
 
     pub fn get_assay(&self) -> Assay {
-        self.declared_assay.unwrap_or(if self.shows_listed_assay { Assay::Listed } else { Assay::Sequenced })
+        let is_listed = self.shows_listed_assay || self.needs_declared_assay();
+        self.declared_assay.unwrap_or(if is_listed { Assay::Listed } else { Assay::Sequenced })
+    }
+
+    /// Returns whether it counts as [`Assay::Listed`] only because nothing shows or declares that it was sequenced.
+    pub fn needs_declared_assay(&self) -> bool {
+        let is_doubtful = self.is_from_plink || self.lacks_singletons == Some(true);
+        is_doubtful && !self.shows_listed_assay && self.declared_assay.is_none()
+    }
+
+    /// Returns the length of the shortest deletion or duplication that it covers.
+    pub fn get_min_copy_number_length(&self) -> u64 {
+        if self.declared_classes.contains(CoverageClass::CopyNumber) { 0 } else { self.min_copy_number_length }
     }
 
     /// Returns whether its missing calls can stand for reference calls, and no declaration decides that.
@@ -101,7 +122,8 @@ impl CallSet {
         for previous in previous_call_sets.iter().filter(|previous| previous.id == self.id) {
             let has_unchanged_file = previous.file_hashes.iter().any(|hash| self.file_hashes.contains(hash));
             if has_unchanged_file && (self.has_reference_blocks || !previous.has_reference_blocks) {
-                self.inferred_classes = self.inferred_classes.union(previous.inferred_classes);
+                let classes = previous.inferred_classes.subtract(previous.spelled_classes);
+                self.inferred_classes = self.inferred_classes.union(classes);
             }
         }
     }

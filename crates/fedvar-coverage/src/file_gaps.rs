@@ -208,7 +208,10 @@ impl CoverageResolver {
         if file.kinds == RecordKinds::default() {
             return self.empty_files.push((file_index, call_set.id));
         }
-        if !file.has_small_variants() && call_set.get_classes().get_types().overlaps(TypeSet::SMALL) {
+        // A summary precedes the declaration of classes, so these gaps must not depend on those of the call set.
+        if !file.has_small_variants()
+            && (self.keeps_extents || call_set.get_classes().get_types().overlaps(TypeSet::SMALL))
+        {
             let contigs = file.distributions.iter().map(|(key, _)| (file_index, key.clone(), person_count == 1));
             self.structural_contigs.extend(contigs);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use fedvar_genome::call_statistics::CallStatistics;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::coverage_class::{ClassSet, CoverageClass};
 
@@ -16,6 +17,10 @@ pub(crate) const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
 pub(crate) const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
 /// A file with fewer records can lack a reference call by chance.
 const MIN_MERGED_RECORD_COUNT: u64 = 10;
+/// With this many calls, the shortest is near the resolution of its caller.
+const MIN_RESOLUTION_CALL_COUNT: u64 = 30;
+/// The usual bin size of a read-depth caller.
+const DEFAULT_BIN_LENGTH: u64 = 1000;
 /// The length of [`CallSet::file_hashes`].
 const SAMPLED_FILE_COUNT: usize = 16;
 
@@ -46,6 +51,8 @@ pub struct FileFacts<'a> {
     /// The default for a file without records.
     pub kinds: RecordKinds,
     pub record_count: u64,
+    /// `None` for a cohort's file whose summary, of version 0.4, has none.
+    pub calls: Option<CallStatistics>,
     pub has_several_people: bool,
     /// A hash of its path and content.
     pub identity: [u8; 16],
@@ -76,6 +83,15 @@ impl FileFacts<'_> {
         } else {
             (kinds != RecordKinds::default() && !has_only_long_indels).then_some(CallerKind::Structural)
         }
+    }
+
+    /// Returns whether nothing but long spelled indels among its small variants can show a structural class.
+    fn has_only_spelled_variants(&self) -> bool {
+        let caller_kinds =
+            [RecordKinds::TYPED_STRUCTURAL_VARIANT, RecordKinds::COPY_NUMBER_BLOCK, RecordKinds::SEGMENT];
+        self.kinds.contains(RecordKinds::SMALL)
+            && !self.signature.declares_structural_variants
+            && !caller_kinds.into_iter().any(|kind| self.kinds.contains(kind))
     }
 
     fn list_structural_classes(&self) -> ClassSet {
@@ -162,8 +178,11 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
     }
     let has_kind = |kind| files.iter().any(|file| file.kinds.contains(kind));
     let has_repeat_genotyper = files.iter().any(|file| file.find_caller_kind() == Some(CallerKind::Repeat));
-    let other_classes = files.iter().map(|file| file.list_structural_classes());
-    let other_classes = other_classes.chain(has_repeat_genotyper.then_some(CoverageClass::Repeat.into()));
+    let (structural_classes, spelled_classes) = infer_structural_classes(files);
+    let repeat_classes = ClassSet::from_iter(has_repeat_genotyper.then_some(CoverageClass::Repeat));
+    let inferred_classes = infer_small_classes(files).union(structural_classes).union(repeat_classes);
+    let calls = files.iter().try_fold(CallStatistics::default(), |total, file| Some(total.merge(file.calls?)));
+    let has_copy_numbers = has_kind(RecordKinds::COPY_NUMBER_BLOCK) || has_kind(RecordKinds::COPY_NUMBER_FIELD);
     let is_empty_gvcf = |file: &&FileFacts<'_>| file.kinds == RecordKinds::default() && file.signature.declares_blocks;
     let lacks_reference_calls = |file: &&FileFacts<'_>| {
         let has_reference_calls =
@@ -178,8 +197,15 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
         id: CallSetId::new(&name),
         name,
         file_count: files.len() as u32,
-        inferred_classes: other_classes.fold(infer_small_classes(files), ClassSet::union),
+        inferred_classes,
         declared_classes: ClassSet::NONE,
+        spelled_classes,
+        min_copy_number_length: match inferred_classes == CoverageClass::CopyNumber.into() {
+            true => infer_resolution(calls.unwrap_or_default(), has_copy_numbers),
+            false => 0,
+        },
+        is_from_plink: files.iter().any(|file| file.signature.is_from_plink),
+        lacks_singletons: calls.map(CallStatistics::lacks_singletons),
         has_reference_blocks: has_kind(RecordKinds::REFERENCE_BLOCK) || files.iter().all(is_empty_gvcf),
         shows_listed_assay: has_repeat_genotyper || files.iter().any(|file| file.signature.shows_listed_assay),
         declared_assay,
@@ -187,6 +213,32 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
         shows_merged_assay: files.iter().any(lacks_reference_calls),
         file_hashes: file_hashes.into_iter().take(SAMPLED_FILE_COUNT).collect(),
     })
+}
+
+/// Returns the structural classes that `files` cover, and their [`CallSet::spelled_classes`].
+fn infer_structural_classes(files: &[&FileFacts<'_>]) -> (ClassSet, ClassSet) {
+    let iter_classes = |is_spelled: bool| {
+        let files = files.iter().filter(move |file| file.has_only_spelled_variants() == is_spelled);
+        files.map(|file| file.list_structural_classes())
+    };
+    let [typed_classes, spelled_classes] =
+        [false, true].map(|is_spelled| iter_classes(is_spelled).fold(ClassSet::NONE, ClassSet::union));
+    let is_in_most_files =
+        |&class: &CoverageClass| 2 * iter_classes(true).filter(|classes| classes.contains(class)).count() > files.len();
+    (
+        typed_classes.union(spelled_classes.iter().filter(is_in_most_files).collect()),
+        spelled_classes.subtract(typed_classes),
+    )
+}
+
+/// Returns [`CallSet::min_copy_number_length`]. Only a read-depth caller `has_copy_numbers`.
+fn infer_resolution(calls: CallStatistics, has_copy_numbers: bool) -> u64 {
+    let length = calls.min_copy_number_length.map_or(DEFAULT_BIN_LENGTH, |length| length / 2);
+    match calls.copy_number_record_count {
+        MIN_RESOLUTION_CALL_COUNT.. => length,
+        _ if has_copy_numbers => length.min(DEFAULT_BIN_LENGTH),
+        _ => 0,
+    }
 }
 
 /// Any small variant gives both classes, unless `files` were split by type.

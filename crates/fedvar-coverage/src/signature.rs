@@ -22,6 +22,8 @@ const LISTED_ASSAY_KEYS: [&[(&str, &str)]; 10] = [
     &[("FORMAT", "DSTUTTER")],
 ];
 
+const STRUCTURAL_ALT_PREFIXES: [&str; 6] = ["DEL", "DUP", "CN", "INS", "INV", "BND"];
+
 /// Files with equal signatures come from one pipeline. Annotators add INFO keys, so only SVTYPE counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature {
@@ -29,6 +31,12 @@ pub struct Signature {
     pub(crate) name: String,
     pub(crate) shows_listed_assay: bool,
     pub(crate) declares_blocks: bool,
+    /// A `##source` line names PLINK, which drops every field that shows how the genotypes were made.
+    #[serde(default)]
+    pub(crate) is_from_plink: bool,
+    /// The header declares SVTYPE or the ALT of a structural variant.
+    #[serde(default)]
+    pub(crate) declares_structural_variants: bool,
 }
 
 /// Collects the lines of one header.
@@ -89,6 +97,10 @@ impl<'a> SignatureBuilder<'a> {
             ),
             shows_listed_assay,
             declares_blocks: [("ALT", "NON_REF"), ("FORMAT", "MIN_DP")].iter().any(|key| self.keys.contains(key)),
+            is_from_plink: self.callers.iter().any(|caller| caller.starts_with("plink")),
+            declares_structural_variants: self.keys.iter().any(|&(kind, id)| {
+                kind == "structural" || kind == "ALT" && STRUCTURAL_ALT_PREFIXES.iter().any(|name| id.starts_with(name))
+            }),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_genome::assembly::find_other_assembly;
+use fedvar_genome::call_statistics::CallStatistics;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::genotype_sample::GenotypeSample;
@@ -146,6 +147,11 @@ impl FileSurvey {
         let mut surveys: Vec<_> = file.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
         ContigSurvey::thin_samples(&mut surveys, MAX_SAMPLED_POSITION_COUNT);
         Ok(file)
+    }
+
+    pub fn sum_calls(&self) -> CallStatistics {
+        let details = self.contigs.iter().filter_map(|contig| contig.survey.details.as_ref());
+        details.map(|details| details.calls).fold(CallStatistics::default(), CallStatistics::merge)
     }
 }
 

@@ -73,6 +73,10 @@ impl RecordKinds {
     pub const REFERENCE_CALL: Self = Self(1 << 19);
     /// A sample on a variant's line has no call. It is measured only until there is a [`Self::REFERENCE_CALL`].
     pub const MISSING_CALL: Self = Self(1 << 20);
+    /// A structural caller's variant that is symbolic, a breakend, or has SVTYPE. Any caller can spell a long indel.
+    pub const TYPED_STRUCTURAL_VARIANT: Self = Self(1 << 21);
+    /// A symbolic variant's record with FORMAT/CN, as a read-depth caller writes it.
+    pub const COPY_NUMBER_FIELD: Self = Self(1 << 22);
     /// This kind and the next three describe a whole file: see [`crate::record_statistics::classify_file`].
     pub const CLASSIFIED: Self = Self(1 << 7);
     pub const ONLY_SNVS: Self = Self(1 << 8);

@@ -81,6 +81,10 @@ impl ClassSet {
         Self(self.0 | other.0)
     }
 
+    pub const fn subtract(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn iter(self) -> impl Iterator<Item = CoverageClass> {
         CoverageClass::ALL.into_iter().filter(move |&class| self.contains(class))
     }

@@ -8,6 +8,7 @@ pub mod assembly;
 pub mod assembly_names;
 pub mod bed;
 pub mod breakend;
+pub mod call_statistics;
 pub mod contig;
 pub mod coverage;
 pub mod coverage_class;

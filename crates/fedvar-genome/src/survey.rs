@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::assembly::HumanAssembly;
+use crate::call_statistics::CallStatistics;
 use crate::contig::ContigKey;
 use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
 use crate::genotype_sample::SnvCalls;
@@ -31,6 +32,10 @@ pub struct RecordOutline {
     pub has_snv: bool,
     /// A spelled change of length.
     pub has_indel: bool,
+    /// It has a structural deletion, duplication or `<CNV>` with a length.
+    pub changes_copy_number: bool,
+    /// At most 2. It is 0 in a file with under [`crate::call_statistics::MIN_COHORT_SAMPLE_COUNT`] samples.
+    pub carrier_count: u8,
     pub snv_calls: SnvCalls,
     /// Whether REF starts with the reference's base, if both are A, C, G or T and no ALT is symbolic.
     pub matches_reference: Option<bool>,
@@ -143,6 +148,8 @@ pub struct ContigDetails {
     pub exchanged_count: u64,
     /// The contig's length in the file's header.
     pub declared_length: Option<u64>,
+    /// The default in a survey of version 0.4.
+    pub calls: CallStatistics,
 }
 
 /// The records of one contig, in one file or in several.
@@ -206,6 +213,7 @@ impl ContigSurvey {
                 push_cluster(&mut self.residual_clusters, span);
             }
             details.exchanged_count += u64::from(record.is_exchanged);
+            details.calls.add_record(record);
             if record.has_snv {
                 self.snv_extent.get_or_insert(position).end = position.end;
             }
@@ -227,6 +235,7 @@ impl ContigSurvey {
             let details = self.details.get_or_insert_default();
             merge_distributions(&mut details.small_distribution, &other.small_distribution);
             details.exchanged_count += other.exchanged_count;
+            details.calls = details.calls.merge(other.calls);
         }
         self.kinds.insert(other.kinds);
         self.interval_links.extend_from_slice(&other.interval_links);

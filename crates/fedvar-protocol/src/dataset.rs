@@ -75,6 +75,9 @@ pub struct Dataset {
     pub targets_path: Option<String>,
     #[serde(default)]
     pub targets_format: Option<TargetsFormat>,
+    /// The file of `targets` states no other assembly. Version 0.4 did not check that.
+    #[serde(default)]
+    pub has_checked_targets: bool,
     /// No file covers another type; `None` for no restriction.
     pub variant_types: Option<Vec<VariantType>>,
     /// Applies to the files whose entries have none.
@@ -161,11 +164,7 @@ impl Dataset {
 
     /// Returns the types of the variants that the dataset can hold on its contigs without a hit.
     pub fn get_unverified_types(&self) -> TypeSet {
-        if self.is_verified && !self.hides_uncounted_evidence() {
-            self.evidence_version.get_outdated_types()
-        } else {
-            TypeSet::ALL
-        }
+        if self.is_verified && !self.hides_uncounted_evidence() { self.get_outdated_types() } else { TypeSet::ALL }
     }
 
     /// Returns whether evidence without genotypes can be that of a withdrawn person, so that answers must omit it.
@@ -280,6 +279,9 @@ pub struct DatasetFiles {
     /// What the next registration needs to skip unchanged files and to count its changes. Workers do not get it.
     #[serde(default)]
     pub registration_record: Bytes,
+    /// False if version 0.4 or an earlier one stored the exact positions of the records of `files`.
+    #[serde(default)]
+    pub has_rounded_positions: bool,
     /// `None` if version 0.3 registered the dataset. Workers do not get it.
     #[serde(default)]
     pub person_directory: Option<PersonDirectory>,

@@ -102,9 +102,19 @@ pub enum FieldKey {
     Source,
     LocalAlleleDepths,
     PhaseSet,
+    /// GATK's quality of a reference call, and Strelka's quality of any call.
+    ReferenceGenotypeQuality,
+    EmpiricalGenotypeQuality,
+    /// Strelka's depth at an indel.
+    IndelDepth,
+    /// The reads that support a structural variant, as Delly, Sniffles and Manta name them.
+    VariantPairs,
+    VariantJunctionReads,
+    PairedReads,
+    SplitReads,
 }
 
-const FIELD_NAMES: [&str; 31] = [
+const FIELD_NAMES: [&str; 38] = [
     "GT",
     "END",
     "SVLEN",
@@ -136,6 +146,13 @@ const FIELD_NAMES: [&str; 31] = [
     "SOURCE",
     "LAD",
     "PS",
+    "RGQ",
+    "GQX",
+    "DPI",
+    "DV",
+    "RV",
+    "PR",
+    "SR",
 ];
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
 const FIRST_SUBSET_COUNT_INDEX: usize = 64;
@@ -143,6 +160,8 @@ const FIRST_SUBSET_COUNT_INDEX: usize = 64;
 pub const SUBSET_COUNT_PREFIX: &str = "AC_";
 
 impl FieldKey {
+    pub const COUNT: usize = FIELD_NAMES.len();
+
     #[inline(always)]
     pub fn name(self) -> &'static str {
         FIELD_NAMES[self as usize]

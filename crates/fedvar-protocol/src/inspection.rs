@@ -11,6 +11,7 @@ use bytes::Bytes;
 pub use fedvar_coverage::sample_names::{NameHash, hash_person_name};
 use fedvar_coverage::survey::FileSurvey;
 use fedvar_coverage::{Assay, Signature, check_call_set_name};
+use fedvar_genome::call_statistics::CallStatistics;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::targets_format::TargetsFormat;
@@ -174,6 +175,9 @@ pub struct FileMeasurements {
     pub omits_clusters: bool,
     #[serde(default)]
     pub signature: Signature,
+    /// All people of the file are withdrawn, so neither `survey` nor the file's entry has a contig.
+    #[serde(default)]
+    pub is_erased: bool,
 }
 
 /// The bytes that queries of one contig of one file fetch.
@@ -220,6 +224,8 @@ pub struct InspectedSummary {
     pub description_offset: u64,
     pub person_count: u32,
     pub evidence_version: EvidenceVersion,
+    /// For [`EvidenceVersion::RELEASE_0_4`], whose description has no such counts, those of a sample of its variants.
+    pub sampled_calls: Option<CallStatistics>,
     /// The extent of each contig's variants, and the sizes of its reads.
     pub contigs: BTreeMap<ContigKey, (Option<Interval>, ReadSizes)>,
 }

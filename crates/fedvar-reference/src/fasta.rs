@@ -1,6 +1,7 @@
 //! An indexed FASTA file, read on demand through one small page for each thread.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -140,6 +141,9 @@ impl Reference {
 
     pub(crate) fn open(path: &Path, index_path: &Path) -> anyhow::Result<Self> {
         let file = Arc::new(FastaFile::open(path)?);
+        let mut magic = Vec::new();
+        std::fs::File::open(path)?.take(2).read_to_end(&mut magic)?;
+        ensure!(magic != [0x1f, 0x8b], "it is compressed; decompress it (bgzip -d), and run samtools faidx");
         let index = std::fs::read_to_string(index_path).context("cannot read the .fai index (run samtools faidx)")?;
         let mut contigs = BTreeMap::new();
         for (line_index, line) in index.lines().enumerate() {

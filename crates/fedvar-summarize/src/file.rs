@@ -108,6 +108,7 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         path_hash: Default::default(),
         header_hash: Default::default(),
         signature: Default::default(),
+        calls: Default::default(),
         call_set: None,
         assay: None,
         kinds: scanned.kinds,

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod assembly;
+mod checksum;
 mod content;
 mod content_digest;
 mod dataset;

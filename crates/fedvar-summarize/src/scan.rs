@@ -211,7 +211,8 @@ impl<'a> FileScan<'a> {
         }
         let key = &self.output.contigs.last().expect("a contig was started").key;
         let records = FileRecords { records, file: self.columns };
-        self.output.has_sites_only_evidence |= self.writer.add_records(key, self.output.number, records)?;
+        let number = self.output.number + u32::from(decoder.moved_region.is_some());
+        self.output.has_sites_only_evidence |= self.writer.add_records(key, number, records)?;
         Ok(())
     }
 }

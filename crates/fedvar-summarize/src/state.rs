@@ -9,10 +9,12 @@ use fedvar_coverage::survey::FileSurvey;
 use fedvar_coverage::{Assay, FileFacts, Signature};
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
+use fedvar_genome::call_statistics::CallStatistics;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::PositionSample;
+use fedvar_protocol::codec;
 use fedvar_protocol::inspection::NameHash;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
@@ -22,8 +24,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::content_digest::ContentDigest;
 
-/// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 10;
+/// Changes with the encoding of [`FileState`]. All files of a state that [`decode_files`] does not know are read again.
+const STATE_VERSION: u8 = 11;
+/// That of fedvar 0.4.
+const PREVIOUS_STATE_VERSION: u8 = 10;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
@@ -61,15 +65,27 @@ pub struct ContigRecords {
     pub snv_extent: Option<Interval>,
 }
 
+/// The parts of a [`FileState`] that differ in [`PREVIOUS_STATE_VERSION`]. They are in postcard, so never edit them.
+#[derive(Serialize, Deserialize)]
+struct PreviousSignature {
+    name: String,
+    shows_listed_assay: bool,
+    declares_blocks: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PreviousCallStatistics {}
+
 #[derive(Clone, Serialize, Deserialize)]
-pub struct FileState {
+pub struct FileState<S = Signature, C = CallStatistics> {
     pub source: FileIdentity,
     /// See [`fedvar_formats::description::identify_file`].
     pub identity: Vec<NameHash>,
     pub path_hash: NameHash,
     /// See [`fedvar_protocol::inspection::SampleList::header_hash`].
     pub header_hash: NameHash,
-    pub signature: Signature,
+    pub signature: S,
+    pub calls: C,
     /// The cells of its manifest row.
     pub call_set: Option<String>,
     pub assay: Option<Assay>,
@@ -129,6 +145,7 @@ impl FileState {
             signature: &self.signature,
             kinds: self.kinds,
             record_count: self.contigs.iter().map(|contig| contig.record_count).sum(),
+            calls: Some(self.calls),
             has_several_people: self.column_count > 0 && !self.profile.is_single_sample,
             identity: self.get_whole_path_identity(),
         }
@@ -210,20 +227,25 @@ fn encode_group(files: &[&FileState]) -> Result<Vec<u8>> {
 
 /// Returns no file for a state of another version.
 pub fn decode_files(bytes: &[u8]) -> Result<Vec<FileState>> {
-    if bytes.first() != Some(&STATE_VERSION) {
-        return Ok(Vec::new());
-    }
-    let groups: Vec<&[u8]> = postcard::from_bytes(&bytes[1..])?;
-    let groups: Vec<_> = groups.into_par_iter().map(decode_group).collect::<Result<_>>()?;
+    let [version @ (STATE_VERSION | PREVIOUS_STATE_VERSION), content @ ..] = bytes else { return Ok(Vec::new()) };
+    let groups: Vec<&[u8]> = postcard::from_bytes(content)?;
+    let groups: Vec<_> = groups.into_par_iter().map(|group| decode_group(group, *version)).collect::<Result<_>>()?;
     Ok(groups.into_iter().flatten().collect())
 }
 
-fn decode_group(bytes: &[u8]) -> Result<Vec<FileState>> {
+fn decode_group(bytes: &[u8], version: u8) -> Result<Vec<FileState>> {
     let (mut content, mut files) = (Vec::new(), Vec::new());
     DeflateDecoder::new(bytes).read_to_end(&mut content)?;
     let mut input = content.as_slice();
     while !input.is_empty() {
-        let (file, remainder) = postcard::take_from_bytes(input)?;
+        let (file, remainder) = match version {
+            STATE_VERSION => postcard::take_from_bytes(input)?,
+            _ => {
+                let (file, remainder): (FileState<PreviousSignature, PreviousCallStatistics>, _) =
+                    postcard::take_from_bytes(input)?;
+                (codec::decode_named(&codec::encode_named(&file))?, remainder)
+            }
+        };
         files.push(file);
         input = remainder;
     }

@@ -1,6 +1,8 @@
 //! The output directory: immutable versions `00000001.fvs` and so on, and `latest`, which names the newest.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use fedvar_process::sync_parent_directory;
+use std::fs::{DirBuilder, File, Permissions, TryLockError};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -9,6 +11,8 @@ use bytes::Bytes;
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE, Version3File, decode_version_3_files};
+use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Digest;
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use itertools::Itertools;
@@ -27,7 +31,7 @@ pub struct Version {
     reader: ObjectReader,
     pub head: PagedSummary,
     pub description: DatasetDescription,
-    /// Empty if the summary has another evidence version or [`crate::state::STATE_VERSION`].
+    /// Empty if this release would take other facts from the files.
     pub files: Vec<FileState>,
 }
 
@@ -67,7 +71,14 @@ impl Version {
             let excluded_people = description.excluded_people.iter().copied();
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
         }
-        let files = if head.evidence_version == EvidenceVersion::CURRENT { decode_files(&state)? } else { Vec::new() };
+        let is_current = |call_set| head.evidence_version.get_outdated_types(call_set) == TypeSet::NONE;
+        let is_reusable =
+            head.evidence_version >= EvidenceVersion::RELEASE_0_4 && description.call_sets.iter().all(is_current);
+        let mut files = if is_reusable { decode_files(&state)? } else { Vec::new() };
+        let lacks_singleton_count = |file: &FileState| file.column_count >= MIN_COHORT_SAMPLE_COUNT;
+        if head.evidence_version == EvidenceVersion::RELEASE_0_4 && files.iter().any(lacks_singleton_count) {
+            files.clear();
+        }
         Ok(Self { number, location: location.clone(), reader, head, description, files })
     }
 
@@ -119,9 +130,18 @@ impl WorkDirectory {
     }
 }
 
+/// Creates `path` with `mode`, and its missing parents. Each new name survives a power loss.
+fn create_durable_directory(path: &Path, mode: u32) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_durable_directory(get_parent_directory(path), 0o777)?;
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    sync_parent_directory(path)
+}
+
 pub fn create_private_directory(path: &Path) -> Result<()> {
-    let outcome = fs::create_dir_all(get_parent_directory(path))
-        .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path));
+    let outcome = create_durable_directory(path, 0o700);
     outcome.with_context(|| format!("cannot write to {}", get_parent_directory(path).display()))
 }
 
@@ -142,7 +162,7 @@ impl VersionDirectory {
 
     pub fn open_work_directory(&self) -> Result<WorkDirectory> {
         let Some(directory) = self.0.as_local() else { return WorkDirectory::create_temporary() };
-        fs::create_dir_all(directory).with_context(|| self.0.describe_write_error())?;
+        create_durable_directory(directory, 0o777).with_context(|| self.0.describe_write_error())?;
         let (lock, path) = (self.lock()?, directory.join(".work"));
         create_private_directory(&path)?;
         Ok(WorkDirectory { path, _temporary_directory: None, _lock: lock })

@@ -201,6 +201,11 @@ pub struct CallSetProfile {
 pub struct ActiveDataset {
     /// The catalog version that registered it.
     pub version: u64,
+    /// The site and the assembly of this version. Those of a running or rejected replacement can differ.
+    #[serde(default)]
+    pub active_site: String,
+    #[serde(default)]
+    pub active_assembly: String,
     /// The people, without those who are withdrawn.
     pub sample_count: u32,
     pub file_count: u32,

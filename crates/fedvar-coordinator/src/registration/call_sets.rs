@@ -6,7 +6,9 @@ use fedvar_api::admin::CallSetProfile;
 use fedvar_coverage::sample_names::{self, UnlabeledFile, list_comparable_files};
 use fedvar_coverage::{Assay, CallSet, CallSetAssignment, CallSetId, FileFacts};
 use fedvar_formats::description::identify_file;
+use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
 use fedvar_genome::coverage_class::ClassSet;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::inspection::{FileDefinition, InspectedFile};
 
 use super::draft::DatasetDraft;
@@ -23,6 +25,8 @@ fn collect_facts<'a>((definition, file): (&'a FileDefinition, &'a InspectedFile)
         signature: &file.measurements.signature,
         kinds: survey.kinds,
         record_count: distributions.map(|distribution| distribution.record_count).sum(),
+        calls: (entry.evidence_version == EvidenceVersion::CURRENT || entry.sample_count < MIN_COHORT_SAMPLE_COUNT)
+            .then(|| survey.sum_calls()),
         has_several_people: entry.has_people() && !entry.is_single_sample(),
         identity: identify_file(&entry.data.path, entry.data.version.size, &entry.index_digest)
             .pop()
@@ -51,12 +55,21 @@ impl DatasetDraft {
     pub fn set_call_sets(&mut self, call_sets: &[CallSet]) -> ApiResult<()> {
         let (dataset, previous) = (&mut self.dataset, self.previous.as_ref().map(|(dataset, _)| dataset));
         dataset.call_sets = call_sets.into();
+        let mut previous_call_sets = previous.map_or(Vec::new(), |dataset| dataset.call_sets.clone());
+        if previous.is_some_and(|dataset| dataset.evidence_version <= EvidenceVersion::RELEASE_0_4) {
+            // Such a release inferred a structural class from any one long indel.
+            let has_small_class =
+                |call_set: &&mut CallSet| ClassSet::SMALL.subtract(call_set.inferred_classes) != ClassSet::SMALL;
+            for call_set in previous_call_sets.iter_mut().filter(has_small_class) {
+                call_set.spelled_classes = call_set.inferred_classes.subtract(ClassSet::SMALL);
+            }
+        }
         for call_set in &mut dataset.call_sets {
             call_set.apply_settings(
                 dataset.assay,
                 dataset.call_set_classes.get(&call_set.name).copied().unwrap_or_default(),
             );
-            call_set.inherit_classes(previous.map_or(&[], |dataset| &dataset.call_sets));
+            call_set.inherit_classes(&previous_call_sets);
         }
         let names = Vec::from_iter(call_sets.iter().map(|call_set| &call_set.name));
         let is_inherited = |name: &String| previous.is_some_and(|dataset| dataset.call_set_classes.contains_key(name));
@@ -146,6 +159,24 @@ pub fn suggest_declaration(call_set: &CallSet) -> Option<String> {
             "call set {name} covers nothing, because its files show no class of variant; declare what its caller \
              examined in call_set_classes, such as --call-set-classes {name}=substitution,short_indel, or give its \
              files and others of that caller one call_set in the manifest"
+        ));
+    }
+    if call_set.needs_declared_assay() {
+        let cause = match call_set.is_from_plink {
+            true => "PLINK has written it",
+            false => "under 1% of its variants are singletons",
+        };
+        return Some(format!(
+            "call set {name} covers only the alleles that it lists, because {cause}; if it holds every variant that \
+             sequencing has found, set assay to sequenced (--assay sequenced), and otherwise to listed (--assay listed)"
+        ));
+    }
+    let uncovered_classes = call_set.spelled_classes.subtract(call_set.get_classes());
+    if uncovered_classes != ClassSet::NONE && call_set.get_assay() != Assay::Listed {
+        let classes = uncovered_classes.list_names().join(",");
+        return Some(format!(
+            "call set {name} does not cover {classes}, because only a few of its files have a long indel; if its caller \
+             finds structural variants, declare that with --call-set-classes {name}={classes}"
         ));
     }
     call_set.may_be_merged().then(|| {

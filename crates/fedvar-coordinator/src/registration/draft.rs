@@ -15,6 +15,7 @@ use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
 use super::active::{ActivePeople, ActiveRegistration};
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
+use super::positions::store_record;
 use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
 use super::validation::reject_dataset;
@@ -195,7 +196,7 @@ impl DatasetDraft {
         self.check_coverage_fault()?;
         self.record.header_hashes =
             self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();
-        self.files.registration_record = self.record.encode();
+        store_record(&mut self.dataset, &mut self.files, self.record);
         Ok((self.dataset, self.files, self.sources))
     }
 }

@@ -39,11 +39,12 @@ pub async fn estimate_registration(
         }
     };
     attempt.set_file_count(definitions.len())?;
-    let active_files = catalog.datasets.get(&dataset.id).filter(|active| active.assembly == dataset.assembly);
-    let active_files = active_files.map(|active| &*catalog.dataset_files[&active.id]);
+    let active = catalog.datasets.get(&dataset.id).filter(|active| active.assembly == dataset.assembly);
+    let active_files = active.map(|active| &*catalog.dataset_files[&active.id]);
     let record = active_files.and_then(|files| RegistrationRecord::decode(&files.registration_record));
-    let record = record.filter(|record| record.site_url == site.url).zip(active_files);
-    let mut inspections = record.map(|(mut record, files)| record.take_inspections(files)).unwrap_or_default();
+    let record = record.filter(|record| record.site_url == site.url).zip(active.zip(active_files));
+    let mut inspections =
+        record.map(|(mut record, (active, files))| record.take_inspections(active, files)).unwrap_or_default();
     let mut requests = Vec::new();
     for definition in definitions {
         requests.push(FileRequest { previous: inspections.remove(&*definition.path), definition });

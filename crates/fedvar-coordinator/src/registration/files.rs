@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use fedvar_coverage::Assay;
 use fedvar_coverage::file_gaps::ResolvedCoverage;
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_formats::description::{describe_listed_file, hash_path};
@@ -19,6 +20,7 @@ use fedvar_protocol::inspection::{
 use fedvar_protocol::person_directory::{FileOwner, PersonDirectory, Pseudonym};
 use fedvar_protocol::{Digest, codec};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
 use super::active::list_ownerless_files;
@@ -26,6 +28,7 @@ use super::call_sets::{check_sample_names, list_uncompared_files};
 use super::clusters::extend_clusters;
 use super::draft::{DatasetDraft, set_gaps};
 use super::inspection::{InspectedFiles, inspect_files};
+use super::positions::{is_withdrawn, round_entry};
 use super::record::RegistrationRecord;
 use super::sources::read_targets;
 use super::validation::{Validator, check_exclusive_paths, reject_dataset};
@@ -33,6 +36,8 @@ use crate::error::ApiResult;
 use crate::validation::check_list_length;
 
 const CONCURRENT_TARGETS_READ_COUNT: usize = 8;
+/// So many files of one call set are read again to compare their records with other targets.
+const MAX_COMPARED_FILE_COUNT: usize = 32;
 const MAX_TOTAL_TARGET_COUNT: usize = 4_000_000;
 
 pub async fn add_files(
@@ -43,15 +48,16 @@ pub async fn add_files(
     validator.attempt.set_file_count(definitions.len())?;
     draft.previous_people.directory.adopt_summary_withdrawals();
     let target_digests = read_file_targets(validator, &mut draft, &definitions).await?;
-    let catalog = validator.catalog.clone();
+    let (catalog, digests) = (validator.catalog.clone(), target_digests.clone());
     let prepare_requests = move || {
         check_exclusive_paths(&catalog, &draft.dataset, definitions.iter().map(|file| file.path.as_str()))?;
-        ApiResult::Ok((create_requests(&mut draft, definitions), draft))
+        ApiResult::Ok((create_requests(&mut draft, definitions, &digests), draft))
     };
     let (mut requests, mut draft) = spawn_blocking(prepare_requests).await??;
     let mut inspected = inspect_files(validator, &mut requests).await?;
     let plan_rescan = move || {
-        let indexes = list_uncompared_files(&draft, requests.iter().map(|request| &request.definition), &inspected);
+        let mut indexes = list_uncompared_files(&draft, requests.iter().map(|request| &request.definition), &inspected);
+        indexes.extend(list_reinstated_files(&draft, &inspected));
         (needs_omitted_clusters(&draft, &inspected), indexes, draft, requests, inspected)
     };
     let (needs_scan, uncompared_indexes);
@@ -73,6 +79,7 @@ pub async fn add_files(
             file.entry.is_one_person = definition.person.is_some();
             file.entry.targets = definition.get_targets_source().map(|source| target_digests[&source]);
             restrict_targets(&mut draft, file)?;
+            round_entry(&mut file.entry);
             if let Some(owner) = definition.identify_owner().filter(|_| file.entry.sample_count == 0) {
                 inspected.sample_lists.insert(file.entry.sample_list_digest, vec![owner]);
             }
@@ -135,18 +142,63 @@ async fn read_file_targets(
 }
 
 /// Gives each file its inspection by the previous registration, if that was at the same URL for the same assembly.
-fn create_requests(draft: &mut DatasetDraft, definitions: Vec<FileDefinition>) -> Vec<FileRequest> {
+///
+/// No record stores the positions that are compared with targets and exons, so some files are read again if those are new.
+fn create_requests(
+    draft: &mut DatasetDraft,
+    definitions: Vec<FileDefinition>,
+    target_digests: &HashMap<TargetsSource, Digest>,
+) -> Vec<FileRequest> {
     let mut inspections = match (&draft.previous, &mut draft.previous_record) {
         (Some((dataset, files)), Some(record))
-            if (&dataset.assembly, &record.site_url) == (&draft.dataset.assembly, &draft.record.site_url) =>
+            if (&dataset.assembly, &record.site_url) == (&draft.dataset.assembly, &draft.record.site_url)
+                // The clusters from which the gaps follow are stored only without targets.
+                && (dataset.targets.is_none() || draft.dataset.targets.is_some()) =>
         {
-            record.take_inspections(files)
+            record.take_inspections(dataset, files)
         }
         _ => HashMap::new(),
     };
-    let create_request =
-        |definition: FileDefinition| FileRequest { previous: inspections.remove(&*definition.path), definition };
+    let previous_dataset = draft.previous.as_ref().map(|(dataset, _)| dataset);
+    let has_same_targets = previous_dataset.is_some_and(|previous| previous.targets == draft.dataset.targets);
+    if !inspections.is_empty() && has_same_targets {
+        // The fault of a file that is not read again can be unknown.
+        draft.record.coverage_fault_digest =
+            draft.previous_record.as_ref().and_then(|record| record.coverage_fault_digest);
+    }
+    draft.record.lacks_annotation = draft.assembly.annotation.is_none();
+    let has_new_annotation =
+        draft.previous_record.as_ref().is_some_and(|record| record.lacks_annotation) && !draft.record.lacks_annotation;
+    let mut read_counts = HashMap::<_, usize>::new();
+    let create_request = |definition: FileDefinition| {
+        let targets = definition.get_targets_source().map(|source| target_digests[&source]);
+        let is_reusable = |file: &InspectedFile| {
+            let mut call_sets = previous_dataset.iter().flat_map(|dataset| &dataset.call_sets);
+            let call_set = call_sets.find(|call_set| Some(call_set.id) == file.entry.call_set);
+            let was_compared = call_set.is_none_or(|call_set| {
+                call_set.get_assay() != Assay::Listed
+                    || call_set.declared_assay == definition.assay.or(draft.dataset.assay)
+            });
+            let needs_exons = has_new_annotation && targets.is_none();
+            if was_compared && !needs_exons && file.entry.targets == targets && (targets.is_some() || has_same_targets)
+            {
+                return true;
+            }
+            let read_count = read_counts.entry((targets, file.entry.call_set)).or_default();
+            *read_count += 1;
+            *read_count > MAX_COMPARED_FILE_COUNT
+        };
+        FileRequest { previous: inspections.remove(&*definition.path).filter(is_reusable), definition }
+    };
     definitions.into_iter().map(create_request).collect()
+}
+
+/// Returns the indexes of the files whose records were erased for a withdrawal, and that have a counted person again.
+fn list_reinstated_files(draft: &DatasetDraft, inspected: &InspectedFiles) -> Vec<usize> {
+    let is_reinstated = |(file, (_, people)): (&InspectedFile, (_, &[NameHash]))| {
+        file.measurements.is_erased && !people.iter().all(|person| draft.is_withdrawn(person))
+    };
+    inspected.files.iter().zip(iter_file_people(inspected)).positions(is_reinstated).collect()
 }
 
 /// Keeps a single-sample file from covering its targets on a contig whose records are ignored.
@@ -294,11 +346,7 @@ pub fn update_gaps(
     let (mut survey, mut unverified_keys) = (DatasetSurvey::default(), BTreeSet::new());
     for (file, measurements) in files.files.iter().zip(measurements) {
         let Some(measurements) = measurements else { continue };
-        let is_counted = |column| {
-            let person = files.sample_numberings[&file.sample_list_digest].get_person(column);
-            files.withdrawn.binary_search(&person.0).is_err()
-        };
-        if !file.has_people() || (0..file.sample_count).any(is_counted) {
+        if !is_withdrawn(files, file) {
             survey.add_file(&measurements.survey, file.targets.is_some());
         }
         if !measurements.is_verified {

@@ -28,6 +28,7 @@ const MAX_NAMED_FILE_COUNT: usize = 100;
 /// site's queue, where the reads of all files take turns, so that no file ends until all do.
 const FILES_PER_PERMIT: usize = 4;
 
+#[derive(Default)]
 pub struct InspectedFiles {
     /// In the order of the requests.
     pub files: Vec<InspectedFile>,

@@ -19,6 +19,7 @@ mod files;
 mod identification;
 mod inspection;
 mod outdated;
+mod positions;
 mod readers;
 mod record;
 mod redaction;
@@ -55,6 +56,7 @@ pub use self::exclusivity::SourceComparer;
 use self::exclusivity::{DatasetKey, SourceHashes};
 use self::file_contigs::FileContigLimit;
 pub use self::outdated::read_outdated_datasets;
+pub use self::positions::create_purge;
 use self::readers::SiteReaders;
 use self::record::RegistrationRecord;
 pub use self::redaction::redact_sample_names;
@@ -243,6 +245,7 @@ fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
         withdrawn,
         sheet,
         registration_record: _,
+        has_rounded_positions: _,
         person_directory: _,
         arrival: _,
     } = first;
@@ -294,10 +297,11 @@ impl ValidatedDataset {
             FileContigLimit::new(catalog, dataset).check_files(files)?;
             check_site_quota(catalog, &site.id, &dataset.id, Some(dataset))
         };
-        let changes = vec![
+        let mut changes = vec![
             CatalogChange::PutDataset(dataset.clone(), files.clone()),
             CatalogChange::DeleteRegistration(dataset.id.clone()),
         ];
+        changes.extend(create_purge(&state.ledger.get_local_catalog(), &dataset.id));
         state.commit_checked_changes(changes, check_catalog).await
     }
 }

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use fedvar_formats::description::hash_path;
+use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::survey::ContigSurvey;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles, REGISTRATION_RECORD_VERSION};
+use fedvar_protocol::evidence_version::EvidenceVersion;
+use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::inspection::{FileMeasurements, InspectedFile, NameHash};
 use fedvar_protocol::person_directory::Pseudonym;
 use fedvar_protocol::{Digest, codec};
@@ -17,9 +20,6 @@ use super::clusters::{ClusterLayers, extend_clusters};
 
 /// Beyond this many clusters of all files, the record omits the redundant ones.
 const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
-/// The files share this many sampled positions, which a later registration compares with its targets.
-const SAMPLED_POSITION_COUNT: usize = 1 << 16;
-const MIN_FILE_POSITION_COUNT: usize = 32;
 
 /// It is stored with its field names. The catalog converts the records of earlier releases.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct RegistrationRecord {
     /// If a coverage fault was accepted, a keyed hash of a constant that names the reason.
     /// Version 0.2 stored an unrelated digest here.
     pub coverage_fault_digest: Option<Digest>,
+    /// The assembly had no annotation, so no file was compared with exons.
+    pub lacks_annotation: bool,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
@@ -79,13 +81,9 @@ impl RegistrationRecord {
         self.people.is_empty() && self.header_hashes.is_empty() && dataset.sample_count > 0
     }
 
+    /// Only [`super::positions::store_record`] calls it.
     pub fn encode(mut self) -> Bytes {
         self.omit_redundant_clusters();
-        let position_count = (SAMPLED_POSITION_COUNT / self.measurements.len().max(1)).max(MIN_FILE_POSITION_COUNT);
-        for file in self.measurements.iter_mut().flatten() {
-            let mut surveys: Vec<_> = file.survey.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
-            ContigSurvey::thin_samples(&mut surveys, position_count);
-        }
         self.to_bytes()
     }
 
@@ -120,12 +118,19 @@ impl RegistrationRecord {
     }
 
     /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.
-    pub fn take_inspections<'a>(&mut self, files: &'a DatasetFiles) -> HashMap<&'a str, InspectedFile> {
+    pub fn take_inspections<'a>(
+        &mut self,
+        dataset: &Dataset,
+        files: &'a DatasetFiles,
+    ) -> HashMap<&'a str, InspectedFile> {
         let mut inspections = HashMap::new();
         for (entry, measurements) in files.files.iter().zip(std::mem::take(&mut self.measurements)) {
             if let Some(measurements) = measurements {
-                inspections
-                    .insert(&*entry.data.path, InspectedFile { entry: entry.clone(), measurements, is_reused: true });
+                let mut file = InspectedFile { entry: entry.clone(), measurements, is_reused: true };
+                if has_current_evidence(dataset, entry) {
+                    file.entry.evidence_version = EvidenceVersion::CURRENT;
+                }
+                inspections.insert(&*entry.data.path, file);
             }
         }
         inspections
@@ -162,6 +167,18 @@ impl RegistrationRecord {
             removed_file_count: count_missing(&previous_paths, &self.paths),
         }
     }
+}
+
+/// Returns whether the rules of this release would take nothing else from `file` of `dataset`.
+fn has_current_evidence(dataset: &Dataset, file: &FileEntry) -> bool {
+    let call_set = dataset.call_sets.iter().find(|call_set| Some(call_set.id) == file.call_set);
+    call_set.is_some_and(|call_set| {
+        // A declaration that makes the difference irrelevant can be removed.
+        let mut call_set = call_set.clone();
+        call_set.declared_assay = None;
+        file.evidence_version.get_outdated_types(&call_set) == TypeSet::NONE
+            && (file.sample_count < MIN_COHORT_SAMPLE_COUNT || call_set.lacks_singletons == Some(false))
+    })
 }
 
 /// An identity includes the digest of its file's index, so a guessed path does not give it, and it needs no key.

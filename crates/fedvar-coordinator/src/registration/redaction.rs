@@ -6,12 +6,16 @@ use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::CatalogChange;
 use fedvar_protocol::person_directory::PersonDirectory;
 
+use super::positions::{has_exact_positions, round_stored_positions};
 use super::record::RegistrationRecord;
 
 /// Queries do not need the hashes: the catalog has its withdrawals and its sample sheets by person number.
 pub fn redact_sample_names(change: &mut CatalogChange) {
     let CatalogChange::PutDataset(dataset, files) = change else { return };
     let files = Arc::make_mut(files);
+    if has_exact_positions(files) {
+        round_stored_positions(Arc::make_mut(dataset), files);
+    }
     files.registration_record = RegistrationRecord::remove_people(&files.registration_record);
     files.person_directory.iter_mut().for_each(PersonDirectory::remove_people);
     // Only the equality of these digests matters, so they get a key that is not stored.

@@ -1,15 +1,19 @@
 //! Derives a dataset from its summary, which replaces its files.
 
+use fedvar_coverage::CallSet;
 use fedvar_coverage::survey::check_declared_length;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::call_statistics::CallStatistics;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::possible_interval::IntervalSource;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary};
+use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
 use super::active::create_summary_directory;
@@ -72,10 +76,14 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
     }
     let id = &assembly.id;
     if description.reference_digest != assembly.reference.as_ref().map(|reference| reference.digest) {
-        let option = if assembly.reference.is_some() { "with that file as" } else { "with --rebuild and without" };
-        return Err(format!(
-            "it was not made for the reference of assembly {id}; run `fedvar summarize` {option} --reference"
-        ));
+        let remedy = assembly.reference.as_ref().map_or("with --rebuild and without --reference".into(), |reference| {
+            format!(
+                "with the operator's file as --reference. Both must have the same bases and the same {} contigs, so \
+                 one more decoy or ALT contig is a difference",
+                reference.contigs.len()
+            )
+        });
+        return Err(format!("it was not made for the reference of assembly {id}; run `fedvar summarize` {remedy}"));
     }
     if assembly.reference.is_none() {
         check_declared_lengths(&mut description, assembly)?;
@@ -130,10 +138,19 @@ fn check_declared_lengths(description: &mut DatasetDescription, assembly: &Assem
     Ok(())
 }
 
+/// Sets [`CallSet::lacks_singletons`] for a summary of version 0.4 from a sample of its variants. The sample has those of
+/// all `call_sets`, so it shows nothing if several have small variants.
+pub fn apply_sampled_calls(call_sets: &mut [CallSet], calls: CallStatistics) {
+    let has_small_variants = |call_set: &&mut CallSet| call_set.inferred_classes.get_types().overlaps(TypeSet::SMALL);
+    if let Ok(call_set) = call_sets.iter_mut().filter(has_small_variants).exactly_one() {
+        call_set.lacks_singletons = Some(calls.lacks_singletons());
+    }
+}
+
 fn apply_description(
     draft: &mut DatasetDraft,
     summary: InspectedSummary,
-    description: DatasetDescription,
+    mut description: DatasetDescription,
 ) -> ApiResult<()> {
     for (key, (variant_extent, sizes)) in summary.contigs {
         let Some(contig) = description.survey.contigs.get(&key) else { continue };
@@ -142,6 +159,7 @@ fn apply_description(
             draft.dataset.contigs.insert(key, DatasetContig::for_summary(contig.name.clone(), extent, sizes));
         }
     }
+    summary.sampled_calls.iter().for_each(|&calls| apply_sampled_calls(&mut description.call_sets, calls));
     draft.set_call_sets(&description.call_sets)?;
     draft.apply_survey(&description.survey, |_| true)?;
     let mut target_contigs = description.target_contigs.clone();

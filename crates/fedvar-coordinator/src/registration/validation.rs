@@ -51,6 +51,7 @@ impl Validator<'_> {
         if let Some(path) = &dataset.targets_path {
             let format = dataset.targets_format.clone();
             dataset.targets = Some(sources::read_targets(&self.readers, &self.assembly, path, format).await?);
+            dataset.has_checked_targets = true;
         }
         sheet.iter().try_for_each(|sheet| sheet.check_content())?;
         let active = ActiveRegistration::load(self.state, &self.catalog, &dataset.id).await?;

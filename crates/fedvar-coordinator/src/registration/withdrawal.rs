@@ -18,6 +18,7 @@ use super::active::{ActivePeople, ActiveRegistration, is_emptied};
 use super::definition::FileSource;
 use super::files::update_gaps;
 use super::identification::{IdentifiedPeople, identify_people};
+use super::positions::store_record;
 use super::readers::SiteReaders;
 use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
@@ -138,7 +139,8 @@ fn withdraw_people(
     if files.summary.is_none() {
         update_gaps(&mut dataset, &mut files, assembly, &record.measurements);
     }
-    (files.registration_record, files.person_directory) = (record.encode(), Some(directory));
+    store_record(&mut dataset, &mut files, record);
+    files.person_directory = Some(directory);
     Some((dataset, files))
 }
 

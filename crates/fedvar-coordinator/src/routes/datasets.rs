@@ -122,6 +122,8 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
     let declarations = private_fields.into_iter().flat_map(|dataset| &dataset.call_set_classes);
     ActiveDataset {
         version: dataset.version,
+        active_site: dataset.site.to_string(),
+        active_assembly: dataset.assembly.to_string(),
         sample_count: dataset.count_people(),
         file_count: dataset.file_count,
         contigs: contigs().map(|contig| contig.name.clone()).collect(),
@@ -141,7 +143,7 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
             AnswerDetail::Records => QueryKind::Records,
         },
         is_verified: dataset.is_verified,
-        is_outdated: dataset.evidence_version.is_outdated(),
+        is_outdated: dataset.is_outdated(),
         ignored_contigs: dataset.ignored_contigs.clone(),
         queryable_columns: dataset.queryable_columns.iter().map(ToString::to_string).collect(),
         sex_column: dataset.sex_column.as_ref().map(ToString::to_string),
@@ -325,7 +327,8 @@ async fn delete_dataset(
         if !catalog.datasets.contains_key(&id) && !catalog.registrations.contains_key(&id) {
             return Err(ApiError::not_found("dataset", &id));
         }
-        Ok(vec![CatalogChange::DeleteDataset(id.clone()), CatalogChange::DeleteRegistration(id.clone())])
+        let changes = [CatalogChange::DeleteDataset(id.clone()), CatalogChange::DeleteRegistration(id.clone())];
+        Ok(changes.into_iter().chain(registration::create_purge(catalog, &id)).collect())
     };
     let commit = state.commit_deletion(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "deleted a dataset");

@@ -223,7 +223,7 @@ impl FormatFields {
             self.dictionary_indexes.splice(.., indexes.clone());
             let find_field =
                 |key| layout.get_bcf_key(key).and_then(|key| indexes.clone().position(|other| other == key));
-            self.keys = FormatKeys::new(find_field);
+            self.keys = FormatKeys::new(self.fields.len(), find_field);
         }
         Ok(BcfSamples { bytes, fields: &self.fields, keys: &self.keys, sample_count: prefix.sample_count as usize })
     }
@@ -269,6 +269,16 @@ impl FieldValue for BcfValue<'_> {
         let mut value = None;
         visit_numbers(self.0, self.1, |other_index, number| value = if other_index == index { number } else { value });
         value
+    }
+
+    #[inline(always)]
+    fn count_values(self) -> usize {
+        if self.0 == ValueType::Integer(1) && self.1.is_ascii() {
+            return self.1.len();
+        }
+        let mut value_count = 0;
+        visit_numbers(self.0, self.1, |_, _| value_count += 1);
+        value_count
     }
 
     fn has_number(self, is_selected: fn(f64) -> bool) -> bool {

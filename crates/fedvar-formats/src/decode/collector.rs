@@ -79,6 +79,8 @@ impl CurrentRecord {
             kinds,
             has_snv: false,
             has_indel: false,
+            changes_copy_number: false,
+            carrier_count: 0,
             snv_calls: Default::default(),
             matches_reference: None,
             is_exchanged: false,
@@ -502,6 +504,12 @@ impl<'a> RecordCollector<'a> {
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, has_genotypes, copy_numbers.is_some());
+        if record.has_symbolic_allele
+            && samples.has_key(FieldKey::CopyNumber)
+            && let Some(outline) = self.outlines.last_mut()
+        {
+            outline.kinds.insert(RecordKinds::COPY_NUMBER_FIELD);
+        }
         // `copy_numbers` lacks the samples whose calls this removes, so that no missing call turns into a loss.
         let needs_quality = has_genotypes && span_kind != SpanKind::CopyNumberBlock && !decoder.intervals.is_empty();
         if record.is_reference_block && record.keeps_span {

@@ -47,6 +47,8 @@ pub(super) trait FieldValue: Copy {
     fn is_missing(self) -> bool;
 
     fn get_number(self, index: usize) -> Option<f64>;
+    /// Includes the missing values.
+    fn count_values(self) -> usize;
 
     /// Returns whether `is_selected` holds for any of its numbers that is not missing.
     fn has_number(self, is_selected: fn(f64) -> bool) -> bool;
@@ -76,6 +78,11 @@ impl FieldValue for &[u8] {
             }
             _ => parse_number(text.split(|&byte| byte == b',').next()?)?,
         }
+    }
+
+    #[inline(always)]
+    fn count_values(self) -> usize {
+        1 + self.iter().filter(|&&byte| byte == b',').count()
     }
 
     fn has_number(self, is_selected: fn(f64) -> bool) -> bool {
@@ -110,7 +117,7 @@ pub(super) trait SampleColumn {
 }
 
 /// The FORMAT keys that decoding reads.
-const FORMAT_KEYS: [FieldKey; 14] = {
+const FORMAT_KEYS: [FieldKey; 21] = {
     use FieldKey::*;
     [
         Genotype,
@@ -127,25 +134,40 @@ const FORMAT_KEYS: [FieldKey; 14] = {
         ImputedDosage,
         LocalAlleleDepths,
         PhaseSet,
+        ReferenceGenotypeQuality,
+        EmpiricalGenotypeQuality,
+        IndelDepth,
+        VariantPairs,
+        VariantJunctionReads,
+        PairedReads,
+        SplitReads,
     ]
 };
 
 /// The index of each FORMAT key among the fields of a record. Consecutive records usually share it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct FormatKeys {
     /// One bit for each key of the record.
-    mask: u32,
-    indexes: [u32; u32::BITS as usize],
+    mask: u64,
+    indexes: [u32; FieldKey::COUNT],
+    /// The record has a field that decoding does not read.
+    pub has_other_keys: bool,
+}
+
+impl Default for FormatKeys {
+    fn default() -> Self {
+        Self { mask: 0, indexes: [0; FieldKey::COUNT], has_other_keys: false }
+    }
 }
 
 impl FormatKeys {
-    pub fn new(find_index: impl Fn(FieldKey) -> Option<usize>) -> Self {
+    pub fn new(field_count: usize, find_index: impl Fn(FieldKey) -> Option<usize>) -> Self {
         let mut keys = Self::default();
         for (key, index) in FORMAT_KEYS.into_iter().filter_map(|key| Some((key, find_index(key)?))) {
             keys.indexes[key as usize] = index as u32;
             keys.mask |= 1 << key as u32;
         }
-        keys
+        Self { has_other_keys: field_count > keys.mask.count_ones() as usize, ..keys }
     }
 
     #[inline(always)]

@@ -1,5 +1,6 @@
 //! What one record shows about the caller that wrote it.
 
+use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds};
 use fedvar_genome::coverage_class::CoverageClass;
 use fedvar_genome::genotype_sample::{MAX_SAMPLED_COLUMN_COUNT, SnvCalls};
@@ -36,6 +37,11 @@ pub(super) fn classify_variant(
     let has_type = class != VariantClass::Snv && site.get_info_text(FieldKey::Type).is_some();
     if !class.is_small() {
         outline.kinds.insert(RecordKinds::STRUCTURAL);
+        outline.changes_copy_number |=
+            variant.end > variant.position && CoverageClass::from_types(class.into()) == CoverageClass::CopyNumber;
+        if has_type || !class.is_spelled() {
+            outline.kinds.insert(RecordKinds::TYPED_STRUCTURAL_VARIANT);
+        }
     } else if !has_type {
         outline.kinds.insert(RecordKinds::SMALL);
     }
@@ -53,6 +59,7 @@ pub(super) fn classify_variant(
 pub(super) fn classify_typed_line(site: &impl SiteFields, kinds: &mut RecordKinds) {
     let name = site.get_info_text(FieldKey::Type).and_then(|text| str::from_utf8(text).ok());
     kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+    kinds.insert(RecordKinds::TYPED_STRUCTURAL_VARIANT);
     add_structural_class(
         name.and_then(VariantClass::from_type_name).unwrap_or(VariantClass::OtherSymbolic),
         name.is_some_and(is_mobile_element),
@@ -104,6 +111,7 @@ pub(super) struct CallOutliner {
     /// No record so far has had a [`RecordKinds::REFERENCE_CALL`].
     seeks_reference_call: bool,
     samples_snvs: bool,
+    counts_carriers: bool,
     column_count: usize,
 }
 
@@ -114,6 +122,7 @@ impl CallOutliner {
         Self {
             seeks_reference_call: is_enabled,
             samples_snvs: is_enabled && column_count <= MAX_SAMPLED_COLUMN_COUNT,
+            counts_carriers: is_enabled && decoder.sample_count >= MIN_COHORT_SAMPLE_COUNT,
             column_count,
         }
     }
@@ -121,12 +130,15 @@ impl CallOutliner {
     #[inline(always)]
     pub fn needs_genotypes(&self, outline: &RecordOutline) -> bool {
         (self.samples_snvs && outline.has_snv)
-            || (self.seeks_reference_call && outline.kinds.contains(RecordKinds::VARIANT))
+            || ((self.seeks_reference_call || self.counts_carriers) && outline.kinds.contains(RecordKinds::VARIANT))
     }
 
     /// `outline` is that of `site`, and [`Self::needs_genotypes`].
     #[inline]
     pub fn add_genotypes(&mut self, site: &impl SiteFields, genotypes: &Genotypes, outline: &mut RecordOutline) {
+        if self.counts_carriers {
+            outline.carrier_count = genotypes.count_first_carriers();
+        }
         if self.seeks_reference_call && genotypes.has_reference_call() {
             outline.kinds.insert(RecordKinds::REFERENCE_CALL);
             self.seeks_reference_call = false;

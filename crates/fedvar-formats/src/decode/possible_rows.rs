@@ -10,6 +10,7 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass, compute_variant_length}
 use fedvar_protocol::file::FieldKey;
 
 use super::fields::{SampleFields, SiteFields, is_unspecified_allele};
+use super::outline::is_repeat_record;
 use crate::genotypes::Genotypes;
 use crate::records::RecordBatch;
 
@@ -111,19 +112,45 @@ pub(super) fn store_uncalled_reads(
         return;
     }
     let first_index = batch.alleles.len() - allele_indexes.len();
-    samples.for_each_number(FieldKey::AlleleDepths, |_, allele, depth| {
-        let Some(offset) = allele_indexes.iter().position(|&index| usize::from(index) == allele && depth > 0.0) else {
-            return;
-        };
+    let mut allele_depths = Vec::new();
+    samples.for_each_number(FieldKey::AlleleDepths, |_, allele, depth| allele_depths.push((allele, depth)));
+    let has_structural_reads = may_have_structural_reads(samples);
+    for (offset, &allele_index) in allele_indexes.iter().enumerate() {
         let allele = &batch.alleles[first_index + offset];
+        let class = VariantClass::from_variant(&allele.variant, allele.attributes);
+        let has_reads = match allele_depths.binary_search_by_key(&allele_index.into(), |&(allele, _)| allele) {
+            Ok(index) => allele_depths[index].1 > 0.0,
+            Err(_) => has_structural_reads && !class.is_small() && !is_repeat_record(site),
+        };
+        if !has_reads {
+            continue;
+        }
         let key = RowKey::new(&allele.variant, allele.attributes);
         let interval = key.get_affected_bases().intersect(key.get_certain_interval()).unwrap_or(key.span);
-        let types = VariantClass::from_variant(&allele.variant, allele.attributes).list_other_readings();
+        let types = class.list_other_readings();
         let possible = PossibleInterval::new(
             interval,
             types,
             Placement::Overlap(compute_variant_length(&allele.variant, allele.attributes)),
         );
         batch.push_possible_row(&PossibleKey { possible, is_passing: true, origin: None }, vec![0], false);
-    });
+    }
+}
+
+/// Returns false if the fields of the only sample show that a structural ALT has no reads, or can show no reads.
+///
+/// Each structural caller has its own keys, so a field that decoding does not know can hold them.
+fn may_have_structural_reads(samples: &impl SampleFields) -> bool {
+    use FieldKey::*;
+    let get_last_number = |key| {
+        let mut last_number = None;
+        samples.for_each_number(key, |_, _, number| last_number = Some(number));
+        last_number
+    };
+    let read_counts =
+        [VariantPairs, VariantJunctionReads, PairedReads, SplitReads].into_iter().filter_map(get_last_number);
+    match read_counts.reduce(f64::max) {
+        Some(read_count) => read_count > 0.0,
+        None => samples.get_keys().has_other_keys && !samples.has_key(CopyNumber),
+    }
 }

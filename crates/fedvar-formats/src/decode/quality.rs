@@ -16,29 +16,44 @@ const _: () = assert!(MIN_HAPLOID_DEPTH <= MIN_DIPLOID_DEPTH.get_value());
 /// Each ALT of a heterozygous call needs one read in this many.
 const MAX_DEPTH_PER_ALLELE_READ: f64 = 5.0;
 
+/// Bounds the time for one call, because each value is found from the start of its list.
+const MAX_SUMMED_ALLELE_COUNT: usize = 64;
+
 /// A phase without PS in a larger file is statistical, and places a rare variant at random.
 pub(super) const MAX_PHASED_SAMPLE_COUNT: u32 = 50;
 
 /// A record without any of these has no quality, no phase set and no call without reads.
-pub(super) const JUDGED_KEYS: [FieldKey; 8] =
-    [GenotypeQuality, Depth, MinDepth, AlleleDepths, LocalGenotype, LocalAlleleDepths, LocalAlleles, PhaseSet];
+pub(super) const JUDGED_KEYS: [FieldKey; 11] = [
+    GenotypeQuality,
+    ReferenceGenotypeQuality,
+    EmpiricalGenotypeQuality,
+    Depth,
+    MinDepth,
+    IndelDepth,
+    AlleleDepths,
+    LocalGenotype,
+    LocalAlleleDepths,
+    LocalAlleles,
+    PhaseSet,
+];
+
+const fn list_limits(quality: NumberLimit, depth: NumberLimit) -> [(FieldKey, NumberLimit); 8] {
+    [
+        (GenotypeQuality, quality),
+        (ReferenceGenotypeQuality, quality),
+        (EmpiricalGenotypeQuality, quality),
+        (Depth, depth),
+        (MinDepth, depth),
+        (IndelDepth, depth),
+        (AlleleDepths, NumberLimit::One),
+        (LocalAlleleDepths, NumberLimit::One),
+    ]
+}
 
 /// A call without reads has one of these fields below its limit.
-const ZERO_LIMITS: [(FieldKey, NumberLimit); 5] = [
-    (GenotypeQuality, NumberLimit::One),
-    (Depth, NumberLimit::One),
-    (MinDepth, NumberLimit::One),
-    (AlleleDepths, NumberLimit::One),
-    (LocalAlleleDepths, NumberLimit::One),
-];
+const ZERO_LIMITS: [(FieldKey, NumberLimit); 8] = list_limits(NumberLimit::One, NumberLimit::One);
 /// So has a reference call without reads or of low quality.
-const QUALITY_LIMITS: [(FieldKey, NumberLimit); 5] = [
-    (GenotypeQuality, MIN_GENOTYPE_QUALITY),
-    (Depth, MIN_DIPLOID_DEPTH),
-    (MinDepth, MIN_DIPLOID_DEPTH),
-    ZERO_LIMITS[3],
-    ZERO_LIMITS[4],
-];
+const QUALITY_LIMITS: [(FieldKey, NumberLimit); 8] = list_limits(MIN_GENOTYPE_QUALITY, MIN_DIPLOID_DEPTH);
 
 /// What a call without reads means.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,7 +130,7 @@ impl CallJudge {
     }
 }
 
-/// The first values of GQ, DP and MIN_DP.
+/// The first of GQ, RGQ and GQX, the first of DP and DPI, and MIN_DP.
 #[derive(Clone, Copy)]
 struct CallNumbers {
     quality: Option<f64>,
@@ -127,8 +142,10 @@ impl CallNumbers {
     #[inline(always)]
     fn read(fields: &impl SampleColumn) -> Self {
         Self {
-            quality: fields.get_number(GenotypeQuality, 0),
-            depth: fields.get_number(Depth, 0),
+            quality: (fields.get_number(GenotypeQuality, 0))
+                .or_else(|| fields.get_number(ReferenceGenotypeQuality, 0))
+                .or_else(|| fields.get_number(EmpiricalGenotypeQuality, 0)),
+            depth: fields.get_number(Depth, 0).or_else(|| fields.get_number(IndelDepth, 0)),
             min_depth: fields.get_number(MinDepth, 0),
         }
     }
@@ -168,17 +185,34 @@ fn judge_reference_call(column: u32, numbers: CallNumbers, genotypes: &mut Genot
     }
 }
 
-/// Returns the reads of `allele`. It is an index into the local alleles if the call `is_local`.
+/// Returns the sum of AD or LAD. A single value can be the reads of only the ALT.
+#[inline(never)]
+fn sum_allele_depths(fields: &impl SampleColumn) -> Option<f64> {
+    [AlleleDepths, LocalAlleleDepths].into_iter().find_map(|key| {
+        let depths = fields.get_value(key).filter(|depths| depths.count_values() > 1)?;
+        (0..depths.count_values().min(MAX_SUMMED_ALLELE_COUNT)).map(|index| depths.get_number(index)).sum()
+    })
+}
+
+/// Returns the reads of `allele`, one of the record's `allele_count`. It is an index into the local alleles if the call
+/// `is_local`.
+///
+/// A list of another length was not divided when its record was split, so the allele of each value is unknown.
 #[inline(always)]
-fn find_allele_depth(fields: &impl SampleColumn, allele: u16, is_local: bool) -> Option<f64> {
-    let find_local_depth = || {
-        let mut alleles = (1..).map_while(|index| Some((index, fields.get_number(LocalAlleles, index - 1)?)));
-        fields.get_number(LocalAlleleDepths, alleles.find(|entry| entry.1 == f64::from(allele))?.0)
+fn find_allele_depth(fields: &impl SampleColumn, allele: u16, allele_count: usize, is_local: bool) -> Option<f64> {
+    let get_local_depth = |index: usize| {
+        let (depths, alleles) = (fields.get_value(LocalAlleleDepths)?, fields.get_value(LocalAlleles));
+        let has_each_allele = alleles.is_none_or(|alleles| depths.count_values() == alleles.count_values() + 1);
+        depths.get_number(index).filter(|_| has_each_allele)
     };
-    match is_local {
-        true => fields.get_number(LocalAlleleDepths, allele.into()),
-        false => fields.get_number(AlleleDepths, allele.into()).or_else(find_local_depth),
+    if is_local {
+        return get_local_depth(allele.into());
     }
+    let depths = fields.get_value(AlleleDepths).filter(|depths| depths.count_values() == allele_count);
+    depths.and_then(|depths| depths.get_number(allele.into())).or_else(|| {
+        let mut alleles = (1..).map_while(|index| Some((index, fields.get_number(LocalAlleles, index - 1)?)));
+        get_local_depth(alleles.find(|entry| entry.1 == f64::from(allele))?.0)
+    })
 }
 
 #[inline(always)]
@@ -189,14 +223,15 @@ fn judge_carrier(
     genotypes: &mut Genotypes,
 ) {
     let genotype = fields.get_value(Genotype).filter(|value| !value.is_missing());
-    let is_local = genotype.is_none();
+    let (is_local, allele_count) = (genotype.is_none(), genotypes.count_alleles());
+    let numbers = CallNumbers { depth: numbers.depth.or_else(|| sum_allele_depths(fields)), ..numbers };
     let Some(genotype) = genotype.or_else(|| fields.get_value(LocalGenotype)) else { return };
     let mut judge_alleles = |alleles: &[Option<u16>], is_phased: bool| {
         let mut quality = numbers.judge_quality(alleles.len() == 1);
         let called_alleles = || alleles.iter().flatten().copied();
         if called_alleles().min() != called_alleles().max() {
             for allele in called_alleles().filter(|&allele| allele > 0) {
-                let depths = find_allele_depth(fields, allele, is_local).zip(numbers.depth);
+                let depths = find_allele_depth(fields, allele, allele_count, is_local).zip(numbers.depth);
                 let margin = depths.map(|(allele_depth, depth)| allele_depth * MAX_DEPTH_PER_ALLELE_READ - depth);
                 quality = quality.min(judge_number(margin, 0.0));
             }

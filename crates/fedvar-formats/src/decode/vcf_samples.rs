@@ -51,7 +51,7 @@ impl SampleParser {
             self.formats.clear();
         }
         let names = || format.split(|&byte| byte == b':');
-        let keys = FormatKeys::new(|key| names().position(|name| name == key.name().as_bytes()));
+        let keys = FormatKeys::new(names().count(), |key| names().position(|name| name == key.name().as_bytes()));
         self.formats.push((format.into(), keys));
         self.formats.len() - 1
     }

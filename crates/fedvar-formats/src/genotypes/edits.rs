@@ -31,6 +31,19 @@ impl Genotypes {
         !self.carriers.is_empty() || self.bitmaps.has_sample(SampleGroup::get_carriers)
     }
 
+    /// Returns the number of samples that carry any ALT, or 2 if there are more.
+    #[inline]
+    pub fn count_first_carriers(&self) -> u8 {
+        let mut carrier_count = 0;
+        self.bitmaps.for_each_group(|_, group| carrier_count += group.get_carriers().count_ones());
+        if let Some(first) = self.carriers.first() {
+            let column = first.column as usize;
+            carrier_count += u32::from(self.bitmaps.get_group(column / 64).get_carriers() >> (column % 64) & 1 == 0);
+            carrier_count += u32::from(self.carriers.iter().any(|carrier| carrier.column != first.column));
+        }
+        carrier_count.min(2) as u8
+    }
+
     #[inline]
     pub fn has_only_reference_calls(&self) -> bool {
         !self.has_carrier() && !self.has_uncalled_sample()

@@ -112,6 +112,11 @@ impl Genotypes {
         self.sibling_hashes.clear();
     }
 
+    /// Includes REF.
+    pub fn count_alleles(&self) -> usize {
+        self.alternate_count as usize + 1
+    }
+
     pub fn count_samples(&self) -> u32 {
         self.sample_count as u32
     }

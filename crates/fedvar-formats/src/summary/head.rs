@@ -68,6 +68,8 @@ pub struct PagedSummary {
     pub number_count: u32,
     /// The contigs with a record.
     pub contigs: BTreeMap<ContigKey, PagedContig>,
+    /// Those of `contigs` that version 3 or 4 stores both with and without leading zeros. Only one entry is decoded.
+    pub duplicate_contigs: Vec<ContigKey>,
     /// The strata of any other contig, which single-sample files with targets can cover.
     pub other_strata: Arc<Strata>,
     /// The targets that the files' profiles name.

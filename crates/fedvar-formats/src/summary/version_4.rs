@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_evaluate::{Strata, StrataGaps};
-use fedvar_genome::contig::ContigKey;
+use fedvar_genome::contig::{ContigKey, PaddedContigKey};
 use fedvar_protocol::codec::{self, DecodeError};
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use serde::de::DeserializeOwned;
@@ -22,7 +22,7 @@ use crate::Result;
 #[derive(Deserialize)]
 struct Head {
     number_count: u32,
-    contigs: BTreeMap<ContigKey, Contig>,
+    contigs: BTreeMap<PaddedContigKey, Contig>,
     other_strata: StrataDefinition,
     targets: BTreeMap<[u8; 32], BTreeMap<String, Vec<Interval>>>,
     description: PageLocation,
@@ -153,8 +153,10 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
         [] => (EvidenceVersion::BEFORE_0_3, HeadExtension::default()),
         _ => (EvidenceVersion::RELEASE_0_3, codec::decode_named(extension).map_err(describe_invalid_summary)?),
     };
-    let mut contigs = BTreeMap::new();
+    let (mut contigs, mut duplicate_contigs) = (BTreeMap::new(), Vec::new());
     for (key, contig) in head.contigs {
+        let key = ContigKey::from(key);
+        duplicate_contigs.extend(contigs.contains_key(&key).then(|| key.clone()));
         let mut strata = convert_strata(&contig.strata, extension.gaps.remove(&key).unwrap_or_default())?;
         Arc::make_mut(&mut strata).has_version_4_blocks = true;
         Arc::make_mut(&mut strata).has_version_3_blocks = evidence_version == EvidenceVersion::BEFORE_0_3;
@@ -166,6 +168,7 @@ pub(super) fn decode_head(content: &[u8]) -> Result<PagedSummary> {
         evidence_version,
         number_count: head.number_count,
         contigs,
+        duplicate_contigs,
         other_strata: convert_strata(&head.other_strata, extension.other_gaps)?,
         targets: convert(&head.targets)?,
         description: convert(&head.description)?,

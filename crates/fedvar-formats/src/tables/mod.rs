@@ -34,6 +34,8 @@ pub enum TableError {
     Bed(#[from] fedvar_genome::bed::BedError),
     #[error("the file has {0} intervals, and must have 1 to {max}", max = targets::MAX_TARGET_COUNT)]
     TargetCount(usize),
+    #[error("{0}; use a BED file of the dataset's assembly")]
+    OtherAssembly(fedvar_genome::assembly_names::AssemblyConflict),
     #[error("line {line_number} {cause}")]
     Line { line_number: u64, cause: String },
 }

@@ -1,16 +1,34 @@
 //! The targets of an exome or a panel, from a BED file.
 
 use fedvar_genome::assembly::HumanAssembly;
-use fedvar_genome::bed::parse_bed;
+use fedvar_genome::assembly_names::{find_conflict, identify_contig_assembly};
+use fedvar_genome::bed::{parse_bed, parse_bed_line};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{complement, intersect_intervals, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::targets_format::TargetsFormat;
+use fedvar_lists::identify_header_assembly;
 use fedvar_protocol::dataset::Targets;
 
 use super::{TableError, decode_text};
 
 pub(super) const MAX_TARGET_COUNT: usize = 1_000_000;
+const MAX_HEADER_LINE_COUNT: usize = 10_000;
+
+/// Fails if the header of `text` states only another assembly. One that names several, as a lifted file's does, passes.
+fn check_stated_assembly(text: &str, assembly: HumanAssembly) -> Result<(), TableError> {
+    let is_header = |line: &&str| line.starts_with('@') || !matches!(parse_bed_line(line), Ok(Some(_)));
+    let header = Vec::from_iter(text.lines().take_while(is_header).take(MAX_HEADER_LINE_COUNT));
+    // The contigs of a Picard interval list decide, because its other lines can name the files of earlier steps.
+    let identify_contig = |line: &&str| {
+        let find_field = |tag| line.strip_prefix("@SQ")?.split('\t').find_map(|field| field.strip_prefix(tag));
+        identify_contig_assembly(find_field("SN:")?, find_field("LN:")?.parse().ok())
+    };
+    let find_name = || identify_header_assembly(header.iter().filter(|line| !line.starts_with('@'))).ok()?.name;
+    let stated_name = header.iter().find_map(identify_contig).or_else(find_name);
+    let conflict = stated_name.and_then(|name| find_conflict(name, assembly.name()));
+    conflict.map_or(Ok(()), |conflict| Err(TableError::OtherAssembly(conflict)))
+}
 
 /// `resolve_key` returns the contig of a name. Targets in the pseudoautosomal regions of Y also apply to X.
 pub fn parse_targets(
@@ -20,6 +38,7 @@ pub fn parse_targets(
     assembly: Option<HumanAssembly>,
 ) -> Result<Targets, TableError> {
     let text = decode_text(bytes)?;
+    assembly.iter().try_for_each(|&assembly| check_stated_assembly(&text, assembly))?;
     let lines = parse_bed(&text, format)?;
     if !(1..=MAX_TARGET_COUNT).contains(&lines.included.len()) {
         return Err(TableError::TargetCount(lines.included.len()));

@@ -232,6 +232,7 @@ impl<'a> BatchReader<'a> {
             path_hash: hash_path(&definition.path),
             header_hash: file.header.hash_sample_names(),
             signature: file.header.signature.clone(),
+            calls: survey.sum_calls(),
             call_set: definition.call_set.clone(),
             assay: definition.assay,
             kinds: survey.kinds,

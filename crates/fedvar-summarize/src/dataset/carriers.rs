@@ -13,6 +13,7 @@ use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::target::parse_variant;
 use fedvar_genome::variant::Variant;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_reference::Reference;
 use rayon::prelude::*;
@@ -99,7 +100,11 @@ pub fn list_carriers(options: &DatasetOptions<'_>, variant_text: &str) -> Result
     let mut invocation = Invocation::new(options)?;
     let version = invocation.directory.open_newest()?;
     let version = version.with_context(|| format!("{} holds no summary", invocation.directory.0))?;
-    ensure!(!version.head.evidence_version.is_outdated(), "{} is outdated; run `fedvar summarize`", version.location);
+    ensure!(
+        version.head.evidence_version >= EvidenceVersion::RELEASE_0_4,
+        "{} is outdated; run `fedvar summarize`",
+        version.location
+    );
     ensure!(
         options.reference.map(Reference::digest) == version.description.reference_digest,
         "--reference must be the one with which {} was made, or omitted if it had none",

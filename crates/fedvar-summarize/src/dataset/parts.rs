@@ -16,6 +16,7 @@ use super::sources::{Source, Sources};
 use super::unchanged::DigestCache;
 use super::{DatasetOptions, Invocation};
 use crate::Progress;
+use crate::checksum::{decode_with_checksum, encode_with_checksum};
 use crate::run::Run;
 use crate::state::{FileIdentity, Fingerprint};
 use crate::storage::Location;
@@ -152,7 +153,7 @@ pub fn summarize_part(
     let run_paths = invocation.pool.install(|| runs.par_iter().map(store_run).collect::<Result<_>>())?;
     let record = PartRecord { plan_digest: compute_plan_digest(&invocation)?, part, run_paths, digests };
     let location = parts_directory.join(&format!("{}{RECORD_SUFFIX}", part.number));
-    let outcome = location.publish_content(&postcard::to_vec(&record)?, &invocation.sources.files[0].location);
+    let outcome = location.publish_content(&encode_with_checksum(&record)?, &invocation.sources.files[0].location);
     outcome.with_context(|| location.describe_write_error())?;
     let read_size = unread_ranges.iter().map(|(_, range)| range.end - range.start).sum();
     Ok(PartOutcome { read_file_count: unread_ranges.len(), read_size })
@@ -169,7 +170,7 @@ fn read_records(directory: &Location, plan_digest: Digest) -> Result<Vec<PartRec
     names.retain(|name| name.ends_with(RECORD_SUFFIX));
     let read_record = |name: &String| {
         let location = directory.join(name);
-        let record = postcard::from_bytes(&location.read_content()?.unwrap_or_default());
+        let record = decode_with_checksum(&location.read_content()?.unwrap_or_default());
         record.with_context(|| format!("{location} is damaged or from another release; run that part again"))
     };
     let mut records: Vec<PartRecord> = names.par_iter().map(read_record).collect::<Result<_>>()?;

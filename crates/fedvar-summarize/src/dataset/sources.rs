@@ -14,7 +14,10 @@ use itertools::Itertools;
 
 use super::DatasetOptions;
 use crate::assembly::Assembly;
-use crate::state::{Fingerprint, STATE_VERSION};
+use crate::state::Fingerprint;
+
+/// A part of each [`Source::key`]. Another value makes every file of every summary differ.
+const KEY_VERSION: u8 = 10;
 use crate::storage::{Location, ObjectVersion};
 use crate::version::Version;
 
@@ -66,7 +69,7 @@ impl Source {
     }
 
     fn set_fingerprints(&mut self, reference_digest: Option<Digest>) {
-        self.key = hash_facts(&(STATE_VERSION, &self.definition, self.version.size, self.targets, reference_digest));
+        self.key = hash_facts(&(KEY_VERSION, &self.definition, self.version.size, self.targets, reference_digest));
         self.fingerprint = hash_facts(&(self.key, &self.version));
     }
 }

@@ -77,7 +77,7 @@ pub struct Merge<'a> {
 struct ContigMerge<'a> {
     key: &'a ContigKey,
     strata: Arc<Strata>,
-    /// By run and file number, each after its index into [`Merge::iter_files`]. `None` for a file whose entries on the
+    /// By run and file number, each after a number that is unique among all runs. `None` for a file whose entries on the
     /// contig do not count.
     files: Vec<Vec<Option<(u32, FileColumns)>>>,
     files_page: Option<Bytes>,
@@ -281,10 +281,11 @@ impl<'a> Merge<'a> {
             let Some(&(index, file)) = files_by_source.get(&source_key) else { continue };
             let profile = self.get_profile(index, file, Some(key));
             columns.resize_with(number as usize, || None);
-            columns.push(Some((
-                index as u32,
-                FileColumns::new(file.numbering.clone(), file.column_count, profile, strata),
-            )));
+            // The second number is that of the records that have moved from Y.
+            for offset in 0..=u32::from(key.as_str() == "X") {
+                let file_columns = FileColumns::new(file.numbering.clone(), file.column_count, profile, strata);
+                columns.push(Some((2 * index as u32 + offset, file_columns)));
+            }
         }
         columns
     }

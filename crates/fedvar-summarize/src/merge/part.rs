@@ -20,7 +20,6 @@ use fedvar_genome::varint::{read_byte_string, read_varint};
 
 use super::ContigMerge;
 use crate::run::{Chunk, Run, RunLine, StoredLine, decode_span};
-use crate::storage::read_range;
 
 const MALFORMED_RUN: &str = "a temporary file is malformed; run the command again with --rebuild";
 
@@ -157,9 +156,12 @@ impl Part<'_> {
     fn read_chunks(&self, runs: &[Run]) -> Result<Vec<Bytes>> {
         let mut contents = Vec::with_capacity(self.chunks.len());
         for entries in self.chunks.chunk_by(|left, right| left.run_index == right.run_index) {
-            let file = File::open(&runs[entries[0].run_index].path)?;
+            let path = &runs[entries[0].run_index].path;
+            let file = File::open(path)?;
             for RunChunk { chunk, .. } in entries {
-                contents.push(read_range(&file, chunk.offset..chunk.offset + u64::from(chunk.size))?);
+                let content = chunk.read_content(&file);
+                contents
+                    .push(content.with_context(|| format!("cannot read {}; run the command again", path.display()))?);
             }
         }
         Ok(contents)

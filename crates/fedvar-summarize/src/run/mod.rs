@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_formats::VirtualRange;
 use fedvar_genome::contig::ContigKey;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::line::{RunLine, StoredLine, decode_span};
 pub use self::writer::{RunWriteError, RunWriter};
+use crate::checksum::{decode_with_checksum, verify_checksum};
 use crate::state::{FileIdentity, FileState};
 use crate::storage::read_range;
 
@@ -39,6 +41,15 @@ pub struct Chunk {
     pub offset: u64,
     pub size: u32,
     pub has_spans: bool,
+    checksum: u32,
+}
+
+impl Chunk {
+    /// `file` is the chunk's run.
+    pub fn read_content(&self, file: &File) -> Result<Bytes> {
+        let content = read_range(file, self.offset..self.offset + u64::from(self.size))?;
+        verify_checksum(&content, self.checksum).map(|()| content)
+    }
 }
 
 /// A source file that was read successfully.
@@ -97,21 +108,27 @@ pub struct Run {
 }
 
 impl Run {
+    /// Opens the run of another process, and fails if it is damaged.
     pub fn open(path: PathBuf) -> Result<Self> {
-        Ok(Self { footer: read_footer(&path)?, path })
+        let (run, file) = (Self { footer: read_footer(&path)?, path: path.clone() }, File::open(path)?);
+        for key in run.footer.chunk_lists.keys() {
+            run.read_chunk_list(key)?.iter().try_for_each(|chunk| chunk.read_content(&file).map(drop))?;
+        }
+        (0..run.footer.files.len()).try_for_each(|index| run.read_people(index).map(drop))?;
+        run.read_survey().map(|_| run)
     }
 
     pub fn read_value<T: DeserializeOwned>(&self, location: Range<u64>) -> Result<T> {
         read_value(&self.path, location)
     }
 
-    /// Returns the complete runs in `directory`, and deletes its other files.
+    /// Returns the complete and intact runs in `directory`, and deletes its other files.
     pub fn recover_runs(directory: &Path) -> Result<Vec<Self>> {
         let mut runs = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            match path.extension().filter(|&extension| extension == EXTENSION).map(|_| read_footer(&path)) {
-                Some(Ok(footer)) if footer.is_self_contained => runs.push(Self { path, footer }),
+            match path.extension().filter(|&extension| extension == EXTENSION).map(|_| Self::open(path.clone())) {
+                Some(Ok(run)) if run.footer.is_self_contained => runs.push(run),
                 _ => fs::remove_file(path)?,
             }
         }
@@ -132,12 +149,12 @@ impl Run {
 }
 
 fn read_value<T: DeserializeOwned>(path: &Path, range: Range<u64>) -> Result<T> {
-    let decode = || anyhow::Ok(postcard::from_bytes(&read_range(&File::open(path)?, range)?)?);
+    let decode = || decode_with_checksum(&read_range(&File::open(path)?, range)?);
     decode().with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn read_footer(path: &Path) -> Result<RunFooter> {
     let end = path.metadata()?.len().saturating_sub(8);
-    let size = u64::from_le_bytes(read_value(path, end..end + 8)?);
+    let size = u64::from_le_bytes(read_range(&File::open(path)?, end..end + 8)?[..].try_into()?);
     read_value(path, end.saturating_sub(size)..end)
 }

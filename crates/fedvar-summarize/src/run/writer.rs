@@ -16,6 +16,7 @@ use tempfile::NamedTempFile;
 
 use super::line::{LineEncoder, encode_span};
 use super::{CHUNK_SIZE, Chunk, EXTENSION, Run, RunContent, RunFooter};
+use crate::checksum::encode_with_checksum;
 
 const BUFFER_SIZE: usize = 24 << 20;
 
@@ -66,7 +67,7 @@ impl Output {
     }
 
     fn write_value(&mut self, value: &impl Serialize) -> io::Result<Range<u64>> {
-        self.write_bytes(&postcard::to_vec(value).map_err(io::Error::other)?)
+        self.write_bytes(&encode_with_checksum(value).map_err(io::Error::other)?)
     }
 }
 
@@ -98,7 +99,8 @@ impl ChunkWriter<'_> {
     fn end_chunk(&mut self) -> io::Result<()> {
         if !self.content.is_empty() {
             let (offset, size) = (self.output.write_bytes(&self.content)?.start, self.content.len() as u32);
-            self.chunks.push(Chunk { extent: self.extent, offset, size, has_spans: self.has_spans });
+            let checksum = crc32fast::hash(&self.content);
+            self.chunks.push(Chunk { extent: self.extent, offset, size, has_spans: self.has_spans, checksum });
             self.content.clear();
         }
         Ok(())
@@ -164,9 +166,10 @@ impl RunWriter {
         Ok(Self { output, buffers, buffered_size: 0, chunks, encoder, file_number_count: 0, has_blocks: false })
     }
 
+    /// The next number is that of the file's records that move from Y to X, which count like another file's.
     pub fn create_file_number(&mut self) -> u32 {
-        self.file_number_count += 1;
-        self.file_number_count - 1
+        self.file_number_count += 2;
+        self.file_number_count - 2
     }
 
     /// Returns the location for [`Run::read_value`].
@@ -242,6 +245,7 @@ impl RunWriter {
         file.as_file().sync_all()?;
         let path = file.path().with_added_extension(EXTENSION);
         file.persist_noclobber(&path)?;
+        fedvar_process::sync_parent_directory(&path)?;
         Ok(Run { path, footer })
     }
 }

@@ -182,7 +182,7 @@ impl ContigInspector<'_> {
             let create_details = || ContigDetails {
                 small_distribution: survey.extract_own_distribution(true),
                 exchanged_count: survey.get_exchanged_count(&entry.key),
-                declared_length: None,
+                ..ContigDetails::default()
             };
             let details = survey.details.clone().unwrap_or_else(create_details);
             survey.details =

@@ -1,21 +1,30 @@
 //! Pins one version of a dataset's summary.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::summary::{FORMAT_VERSION, PagedContig};
+use fedvar_evaluate::sample_set::SetDecoder;
+use fedvar_evaluate::{Block, Detail, Selection, visit_rows};
+use fedvar_formats::summary::{FORMAT_VERSION, PagedContig, PagedSummary, Section};
+use fedvar_genome::call_statistics::{CallStatistics, MIN_CARRIED_RECORD_COUNT, MIN_COHORT_SAMPLE_COUNT};
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, ReadObject, ReadSizes};
 use fedvar_protocol::task::{DataFailure, TaskError};
 
 use super::read_object;
 use super::summary::read_paged_head;
+use crate::error::{FileError, retry_corruption};
 use crate::source::site_access::SiteAccess;
 use crate::worker::Worker;
 
 const USUAL_POINTER_SIZE: u64 = "00000001.fvs\n".len() as u64;
 const MAX_POINTER_SIZE: u64 = 256;
+const MAX_SAMPLED_PAGE_COUNT: usize = 1000;
+const SAMPLED_RECORD_COUNT: u64 = 5 * MIN_CARRIED_RECORD_COUNT;
 
 pub(crate) async fn inspect_summary(
     worker: Arc<Worker>,
@@ -51,7 +60,13 @@ async fn inspect_version(
         )
     };
     let contigs = head.contigs.iter().map(measure_contig).collect();
+    let mut sampled_calls = None;
+    if head.evidence_version == EvidenceVersion::RELEASE_0_4 && head.number_count >= MIN_COHORT_SAMPLE_COUNT {
+        sampled_calls =
+            Some(sample_calls(access, &pin.object, &head).await.map_err(|error| error.into_task_error(&path))?);
+    }
     Ok(InspectedSummary {
+        sampled_calls,
         pin,
         description,
         description_offset: head.description.range.start,
@@ -59,6 +74,48 @@ async fn inspect_version(
         evidence_version: head.evidence_version,
         contigs,
     })
+}
+
+/// Counts the carriers of the variants in the first pages, in turn from each contig, until they show singletons.
+async fn sample_calls(
+    access: &SiteAccess,
+    object: &PinnedObject,
+    head: &PagedSummary,
+) -> Result<CallStatistics, FileError> {
+    let mut total = CallStatistics::default();
+    let mut pages = Vec::new();
+    for contig in head.contigs.values() {
+        pages.extend(
+            contig.index.list_pages(Section::Calls, Interval::WHOLE_CONTIG).take(MAX_SAMPLED_PAGE_COUNT).enumerate(),
+        );
+    }
+    pages.sort_by_key(|&(index, _)| index);
+    for (_, page) in pages {
+        if total.carried_record_count >= SAMPLED_RECORD_COUNT || total.shows_many_singletons() {
+            break;
+        }
+        let count_page = || async {
+            let bytes = access.read_range(object, page.location.range.clone()).await?;
+            page.location.verify(&bytes)?;
+            let (block, number_count) = (Block::new(page.interval, Detail::Calls, bytes), head.number_count);
+            access.run_job(move || count_singletons(block, number_count)).await
+        };
+        total = total.merge(retry_corruption(count_page).await?);
+    }
+    Ok(total)
+}
+
+fn count_singletons(block: Block, number_count: u32) -> Result<CallStatistics, FileError> {
+    let (mut total, mut decoder) = (CallStatistics::default(), SetDecoder::default());
+    let selection = Selection::starting_in(block.interval);
+    let outcome = visit_rows(&[block], selection, |row| {
+        let mut carrier_count = 0;
+        row.visit_carriers(number_count, &mut decoder, |_, people| people.for_each(|_| carrier_count += 1))?;
+        total.carried_record_count += u64::from(carrier_count > 0);
+        total.singleton_count += u64::from(carrier_count == 1);
+        Ok(ControlFlow::Continue(()))
+    });
+    outcome.map(|()| total).map_err(|error| FileError::Invalid(error.to_string()))
 }
 
 /// Takes one request if the object has [`USUAL_POINTER_SIZE`].

@@ -70,10 +70,12 @@ pub(super) async fn inspect_file(
     request: FileRequest,
 ) -> Result<FileReport, TaskError> {
     let FileRequest { definition, previous } = request;
-    if let Some(previous) = previous.filter(|previous| is_reusable(inspection, &definition, previous))
+    if let Some(mut previous) = previous.filter(|previous| is_reusable(inspection, &definition, previous))
         && let Some((header, permit)) = read_unchanged_header(&inspection.access, &previous).await?
     {
         inspection.scan_sizes.lock().push((file_index, 0));
+        // An earlier release can have read fewer keys of the header.
+        (previous.entry.layout, previous.measurements.signature) = (header.layout.clone(), header.signature.clone());
         return Ok(FileReport::new(previous, header, definition, permit));
     }
     let OpenFile { mut entry, header, index, permit } = open_file(&inspection.access, &definition).await?;
@@ -114,6 +116,7 @@ pub(super) async fn inspect_file(
         survey,
         omits_clusters: false,
         signature: header.signature.clone(),
+        is_erased: false,
     };
     Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
 }
@@ -121,7 +124,7 @@ pub(super) async fn inspect_file(
 /// Returns whether `previous` would be the result for `definition` if no object has changed.
 fn is_reusable(inspection: &Inspection, definition: &FileDefinition, previous: &InspectedFile) -> bool {
     let entry = &previous.entry;
-    !entry.evidence_version.is_outdated()
+    entry.evidence_version == EvidenceVersion::CURRENT
         && is_thorough(&previous.measurements, entry.summary.is_some(), inspection.options)
         && definition.index_path.as_ref().is_none_or(|path| *path == entry.index.path)
         && definition.summary_path.as_ref() == entry.summary.as_ref().map(|summary| &summary.object.path)

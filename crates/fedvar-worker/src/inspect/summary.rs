@@ -53,14 +53,14 @@ pub(super) async fn inspect_file_summary(
     if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < MIN_FILE_SUMMARY_VERSION {
         return Ok(None);
     }
-    let identity = compute_identity(inspection, source).await?;
+    let identity = if inspection.options.is_dry_run { None } else { Some(compute_identity(inspection, source).await?) };
     let (pin, head, description) = read_paged_head(access, object, None).await.map_err(describe_error)?;
     let description = SummaryDescription::decode(&description).map_err(|error| describe_error(error.into()))?;
     let SummaryDescription::File(description) = description else {
         let reason = "it is the summary of a whole dataset; register it as summary_path, in place of files";
         return Err(describe_error(FileError::Invalid(reason.into())));
     };
-    if let Some(property) = description.identity.find_difference(&identity) {
+    if let Some(property) = identity.and_then(|identity| description.identity.find_difference(&identity)) {
         return Err(describe_error(FormatError::SummaryMismatch(property).into()));
     }
     let (content, modification_time_s) = (description.content.as_ref(), description.modification_time_s);
@@ -134,7 +134,9 @@ async fn compare_content(
 ) -> Result<(), TaskError> {
     let content = select_hashed_content(data, summary, content, modification_time_s, inspection.options);
     let content = content.map_err(|error| error.into_task_error(&summary.path))?;
-    inspection.scan_sizes.lock().push((file_index, content.map_or(0, |_| data.version.size)));
+    // The samples of a small file are all of it.
+    let read_count = u64::from(content.is_some()) + u64::from(data.version.size <= MAX_WHOLLY_SAMPLED_SIZE);
+    inspection.scan_sizes.lock().push((file_index, read_count * data.version.size));
     let Some(content) = content.filter(|_| !inspection.options.is_dry_run) else { return Ok(()) };
     let digest = hash_content(inspection, data).await.map_err(|error| error.into_task_error(&data.path))?;
     if digest != content.digest {

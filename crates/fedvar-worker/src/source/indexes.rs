@@ -11,7 +11,7 @@ use fedvar_formats::summary::{PagedSummary, derive_remaining_strata};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
-use fedvar_protocol::task::{TaskError, WorkClass};
+use fedvar_protocol::task::{DataFailure, TaskError, WorkClass};
 use futures::TryFutureExt;
 
 use crate::cache::CacheKey;
@@ -96,12 +96,20 @@ impl DatasetAccess {
             return Ok(people.clone());
         }
         let summary = if self.dataset.has_dataset_summary() { Some(self.get_summary_head(0).await?) } else { None };
+        let key = &self.dataset.contigs[contig_number as usize].key;
+        if summary.as_ref().is_some_and(|summary| summary.duplicate_contigs.contains(key)) {
+            let cause =
+                format!("it has contig {key} both with and without leading zeros; run `fedvar summarize` again");
+            return Err(
+                DataFailure::InvalidFile { path: self.dataset.get_summary(0).object.path.clone(), cause }.into()
+            );
+        }
         let remaining_strata = match &summary {
             Some(summary) => Box::pin(self.load_remaining_strata(summary, contig_number)).await?,
             None => None,
         };
         // Those of males and of females.
-        let sex_ploidies = match self.dataset.contigs[contig_number as usize].key.as_str() {
+        let sex_ploidies = match key.as_str() {
             "X" => Some([1, 2]),
             "Y" => Some([1, 0]),
             _ => None,

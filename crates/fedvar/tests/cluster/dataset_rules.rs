@@ -85,7 +85,7 @@ async fn dataset_add_keeps_restrictions_and_people_unless_told_otherwise() {
     let defaults = json!([[], "records", null, null, null, [], null]);
     for (file_count, options, expected_code, expected_text, expected_settings, expected_count) in [
         (11, options, 0, "Added 10 people and 11 files; removed 0 people", &restrictions, 10),
-        (11, "", 0, "costs 11 reads", &restrictions, 10),
+        (11, "", 0, "costs 10 reads", &restrictions, 10),
         (9, "", 1, "remove 2 of the dataset's 10 people", &restrictions, 10),
         (10, "", 0, "removed 1 person and 1 file", &restrictions, 9),
         (2, "--replace", 0, "removed 8 people and 8 files", &restrictions, 1),

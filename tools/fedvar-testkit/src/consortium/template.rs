@@ -226,6 +226,7 @@ fn describe_dataset(
         signature: &Signature::default(),
         kinds,
         record_count: calls.records.len() as u64,
+        calls: Some(Default::default()),
         has_several_people: !cohort.has_reference_blocks,
         identity: Default::default(),
     };

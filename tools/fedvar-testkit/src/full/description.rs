@@ -36,6 +36,7 @@ fn infer_call_sets(records: &[TemplateRecord], file_count: usize) -> Vec<CallSet
         signature: &Signature::default(),
         kinds: classify_records(records),
         record_count: records.len() as u64,
+        calls: Some(Default::default()),
         has_several_people: true,
         identity: Default::default(),
     };

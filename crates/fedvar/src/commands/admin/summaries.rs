@@ -30,23 +30,21 @@ pub async fn register_summaries(client: &Client) -> Result<()> {
 async fn register_summary(client: &Client, id: &str) -> Result<()> {
     // Its steward can have changed it since the list was read.
     let dataset: DatasetDocument = client.get_resource("datasets", id).await?;
-    if !is_outdated(&dataset) {
-        return Ok(());
-    }
+    let Some(active) = dataset.active.filter(|active| active.is_outdated) else { return Ok(()) };
     ensure!(dataset.state != DatasetState::Validating, "another registration is running");
-    let summary_path = dataset.active.and_then(|active| active.summary_path);
+    let summary_path = active.summary_path;
     ensure!(
         summary_path.is_some(),
         "it is registered with its files. The service reads plain files again by itself, one dataset at a time; if they \
-         have summaries or their own targets, or the log has a refusal, its steward must register it again"
+         have summaries, or the log has a refusal, its steward must register it again"
     );
     ensure!(
         summary_path.as_ref().is_some_and(|path| !path.ends_with(".fvs")),
         "it is registered with one version of its summary, so its steward must register it again"
     );
     let request = DatasetRequest {
-        site: dataset.site,
-        assembly: dataset.assembly,
+        site: active.active_site,
+        assembly: active.active_assembly,
         summary_path,
         limit_removals: true,
         ..DatasetRequest::default()

@@ -1,0 +1,69 @@
+//! The checks that need only a few reads, and can show that the rules of this release do not change a dataset.
+
+use fedvar_genome::call_statistics::{CallStatistics, MIN_COHORT_SAMPLE_COUNT};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::evidence_version::EvidenceVersion;
+use fedvar_protocol::file::FileEntry;
+use fedvar_protocol::inspection::InspectSummary;
+
+use super::get_daily_bytes;
+use super::rescan::create_request;
+use crate::error::ApiResult;
+use crate::registration::inspection::inspect_files;
+use crate::registration::sources::read_targets;
+use crate::registration::summary::apply_sampled_calls;
+use crate::registration::validation::{Validator, reject_dataset};
+
+const MAX_SAMPLED_FILE_COUNT: usize = 24;
+/// About what the header, the end and the samples of one contig take.
+const SAMPLE_SIZE: u64 = 2 << 20;
+
+/// Returns `dataset` with what its targets and a sample of its variants show. `validator` trusts indexes.
+pub async fn review_dataset(validator: &Validator<'_>, dataset: &Dataset, files: &DatasetFiles) -> ApiResult<Dataset> {
+    let mut reviewed = dataset.clone();
+    if files.summary.is_some() && dataset.evidence_version < EvidenceVersion::RELEASE_0_4 {
+        return Ok(reviewed);
+    }
+    if let Some(path) = dataset.targets_path.as_ref().filter(|_| dataset.has_unchecked_targets()) {
+        let targets =
+            read_targets(&validator.readers, &validator.assembly, path, dataset.targets_format.clone()).await?;
+        if Some(targets) != dataset.targets {
+            return Err(reject_dataset(format!("targets_path {path:?} no longer gives the registered targets")));
+        }
+        reviewed.has_checked_targets = true;
+    }
+    if !dataset.call_sets.iter().any(|call_set| dataset.lacks_singleton_count(call_set)) {
+        return Ok(reviewed);
+    }
+    if let Some(pin) = &files.summary {
+        let request = InspectSummary { site: dataset.site.clone(), path: pin.object.path.clone(), previous: None };
+        let summary = validator.readers.call_with_retries(&request).await?;
+        let calls = summary.sampled_calls.filter(|_| summary.pin.head_digest == pin.head_digest);
+        calls.into_iter().for_each(|calls| apply_sampled_calls(&mut reviewed.call_sets, calls));
+        return Ok(reviewed);
+    }
+    for call_set in reviewed.call_sets.iter_mut().filter(|call_set| dataset.lacks_singleton_count(call_set)) {
+        let is_cohort =
+            |file: &&FileEntry| file.call_set == Some(call_set.id) && file.sample_count >= MIN_COHORT_SAMPLE_COUNT;
+        let cohort_files = Vec::from_iter(files.files.iter().filter(is_cohort));
+        if cohort_files.is_empty() || sample_files(validator, &cohort_files).await?.shows_many_singletons() {
+            call_set.lacks_singletons = Some(false);
+        }
+    }
+    Ok(reviewed)
+}
+
+/// Samples the first of `files`, until they show singletons or the daily bytes do not allow more.
+async fn sample_files(validator: &Validator<'_>, files: &[&FileEntry]) -> ApiResult<CallStatistics> {
+    let (mut total, mut remaining_size) = (CallStatistics::default(), get_daily_bytes(validator).remaining);
+    for file in files.iter().take(MAX_SAMPLED_FILE_COUNT) {
+        let size = file.index.version.size + (2 * file.data.version.size).min(SAMPLE_SIZE * file.contigs.len() as u64);
+        if total.shows_many_singletons() || size > remaining_size {
+            break;
+        }
+        remaining_size -= size;
+        let inspected = inspect_files(validator, &mut [create_request(file)]).await?;
+        total = total.merge(inspected.files[0].measurements.survey.sum_calls());
+    }
+    Ok(total)
+}

@@ -1,0 +1,115 @@
+"""A file covers only what its pipeline could have shown."""
+
+import random
+
+import pytest
+from support.federation import format_snv
+from support.sources import check_verdicts, format_indels, register_source, write_sources
+
+PEOPLE = " ".join(f"P{index}" for index in range(60))
+PLINK_HEADER = ["##source=PLINKv2.00"]
+
+
+def write_cohort(federation, singleton_period, header_lines=()):
+    """Every `singleton_period`th of 1,200 records has one carrier, and each other one has three."""
+    generator, records = random.Random(1), []
+    for index in range(1, 1201):
+        carriers = generator.sample(range(60), 1 if index % singleton_period == 0 else 3)
+        records.append(format_snv(10 * index, " ".join("0/1" if column in carriers else "0/0" for column in range(60))))
+    return federation.write_vcf("cohort", PEOPLE, records, header_lines)
+
+
+@pytest.mark.parametrize(
+    ("singleton_period", "header_lines", "cause"),
+    [(2, PLINK_HEADER, "PLINK"), (101, [], "singletons"), (100, [], None)],
+    ids=["plink", "filtered", "sequenced"],
+)
+def test_doubtful_cohort_covers_only_its_alleles_until_its_assay_is_declared(
+    federation, singleton_period, header_lines, cause
+):
+    for source in write_sources(federation, [write_cohort(federation, singleton_period, header_lines)]):
+        process = register_source(federation, source, "--assay", "none")
+        output = process.stdout + process.stderr
+        assert process.returncode == 0 and ("--assay sequenced" in output) == bool(cause), output
+        assert not cause or cause in output
+        assert federation.get_result(variant="chr1:5005:A:G")["verdict"] == ("inconclusive" if cause else "absent")
+        assert federation.get_result(variant="chr1:5010:A:G")["carrier_count"] == 3
+        assert register_source(federation, source, "--assay", "sequenced").returncode == 0
+        assert federation.get_result(variant="chr1:5005:A:G")["verdict"] == "absent"
+
+
+def test_one_long_deletion_gives_no_structural_coverage(federation):
+    deletion = f"chr1 5000 . A{'C' * 1200} A . PASS . GT 0/1"
+    records = [format_snv(100), *format_indels([200])]
+    names = [federation.write_vcf(f"P{index}", f"P{index}", records + [deletion] * (index == 0)) for index in range(3)]
+    query = "chr1:50000:N:<DEL> END=150000"
+    federation.add_dataset(names[0])
+    assert federation.get_result(variant=query)["verdict"] == "absent"
+    process = federation.add_dataset(*names)
+    assert "=cnv" in process.stdout + process.stderr
+    assert federation.get_result(variant=query)["verdict"] == "inconclusive"
+    check_verdicts(federation, names, {query: "inconclusive", "chr1:300:A:G": "absent"})
+
+
+@pytest.mark.parametrize("key", ["RGQ", "GQX"])
+def test_reference_call_without_confidence_is_no_witness(federation, key):
+    records = [f"chr1 {position} . A . . . . GT:DP:{key} 0/0:8:{quality}" for position, quality in [(10, 0), (20, 40)]]
+    names = [federation.write_vcf("P1", "P1", [*records, format_snv(30)])]
+    check_verdicts(federation, names, {"chr1:10:A:G": "inconclusive", "chr1:20:A:G": "absent"})
+
+
+def test_quality_of_a_carrier_follows_only_from_its_own_reads(federation):
+    calls = {
+        10: ("GT:AD:DP:GQ 0/1:15,0,15:30:99", 1),
+        20: ("GT:AD:DP:GQ 0/1:29,1:30:99", 0),
+        30: ("GT:GQ:DPI 0/1:99:3", 0),
+        40: ("GT:GQ:LAA:LAD 0/1:99:1:2,2", 0),
+        50: ("GT:GQ:AD 0/1:99:15,15", 1),
+    }
+    records = [f"chr1 {position} . A G . PASS . {fields}" for position, (fields, _) in calls.items()]
+    for source in write_sources(federation, [federation.write_vcf("P1", "P1", records)]):
+        assert register_source(federation, source).returncode == 0
+        for position, (fields, expected_count) in calls.items():
+            result = federation.get_result(variant=f"chr1:{position}:A:G", calls="high_quality")
+            assert result["carrier_count"] == expected_count, (source, fields)
+
+
+def test_structural_call_with_reads_and_reference_genotype_is_possible(federation):
+    verdicts_by_fields = {
+        "GT:DR:DV 0/0:40:4": "inconclusive",
+        "GT:PR:SR 0/0:40,0:30,3": "inconclusive",
+        "GT:XR 0/0:4": "inconclusive",
+        "GT:DR:DV 0/0:40:0": "absent",
+        "GT:GQ 0/0:50": "absent",
+    }
+    spans = [(100_000 * index, 100_000 * index + 5000) for index in range(1, 6)]
+    records = [
+        f"chr1 {start} . N <DEL> . PASS SVTYPE=DEL;END={end} {fields}"
+        for (start, end), fields in zip(spans, verdicts_by_fields, strict=True)
+    ]
+    targets = [f"chr1:{start}:N:<DEL> END={end}" for start, end in spans]
+    names = [federation.write_vcf("P1", "P1", records)]
+    check_verdicts(federation, names, dict(zip(targets, verdicts_by_fields.values(), strict=True)))
+
+
+def test_declared_classes_give_a_summary_no_more_coverage_than_its_files(federation):
+    name = federation.write_vcf("P1", "P1", ["chr1 1000 . N <DEL> . PASS SVTYPE=DEL;END=5000 GT 0/1"])
+    for source in write_sources(federation, [name]):
+        assert register_source(federation, source).returncode == 0
+        call_set = federation.service.administer("GET", "/v1/datasets/lab", None)["call_sets"][0]["name"]
+        assert register_source(federation, source, "--call-set-classes", f"{call_set}=substitution").returncode == 0
+        result = federation.get_result(variant="chr1:9000:A:G")
+        assert (result["verdict"], result["sample_count"]) == ("inconclusive", 0), source
+
+
+def test_targets_that_state_another_assembly_are_refused(federation):
+    name = federation.write_vcf("P1", "P1", [format_snv(100)])
+    for header, interval, is_refused in [
+        ('track name="Covered" db=hg19', "chr1\t0\t200", True),
+        ("@HD\tVN:1.6\n@SQ\tSN:chr1\tLN:249250621", "chr1\t1\t200\t+\ta", True),
+        ('track name="Covered" db=hg38', "chr1\t0\t200\tlifted_from_hg19", False),
+        ("# lifted from hg19 to hg38", "chr1\t0\t200", False),
+    ]:
+        (federation.directory / "capture.bed").write_text(f"{header}\n{interval}\n")
+        process = federation.add_dataset(name, "--targets", "capture.bed", check=False)
+        assert ("states assembly GRCh37" in process.stderr, process.returncode != 0) == (is_refused,) * 2, header
