@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use fedvar_grants::GrantService;
 use fedvar_ledger::Ledger;
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::tuning::Tuning;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
@@ -117,7 +118,7 @@ pub async fn run_coordinator(
     let (transport, router) = (state.transport.clone(), build_rpc_router(&state));
     tokio::select! {
         result = runtimes.run_control(async move { transport.serve(rpc_listener, router).await }) => result?,
-        result = serve_until_shutdown(&state, server, directory) => result.map(|()| tracing::info!("coordinator stopped"))?,
+        result = exit_on_panic("coordinator", serve_until_shutdown(&state, server, directory)) => result.map(|()| tracing::info!("coordinator stopped"))?,
     }
     Ok(())
 }
@@ -133,8 +134,8 @@ fn build_rpc_router(state: &SharedState) -> Router {
 /// Evaluations plan and merge, so they get their own task, which does not delay the accepting of connections.
 async fn run_watches(state: &SharedState) {
     let watches = state.watches.clone();
-    let task = AbortOnDropHandle::new(tokio::spawn(async move { watches.run().await }));
-    task.await.expect("the task ends only by a panic");
+    let task = AbortOnDropHandle::new(tokio::spawn(exit_on_panic("watches", async move { watches.run().await })));
+    let _ = task.await;
 }
 
 /// Stops each part before the parts that it uses.

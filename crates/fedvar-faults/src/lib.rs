@@ -38,6 +38,8 @@ pub struct InjectedFaults {
     pub version_offset: u32,
     /// The connections that the process opens to these ports receive nothing.
     pub write_only_ports: BTreeSet<u16>,
+    /// The names for which [`inject_panic`] panics.
+    pub panic_points: BTreeSet<String>,
 }
 
 /// Applies the encoded [`InjectedFaults`] in the file at `path` until the process ends.
@@ -62,6 +64,13 @@ pub fn read_unix_time_ms() -> u64 {
 
 pub fn get_version_offset() -> u32 {
     FAULTS.get().map_or(0, |faults| faults.read().version_offset)
+}
+
+pub fn inject_panic(point: &str) {
+    assert!(
+        !FAULTS.get().is_some_and(|faults| faults.read().panic_points.contains(point)),
+        "injected panic in {point}"
+    );
 }
 
 /// Blocks the thread while the disk hangs.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_ledger::Ledger;
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::method::Method;
 use fedvar_protocol::tuning::StorageTuning;
@@ -54,7 +55,7 @@ impl<L: GrantLedger> GrantService<L> {
         let controller = Arc::new(Controller::new(ledger, tuning.clone()));
         let task = tokio::spawn({
             let controller = controller.clone();
-            async move { controller.run().await }
+            exit_on_panic("grants", async move { controller.run().await })
         });
         Self { controller, transport, task: task.abort_handle(), address_errors: Arc::default() }
     }

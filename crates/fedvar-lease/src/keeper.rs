@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{PoolKey, WorkerId};
 use fedvar_rpc::{Channel, Incompatibility, Lane, RpcError, Transport};
@@ -73,7 +74,7 @@ impl LeaseKeeper {
         let keeper = Self::new(worker, storage, coordinator_addresses, is_reachable);
         let location: WorkerLocation = location.into();
         let checks = run_address_checks(keeper.clone(), transport.clone(), location.rpc_address.clone(), sender);
-        tokio::spawn(keeper.shutdown_requested.clone().run_until_cancelled_owned(checks));
+        tokio::spawn(exit_on_panic("lease", keeper.shutdown_requested.clone().run_until_cancelled_owned(checks)));
         keeper.spawn_session(transport, location, on_catalog_change)
     }
 
@@ -126,7 +127,7 @@ impl LeaseKeeper {
             leader_address: None,
             failure_count: 0,
         };
-        tokio::spawn(session.run());
+        tokio::spawn(exit_on_panic("lease", session.run()));
         self
     }
 

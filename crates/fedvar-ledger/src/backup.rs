@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bytes::Bytes;
 use fedvar_protocol::catalog::{BackupIdentity, Catalog, CatalogChange};
-use fedvar_protocol::{Digest, codec};
+use fedvar_protocol::{Digest, Name, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::migration::catalog_1;
@@ -20,6 +20,9 @@ pub struct Backup {
     /// The keys and the encoded values of the records that are as durable as the catalog.
     #[serde(default)]
     pub records: Vec<(Bytes, Bytes)>,
+    /// The ID and the incarnation of each site whose erasure is unfinished, so that `records` can have its data.
+    #[serde(default)]
+    pub erased_sites: Vec<(Name, u64)>,
     pub ledger_time_ms: u64,
     /// The time until which the backup has the audit log, or 0 if it has none.
     pub audit_end_unix_ms: u64,

@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::grants::GrantTable;
 use fedvar_rpc::{Router, Transport};
@@ -78,7 +79,7 @@ impl Ledger {
             replica => replica,
         };
         let supervisor = TaskTracker::new();
-        supervisor.spawn(run_supervisor(node.clone(), replica));
+        supervisor.spawn(exit_on_panic("ledger", run_supervisor(node.clone(), replica)));
         node.spawn(run_proposer(node.clone(), proposal_queue));
         node.spawn(run_barrier_rounds(node.clone(), barrier_queue));
         node.spawn(contact::run_contact_monitor(node.clone()));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_process::exit_on_panic;
 use fedvar_rpc::Lane;
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
@@ -35,7 +36,9 @@ pub async fn run_pings(node: Arc<Node>) {
         tasks.retain(|address, _| addresses.contains(address));
         node.peers.lock().retain(|address, _| addresses.contains(address));
         for address in addresses.into_iter().filter(|address| *address != node.address) {
-            let spawn_task = || AbortOnDropHandle::new(tokio::spawn(ping_peer(node.clone(), address.clone())));
+            let spawn_task = || {
+                AbortOnDropHandle::new(tokio::spawn(exit_on_panic("ledger", ping_peer(node.clone(), address.clone()))))
+            };
             tasks.entry(address.clone()).or_insert_with(spawn_task);
         }
         if memberships.changed().await.is_err() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use fedvar_process::exit_on_panic;
 use fedvar_rpc::Transport;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
@@ -208,7 +209,7 @@ impl Node {
 
     /// Runs `task` until it ends or the ledger shuts down.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        tokio::spawn(exit_on_panic("ledger", self.shutdown.clone().run_until_cancelled_owned(task)));
     }
 
     pub fn get_stores(&self) -> LedgerResult<Arc<Stores>> {

@@ -19,6 +19,8 @@ const RECORD_CHUNK_SIZE: usize = 1 << 20;
 pub struct CatalogOutline {
     pub changes: Vec<CatalogChange>,
     pub dataset_ids: Vec<Name>,
+    #[serde(default)]
+    pub erased_sites: Vec<(Name, u64)>,
 }
 
 /// Consecutive parts of an encoded [`CatalogChange`].
@@ -74,7 +76,7 @@ fn split_change(change: &CatalogChange) -> Vec<ChangeChunk> {
 
 impl Backup {
     pub fn create_outline(&self) -> CatalogOutline {
-        let mut outline = CatalogOutline::default();
+        let mut outline = CatalogOutline { erased_sites: self.erased_sites.clone(), ..Default::default() };
         for change in &self.changes {
             match change {
                 CatalogChange::PutDataset(dataset, _) => outline.dataset_ids.push(dataset.id.clone()),

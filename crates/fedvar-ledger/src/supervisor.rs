@@ -63,8 +63,6 @@ pub async fn run_supervisor(node: Arc<Node>, mut replica: io::Result<Replica>) {
         }
         close_replica(&node).await;
         if node.shutdown.run_until_cancelled(sleep(REOPEN_INTERVAL)).await.is_none() {
-            let disk = node.disk.clone();
-            let _ = node.disk.run_blocking(move || disk.seal_position()).await;
             return;
         }
         replica = open_replica(&node).await;

@@ -32,7 +32,7 @@ pub fn load_reloadable<T: Send + Sync + 'static, E: Display>(
     let mut requests = subscribe_to_reloads();
     let (sender, receiver) = watch::channel(load()?);
     record_reload_outcome(option, true);
-    tokio::spawn(async move {
+    tokio::spawn(crate::exit_on_panic("reload", async move {
         while requests.changed().await.is_ok() && !sender.is_closed() {
             let outcome = load().map(|value| sender.send_replace(value));
             record_reload_outcome(option, outcome.is_ok());
@@ -43,6 +43,6 @@ pub fn load_reloadable<T: Send + Sync + 'static, E: Display>(
                 }
             }
         }
-    });
+    }));
     Ok(receiver)
 }

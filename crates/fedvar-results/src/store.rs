@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use fedvar_ledger::manifest::{OwnerHash, Segment, SegmentId, SegmentKind};
 use fedvar_ledger::{Ledger, LedgerResult, QueryId};
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::tuning::ResultTuning;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
@@ -67,7 +68,7 @@ pub(crate) struct Store {
 impl Store {
     /// Runs `task` until it ends or the store stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        self.runtime.spawn(exit_on_panic("results", self.shutdown.clone().run_until_cancelled_owned(task)));
     }
 
     pub fn get_writer(&self, kind: SegmentKind) -> &Writer {

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use fedvar_process::exit_on_panic;
 use tokio::runtime::{Builder, Handle};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +36,7 @@ impl Runtimes {
         let control = builder.worker_threads(CONTROL_THREAD_COUNT).thread_name("control").enable_all().build()?;
         let control = Box::leak(Box::new(control)).handle().clone();
         let runtimes = Self { control, data: Handle::current(), queue_delay_us: Arc::default() };
-        runtimes.control.spawn(runtimes.clone().measure_queue_delay());
+        runtimes.control.spawn(exit_on_panic("rpc", runtimes.clone().measure_queue_delay()));
         Ok(runtimes)
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::WorkClass;
 use parking_lot::{Mutex, MutexGuard};
@@ -54,7 +55,7 @@ impl PermitPool {
             is_dormant: false.into(),
             activity: Arc::default(),
         });
-        tokio::spawn(run_maintenance(Arc::downgrade(&pool), timer_grid, metrics));
+        tokio::spawn(exit_on_panic("storage", run_maintenance(Arc::downgrade(&pool), timer_grid, metrics)));
         pool
     }
 

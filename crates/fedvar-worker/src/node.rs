@@ -7,6 +7,7 @@ use anyhow::Context;
 use axum::http::StatusCode;
 use axum::routing::get;
 use fedvar_lease::{LeaseKeeper, WorkerLocation};
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::tuning::Tuning;
 use fedvar_rpc::{Runtimes, Transport};
 use fedvar_storage::Storage;
@@ -51,9 +52,12 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
     });
     worker.datasets.set_keeper(keeper.clone());
     tracing::info!(rpc_address, worker = keeper.get_worker_id(), "worker started");
-    let _maintenance = AbortOnDropHandle::new(tokio::spawn(run_maintenance(worker.clone(), keeper.clone())));
+    let _maintenance =
+        AbortOnDropHandle::new(tokio::spawn(exit_on_panic("worker", run_maintenance(worker.clone(), keeper.clone()))));
     let _probes = probe_listener.map(|listener| {
-        AbortOnDropHandle::new(runtimes.enter_control(|| tokio::spawn(serve_probes(listener, keeper.clone()))))
+        AbortOnDropHandle::new(
+            runtimes.enter_control(|| tokio::spawn(exit_on_panic("worker", serve_probes(listener, keeper.clone())))),
+        )
     });
     let release_permits = async {
         shutdown.cancelled().await;

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,8 +10,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use axum::Router;
+use axum::response::IntoResponse;
 use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_rpc::{Socket, load_https_acceptor, repoll_when_woken};
+use futures::FutureExt;
 use futures::future::join;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -30,6 +33,7 @@ use super::connections::{ConnectionSlot, ConnectionTable, fit_connection_count};
 use super::metrics::HttpMetrics;
 use super::socket::{HandlerEvents, TimeoutSocket};
 use crate::CoordinatorConfig;
+use crate::error::ApiError;
 
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_HEAD_SIZE: usize = 16 << 10;
@@ -108,7 +112,7 @@ impl HttpServer {
                 let ((socket, slot), service) = (service.accept_connection(&listener).await, service.clone());
                 connections.spawn(async move {
                     service.metrics.open_connections.inc();
-                    // A separate task, so that the gauge is also right after a handler panics.
+                    // A separate task, so that the gauge is also right after the stream of a response panics.
                     let _ = tokio::spawn(repoll_when_woken(service.clone().serve_connection(socket, slot))).await;
                     service.metrics.open_connections.dec();
                 });
@@ -167,7 +171,14 @@ impl Service {
             events.record_event();
             slot.mark_busy();
             async move {
-                let Ok(response) = self.router.clone().oneshot(request).await;
+                let run_handler = async {
+                    fedvar_faults::inject_panic("handler");
+                    self.router.clone().oneshot(request).await
+                };
+                let response = match AssertUnwindSafe(run_handler).catch_unwind().await {
+                    Ok(Ok(response)) => response,
+                    Err(_) => ApiError::internal("the request's handler has panicked").into_response(),
+                };
                 events.record_event();
                 slot.mark_idle();
                 self.metrics.record_response(&response, started_at.elapsed());

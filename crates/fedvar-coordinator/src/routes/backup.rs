@@ -40,7 +40,13 @@ async fn get_backup(
     tracing::info!(actor = %caller.principal.user, "writing a backup");
     let read_watches =
         state.ledger.read_records(|records| records.scan_bytes(fedvar_watches::KEY_PREFIX.into(), None).collect());
+    let (mut site_numbers, erasing_sites) = (state.ledger.list_site_numbers(), state.ledger.list_unfinished_erasures());
+    site_numbers.retain(|(id, incarnation), number| {
+        erasing_sites.contains(*number)
+            && caller.catalog.sites.get(id).is_none_or(|site| site.incarnation != *incarnation)
+    });
     let mut backup = Backup {
+        erased_sites: site_numbers.into_keys().collect(),
         records: read_watches.await?,
         ledger_time_ms: state.ledger.estimate_time_ms(),
         audit_end_unix_ms: if parameters.catalog_only { 0 } else { state.ledger.get_unix_time_ms() },

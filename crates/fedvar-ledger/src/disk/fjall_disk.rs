@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
-use std::panic::catch_unwind;
+use std::panic::{catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -53,7 +53,7 @@ impl FjallDisk {
         })
     }
 
-    fn use_position_file<T>(&self, action: impl FnOnce(&mut PositionFile) -> io::Result<T>) -> io::Result<T> {
+    fn use_position_file<T>(&self, action: impl FnOnce(&PositionFile) -> io::Result<T>) -> io::Result<T> {
         match &mut *self.position_file.lock() {
             Some(file) => action(file),
             file => action(file.insert(PositionFile::open(&self.directory)?)),
@@ -259,16 +259,17 @@ impl Disk for FjallDisk {
         }
     }
 
-    fn write_position(&self, position: Bytes) -> io::Result<()> {
-        self.use_position_file(|file| file.write_position(position))
+    fn sync_with_position(&self, log: &dyn Store, position: Bytes) -> io::Result<()> {
+        // In sequence, the two syncs would double the latency of a commit.
+        std::thread::scope(|scope| {
+            let write = || self.use_position_file(|file| file.write_position(position));
+            let (position_thread, result) = (std::thread::Builder::new().spawn_scoped(scope, write)?, log.sync());
+            result.and(position_thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     fn read_position(&self) -> Option<StoredPosition> {
         self.use_position_file(|file| Ok(file.read_position())).ok()?
-    }
-
-    fn seal_position(&self) -> io::Result<()> {
-        self.use_position_file(PositionFile::seal)
     }
 
     fn write_applied_position(&self, position: Bytes) -> io::Result<()> {

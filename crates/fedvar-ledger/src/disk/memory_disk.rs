@@ -120,15 +120,14 @@ impl Store for MemoryStore {
 #[derive(Default)]
 pub struct MemoryDisk {
     stores: Mutex<BTreeMap<String, Arc<MemoryStore>>>,
-    /// The position, and whether it is sealed.
-    position: Mutex<(Option<StoredPosition>, bool)>,
+    position: Mutex<Option<Bytes>>,
     applied_position: Mutex<Option<Bytes>>,
     conditions: Arc<Conditions>,
 }
 
 impl MemoryDisk {
     /// Returns the disk as a power loss would leave it now. Of each store's unsynced batches,
-    /// the first `choose_kept_count(batch_count)` survive. An unsynced position counts as one batch.
+    /// the first `choose_kept_count(batch_count)` survive. The applied position counts as one batch.
     pub fn copy_after_power_loss(&self, mut choose_kept_count: impl FnMut(usize) -> usize) -> Self {
         let copy = Self::default();
         for (name, store) in self.stores.lock().iter() {
@@ -147,11 +146,7 @@ impl MemoryDisk {
                 .lock()
                 .insert(name.clone(), Arc::new(MemoryStore { content, conditions: copy.conditions.clone() }));
         }
-        let (mut position, is_sealed) = self.position.lock().clone();
-        if let Some(position) = position.as_mut().filter(|position| position.is_latest && !is_sealed) {
-            position.is_latest = choose_kept_count(1) == 1;
-        }
-        *copy.position.lock() = (position, is_sealed);
+        *copy.position.lock() = self.position.lock().clone();
         *copy.applied_position.lock() = self.applied_position.lock().clone().filter(|_| choose_kept_count(1) == 1);
         copy
     }
@@ -228,18 +223,13 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn write_position(&self, position: Bytes) -> io::Result<()> {
-        *self.position.lock() = (Some(StoredPosition { bytes: position, is_latest: true }), false);
-        Ok(())
+    fn sync_with_position(&self, log: &dyn Store, position: Bytes) -> io::Result<()> {
+        *self.position.lock() = Some(position);
+        log.sync()
     }
 
     fn read_position(&self) -> Option<StoredPosition> {
-        self.position.lock().0.clone()
-    }
-
-    fn seal_position(&self) -> io::Result<()> {
-        self.position.lock().1 = true;
-        Ok(())
+        self.position.lock().clone().map(|bytes| StoredPosition { bytes, is_latest: true })
     }
 
     fn write_applied_position(&self, position: Bytes) -> io::Result<()> {

@@ -106,11 +106,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Fails while the store is open.
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;
     fn remove_store(&self, name: &str) -> io::Result<()>;
-    /// Replaces the encoded position of the log, which is kept apart from the stores, without making it durable.
-    fn write_position(&self, position: Bytes) -> io::Result<()>;
+    /// Syncs `log`, and durably replaces its encoded position, which is kept apart from the stores. Either can be first.
+    fn sync_with_position(&self, log: &dyn Store, position: Bytes) -> io::Result<()>;
     fn read_position(&self) -> Option<StoredPosition>;
-    /// Makes the position durable until the next write.
-    fn seal_position(&self) -> io::Result<()>;
     /// Replaces the encoded ID of the last applied entry, which is kept apart from the stores and is never synced.
     fn write_applied_position(&self, position: Bytes) -> io::Result<()>;
     fn read_applied_position(&self) -> Option<Bytes>;

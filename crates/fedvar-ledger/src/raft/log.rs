@@ -381,9 +381,8 @@ fn write_with_position(
 ) -> io::Result<Position> {
     let cached = cached.filter(|_| batch.iter().all(|(table, ..)| *table != Table::Metadata));
     store.write(batch)?;
-    store.sync()?;
     let position = cached.map_or_else(|| Position::load(store), Ok)?;
-    disk.write_position(position.encode(last_log_id))?;
+    disk.sync_with_position(store, position.encode(last_log_id))?;
     Ok(position)
 }
 

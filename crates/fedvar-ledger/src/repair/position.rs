@@ -1,6 +1,6 @@
 //! A record of the vote and the end of the log, which is kept apart from the stores and outlives their damage.
 //!
-//! It is written before each acknowledgement. A node that has lost its log can therefore show that it has
+//! It is synced before each acknowledgement. A node that has lost its log can therefore show that it has
 //! acknowledged nothing that the others lack.
 
 use std::io;
@@ -87,7 +87,7 @@ fn second_loss_before_catching_up_does_not_lower_the_position() {
         metadata.extend(expected.clone());
         let log = disk.open_store("log", &[]).unwrap();
         log.write(metadata).unwrap();
-        disk.write_position(Position::load(&*log).unwrap().encode(Some(create_log_id(3)))).unwrap();
+        disk.sync_with_position(&*log, Position::load(&*log).unwrap().encode(Some(create_log_id(3)))).unwrap();
         assert_eq!(recover_metadata(&disk).into_iter().find(|(_, key, _)| key == LOST_LOG_ID_KEY), expected);
     }
 }

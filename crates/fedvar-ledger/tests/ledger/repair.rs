@@ -323,8 +323,8 @@ async fn majority_with_disjoint_damage_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn majority_with_disjoint_damage_does_not_serve_after_a_power_loss() {
-    let (mut cluster, _) = write_without_third_node(1 << 20).await;
+async fn majority_with_disjoint_damage_loses_nothing_after_a_power_loss() {
+    let (mut cluster, record) = write_without_third_node(1 << 20).await;
     let older_disk = cluster.copy_disk(2);
     cluster.start_all().await;
     sleep(Duration::from_millis(5_500)).await;
@@ -333,11 +333,7 @@ async fn majority_with_disjoint_damage_does_not_serve_after_a_power_loss() {
     cluster.stop_all().await;
     cluster.disks.extend(disks.into_iter().chain([(2, older_disk)]));
     (0..2).for_each(|node_index| damage_log_and_state(&cluster, node_index));
-    for node_index in 0..3 {
-        cluster.start_node(node_index).await;
-    }
-    sleep(Duration::from_secs(30)).await;
-    assert!(cluster[0].read_catalog().await.is_err(), "the end of the lost logs is unknown");
+    assert_nothing_is_lost(cluster, record).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,6 +34,7 @@ mod limits;
 mod misconfiguration;
 mod oidc;
 mod operation;
+mod panics;
 mod probes;
 mod public_files;
 mod queries;

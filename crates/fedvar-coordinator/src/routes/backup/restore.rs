@@ -98,6 +98,10 @@ impl Restore {
         changes.push(CatalogChange::SetRecoveryPending(true));
         changes.push(CatalogChange::SetRestoreStage(self.backup, RestoreStage::Catalog));
         self.state.commit_checked_changes(changes, |catalog| self.check_restorable(catalog, &saved)).await?;
+        if !outline.erased_sites.is_empty() {
+            let numbers = self.state.ledger.assign_site_numbers(outline.erased_sites.clone()).await?;
+            self.state.results.erase_sites(outline.erased_sites.iter().map(|site| numbers[site]).collect()).await?;
+        }
         Ok(self.state.ledger.begin_restore(self.backup).await?)
     }
 
@@ -113,7 +117,7 @@ impl Restore {
         Ok(())
     }
 
-    async fn finish_catalog(&self, CatalogOutline { mut changes, dataset_ids }: CatalogOutline) -> ApiResult<()> {
+    async fn finish_catalog(&self, CatalogOutline { mut changes, dataset_ids, .. }: CatalogOutline) -> ApiResult<()> {
         changes.retain(|change| matches!(change, CatalogChange::PutSite(_)));
         let stage = if self.backup.audit_end_unix_ms > 0 { RestoreStage::AuditLog } else { RestoreStage::Finished };
         let check_datasets = |catalog: &Catalog| match dataset_ids.iter().find(|id| !catalog.datasets.contains_key(*id))
