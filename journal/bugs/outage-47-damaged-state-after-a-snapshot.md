@@ -1,6 +1,6 @@
 # A state that was damaged just after a snapshot gave 503 beside a lost disk
 
-**Open.** **Found by** the simulation (`keys`, seed 700192), in one of 500 new seeds.
+**Fixed in 0.5**, as [ledger-101](ledger-101-damaged-state-beside-an-older-disk.md). **Found by** the simulation (`keys`, seed 700192), in one of 500 new seeds.
 
 **Symptom.** Every request gave 503 with "a majority of the voters is damaged or empty" until the run ended.
 
