@@ -110,6 +110,8 @@ impl From<LedgerError> for ApiError {
             LedgerError::NoQuorum(_) | LedgerError::NotLeader => Self::unavailable("no_quorum", error),
             LedgerError::Unavailable(_) => Self::unavailable("unavailable", error),
             LedgerError::DiskFull { .. } => Self::unavailable("disk_full", error),
+            // A repetition would validate the whole dataset again, and end in the same way.
+            LedgerError::InsufficientSpace { .. } => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", error),
             LedgerError::Busy | LedgerError::VersionConflict { .. } => Self::busy(error),
             LedgerError::InvalidRequest(_) => Self::unprocessable("invalid_request", error),
             _ => Self::internal(error),

@@ -10,9 +10,10 @@ use fedvar_protocol::catalog::CatalogChange;
 use crate::command::{Command, CommandOutput, EncodedChange};
 use crate::disk::encode_value;
 use crate::node::Node;
+use crate::space::SpaceLimit;
 use crate::state::{BLOB_PART_SIZE, is_blob_staged};
 use crate::stores::Stores;
-use crate::{LedgerError, LedgerResult};
+use crate::{Ledger, LedgerError, LedgerResult};
 
 /// Changes beyond this many inline bytes in one commit are staged, even if they are small.
 const MAX_INLINE_SIZE: usize = 4 << 20;
@@ -41,7 +42,22 @@ impl StagedChanges {
     }
 }
 
+impl Ledger {
+    /// Like [`Self::stage_changes`], but it can use the disk space below `--min-free-disk-mib`.
+    pub async fn stage_urgent_changes(&self, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
+        stage_changes_within(&self.node, changes, SpaceLimit::Reserve).await
+    }
+}
+
 pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
+    stage_changes_within(node, changes, SpaceLimit::Minimum).await
+}
+
+async fn stage_changes_within(
+    node: &Node,
+    changes: Vec<CatalogChange>,
+    limit: SpaceLimit,
+) -> LedgerResult<StagedChanges> {
     let is_restore_step = changes.iter().any(|change| matches!(change, CatalogChange::SetRestoreStage(..)));
     let encode = move || {
         let encoded = changes.iter().map(encode_value);
@@ -50,7 +66,7 @@ pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> Led
     let (mut changes, mut inline_size) = (Vec::new(), 0);
     for (digest, bytes) in node.disk.run_blocking(encode).await? {
         if bytes.len() > if inline_size < MAX_INLINE_SIZE { BLOB_PART_SIZE } else { MIN_BLOB_SIZE } {
-            stage_blob(node, digest, bytes).await?;
+            stage_blob(node, digest, bytes, limit).await?;
             changes.push(EncodedChange::Blob(digest));
         } else {
             inline_size += bytes.len();
@@ -94,20 +110,40 @@ pub async fn stage_blob_parts(
     first_index: u32,
     bytes: Bytes,
 ) -> LedgerResult<()> {
+    commit_blob_parts(node, digest, part_count, first_index, bytes, Some(SpaceLimit::Minimum)).await
+}
+
+async fn commit_blob_parts(
+    node: &Node,
+    digest: Digest,
+    part_count: u32,
+    first_index: u32,
+    bytes: Bytes,
+    limit: Option<SpaceLimit>,
+) -> LedgerResult<()> {
+    let get_size = |part_count| u64::from(part_count) * BLOB_PART_SIZE as u64;
     for (part_index, part) in (first_index..part_count).zip(bytes.chunks(BLOB_PART_SIZE)) {
-        node.check_local_disk()?;
+        limit.map_or(Ok(()), |limit| node.check_change_space(get_size(part_count), get_size(part_index), limit))?;
         node.commit_and_apply(Command::StageBlobPart { digest, part_index, part_count, bytes: bytes.slice_ref(part) })
             .await?;
     }
     Ok(())
 }
 
-async fn stage_blob(node: &Node, digest: Digest, blob: Bytes) -> LedgerResult<()> {
+async fn stage_blob(node: &Node, digest: Digest, blob: Bytes, limit: SpaceLimit) -> LedgerResult<()> {
     let part_count = blob.len().div_ceil(BLOB_PART_SIZE) as u32;
     // After a version conflict the parts exist. The last one renews them and starts the decoding.
-    let first_index = if is_blob_staged(&node.published.get_registry(), &digest) { part_count - 1 } else { 0 };
-    stage_blob_parts(node, digest, part_count, first_index, blob.slice(first_index as usize * BLOB_PART_SIZE..))
-        .await?;
+    let is_staged = is_blob_staged(&node.published.get_registry(), &digest);
+    let (first_index, limit) = if is_staged { (part_count - 1, None) } else { (0, Some(limit)) };
+    commit_blob_parts(
+        node,
+        digest,
+        part_count,
+        first_index,
+        blob.slice(first_index as usize * BLOB_PART_SIZE..),
+        limit,
+    )
+    .await?;
     // The other nodes decode at the same time, so they rarely wait when they apply the commit.
     node.decoded_blobs.wait_for_change(&digest).await;
     Ok(())

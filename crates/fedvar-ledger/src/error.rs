@@ -41,6 +41,13 @@ pub enum LedgerError {
     /// The holder has fenced the epoch, or has an earlier or a later one.
     #[error("epoch {0:016x} of the write-ahead log is not open at a holder")]
     EpochNotOpen(u64),
+    #[error(
+        "the change needs {} MiB of free disk space at a majority of the coordinators, but {address} has {} MiB; \
+         ask the operator to add space",
+        required_byte_count.div_ceil(1 << 20),
+        available_byte_count >> 20
+    )]
+    InsufficientSpace { address: String, available_byte_count: u64, required_byte_count: u64 },
 }
 
 pub type LedgerResult<T> = Result<T, LedgerError>;

@@ -18,6 +18,7 @@ use crate::node::{Node, Session};
 use crate::raft::snapshot::ReceivedStore;
 use crate::repair::checkpoint::{compute_pause, renew_checkpoint};
 use crate::repair::local::{DAMAGED_PREFIX, PARTIAL_PREFIX};
+use crate::space::{SpaceLimit, record_space_shortage};
 use crate::stores::{STATE_PREFIX, Stores};
 use crate::{Ledger, LedgerError, LedgerResult};
 
@@ -42,6 +43,7 @@ pub async fn run_history_purges(node: &Node, session: &Session) -> LedgerResult<
         let Some(log_index) = requested_index.filter(|_| can_purge && requested_index > finished_index) else {
             continue;
         };
+        let start_time = Instant::now();
         let pause = match purge_history(node, session, log_index).await {
             Ok(copy_duration) => {
                 tracing::info!(log_index, "removed the replaced and deleted values from the ledger's files");
@@ -51,7 +53,11 @@ pub async fn run_history_purges(node: &Node, session: &Session) -> LedgerResult<
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot remove the deleted values from the ledger's files; this will be retried");
-                RETRY_DELAY
+                // A copy that does not fit fills the disk down to the minimum each time.
+                match node.lacks_copy_space() {
+                    true => RETRY_DELAY.max(compute_pause(start_time.elapsed())),
+                    false => RETRY_DELAY,
+                }
             }
         };
         sleep(pause).await;
@@ -91,11 +97,13 @@ async fn rewrite_state(node: &Node, stores: &Arc<Stores>) -> LedgerResult<()> {
         stores.get_state_store().create_snapshot()
     };
     let (disk, generation) = (node.disk.clone(), node.draw_random());
+    let min_free_size = node.get_min_free_size(SpaceLimit::Minimum);
     let copy = node.disk.run_blocking(move || {
         let copy = ReceivedStore::create(&*disk, generation)?;
-        copy_state_without_queries(&*view, &**copy.get_store()).map(|()| copy)
+        copy_state_without_queries(&*disk, &*view, &**copy.get_store(), min_free_size).map(|()| copy)
     });
     let (copy, disk, stores) = (copy.await, node.disk.clone(), stores.clone());
+    record_space_shortage(&stores.lacks_purge_space, &copy);
     let replace_state = async move {
         let mut state_writes = stores.state_writes.lock().await;
         // A snapshot that was installed meanwhile is a copy too.

@@ -33,6 +33,7 @@ mod records;
 mod recovery;
 mod repair;
 mod restore;
+mod space;
 mod state;
 mod stores;
 mod supervisor;

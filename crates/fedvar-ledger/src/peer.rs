@@ -112,6 +112,9 @@ pub struct PeerStatus {
     pub recovery_message: Option<String>,
     pub available_byte_count: u64,
     pub is_disk_full: bool,
+    /// The last attempt to copy the state ended for a lack of space.
+    #[serde(default)]
+    pub lacks_copy_space: bool,
     pub has_damaged_store: bool,
     pub is_disk_hung: bool,
     /// The members that did not answer this node's last ping.
@@ -218,6 +221,7 @@ impl Node {
             },
             available_byte_count: self.get_available_byte_count(),
             is_disk_full,
+            lacks_copy_space: self.lacks_copy_space(),
             has_damaged_store: stores.has_damaged_store,
             is_disk_hung: self.is_disk_hung(),
             unreachable_addresses,

@@ -42,6 +42,10 @@ pub struct Stores {
     pub has_changed_catalog: AtomicBool,
     /// Locked while the checkpoint is written, and before `state_writes`.
     pub checkpoint: tokio::sync::Mutex<Checkpoint>,
+    /// The last checkpoint was abandoned for a lack of space.
+    pub lacks_checkpoint_space: AtomicBool,
+    /// So was the last copy of the state for a purge of the history.
+    pub lacks_purge_space: AtomicBool,
     /// Locked while the state is written or replaced. While the state is copied, it has the batches that the copy lacks.
     pub state_writes: tokio::sync::Mutex<Option<Vec<Batch>>>,
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
@@ -83,6 +87,8 @@ impl Stores {
             log: Log::start(disk.clone(), log_store, log_index),
             has_changed_catalog: false.into(),
             checkpoint: Default::default(),
+            lacks_checkpoint_space: false.into(),
+            lacks_purge_space: false.into(),
             state_writes: Default::default(),
             state: RwLock::new(state),
             cluster_id: Mutex::new(cluster_id),

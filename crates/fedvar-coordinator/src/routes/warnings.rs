@@ -28,8 +28,11 @@ async fn inspect_node(state: &Coordinator, address: &str) -> Option<(String, f64
     Some((greeting.program_version, (greeting.unix_time_ms as f64 - state.ledger.get_unix_time_ms() as f64) / 1e3))
 }
 
-/// Adds the warnings about clocks and versions, and the workers that advertise a wrong address.
+/// Adds the warnings about disks, clocks and versions, and the workers that advertise a wrong address.
 pub async fn add_warnings(state: &Coordinator, status: &mut ClusterStatus) {
+    for node in &mut status.coordinators {
+        node.warnings.extend(state.ledger.find_disk_warning(&node.rpc_address).map(String::from));
+    }
     let coordinators = status
         .coordinators
         .iter_mut()

@@ -14,11 +14,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::ledger_1::{QueryState, StoredQuery, StoredRequest};
-use crate::disk::{ALL_KEYS, Lookup, Store, Table, View, create_corruption_error, get_range_after, read_page};
+use crate::disk::{ALL_KEYS, Disk, Lookup, Store, Table, View, create_corruption_error, get_range_after, read_page};
 use crate::maintenance::MAINTENANCE_INTERVAL;
 use crate::manifest::{BitSet, Clock, ImportProgress, KeyHash};
 use crate::node::Node;
 use crate::peer::add_node_method;
+use crate::space::check_copy_space;
 use crate::state::STATE_TABLES;
 use crate::{ExecutorId, Ledger, LedgerError, LedgerResult, QueryId};
 
@@ -94,10 +95,17 @@ pub(crate) fn has_query_rows(view: &dyn View) -> bool {
 }
 
 /// Copies the other tables durably to `new_state`, which frees the space of the imported ones at once.
-pub(crate) fn copy_state_without_queries(state: &dyn View, new_state: &dyn Store) -> io::Result<()> {
+/// Stops before it leaves less than `min_free_size` bytes on `disk`.
+pub(crate) fn copy_state_without_queries(
+    disk: &dyn Disk,
+    state: &dyn View,
+    new_state: &dyn Store,
+    min_free_size: u64,
+) -> io::Result<()> {
     for &table in STATE_TABLES.iter().filter(|table| !QUERY_TABLES.contains(table)) {
         let mut page = read_page(state, table, ALL_KEYS, PAGE_SIZE)?;
         while let Some(last_key) = page.last().map(|(key, _)| key.clone()) {
+            check_copy_space(disk, min_free_size)?;
             new_state.write(page.into_iter().map(|(key, value)| (table, key, Some(value))).collect())?;
             page = read_page(state, table, get_range_after(Some(last_key)), PAGE_SIZE)?;
         }

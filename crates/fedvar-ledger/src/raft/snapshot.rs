@@ -17,6 +17,7 @@ use super::{SnapshotMeta, Types, Vote};
 use crate::disk::{Disk, Store, Table, View, get_range_after, read_page};
 use crate::node::{Node, Session};
 use crate::peer::{PeerMethod, add_session_method, estimate_max_transfer_time};
+use crate::space::SpaceLimit;
 use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::{Stores, open_state_store};
 use crate::{LedgerError, LedgerResult};
@@ -25,9 +26,6 @@ const PAGE_SIZE: usize = 1 << 20;
 pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The receiver syncs at this interval, so that the last sync is short.
 const PAGES_PER_SYNC: u64 = 32;
-/// The free space that a snapshot leaves. It can use the rest of `--min-free-disk-mib`, because only a node that has
-/// caught up deletes its expired results.
-const RESERVED_SPACE_MIB: u64 = 32;
 
 pub enum SnapshotData {
     Local(Arc<dyn View>),
@@ -116,8 +114,9 @@ impl PeerMethod for InstallSnapshot {
 }
 
 impl Node {
+    /// A snapshot can use the reserve, because only a node that has caught up deletes its expired results.
     pub fn check_snapshot_space(&self) -> LedgerResult<()> {
-        self.check_free_space(self.config.min_free_disk_mib.min(RESERVED_SPACE_MIB))
+        self.check_free_space(self.get_min_free_size(SpaceLimit::Reserve) >> 20)
     }
 
     pub fn has_sent_snapshot_page(&self, max_age: Duration) -> bool {

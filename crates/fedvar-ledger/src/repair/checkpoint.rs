@@ -1,7 +1,6 @@
 //! A second, older copy of the state. The log is purged only up to it, so the two can rebuild the state.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -12,6 +11,7 @@ use crate::disk::{Disk, Store, View};
 use crate::migration::queries::{copy_state_without_queries, has_query_rows};
 use crate::node::Node;
 use crate::raft::LogId;
+use crate::space::{SpaceLimit, check_copy_space, record_space_shortage};
 use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::Stores;
 
@@ -32,21 +32,22 @@ pub fn compute_pause(copy_duration: Duration) -> Duration {
     MAX_PAUSE.min(PAUSE_FACTOR * copy_duration)
 }
 
-/// Replaces the store `name` by a durable copy of `state`.
-pub fn copy_state_to_store(disk: &dyn Disk, state: &dyn View, name: &str) -> io::Result<()> {
+/// Replaces the store `name` by a durable copy of `state`, unless that leaves less than `min_free_size` bytes free.
+pub fn copy_state_to_store(disk: &dyn Disk, state: &dyn View, name: &str, min_free_size: u64) -> io::Result<()> {
+    check_copy_space(disk, min_free_size)?;
     let partial_name = format!("{PARTIAL_PREFIX}copied-{name}");
     disk.remove_store(&partial_name)?;
-    let result =
-        disk.open_store(&partial_name, STATE_TABLES).and_then(|copy| copy_state_without_queries(state, &*copy));
-    // The copy may have filled the disk.
+    let result = disk
+        .open_store(&partial_name, STATE_TABLES)
+        .and_then(|copy| copy_state_without_queries(disk, state, &*copy, min_free_size));
     result.inspect_err(|_| drop(disk.remove_store(&partial_name)))?;
     disk.remove_store(name)?;
     disk.rename_store(&partial_name, name)
 }
 
-fn write_checkpoint(disk: &dyn Disk, state: &dyn Store) -> io::Result<Option<LogId>> {
+fn write_checkpoint(disk: &dyn Disk, state: &dyn Store, min_free_size: u64) -> io::Result<Option<LogId>> {
     let view = state.create_snapshot();
-    copy_state_to_store(disk, &*view, CHECKPOINT_STORE)?;
+    copy_state_to_store(disk, &*view, CHECKPOINT_STORE, min_free_size)?;
     Ok(read_progress(&*view)?.0)
 }
 
@@ -55,24 +56,28 @@ fn write_checkpoint(disk: &dyn Disk, state: &dyn Store) -> io::Result<Option<Log
 /// A node without room for the copy goes on without it.
 pub fn renew_checkpoint_before_purge(disk: &dyn Disk, state: &dyn Store) -> Checkpoint {
     // The copy would lack the queries of format 1.
-    let result = if has_query_rows(state) { Ok(None) } else { write_checkpoint(disk, state) };
+    let result = if has_query_rows(state) { Ok(None) } else { write_checkpoint(disk, state, 0) };
     let result = result
         .inspect_err(|error| tracing::warn!(%error, "cannot renew the ledger's checkpoint; this will be retried"));
     Checkpoint { log_id: result.unwrap_or_default(), pause_end: None }
 }
 
-async fn replace_checkpoint(node: &Node, state: Arc<dyn Store>, checkpoint: &mut Checkpoint) -> LedgerResult<()> {
-    let (disk, start_time) = (node.disk.clone(), Instant::now());
-    let result = node.disk.run_blocking(move || write_checkpoint(&*disk, &*state)).await;
-    checkpoint.log_id = result.map_err(|error| node.report_storage_error(error))?;
+async fn replace_checkpoint(node: &Node, stores: &Stores, checkpoint: &mut Checkpoint) -> LedgerResult<()> {
+    let (disk, state, start_time) = (node.disk.clone(), stores.get_state_store(), Instant::now());
+    // A node that refuses queries already can use the reserve, because the checkpoint lets it purge its log.
+    let limit = if node.check_local_disk().is_ok() { SpaceLimit::Minimum } else { SpaceLimit::Reserve };
+    let min_free_size = node.get_min_free_size(limit);
+    let result = node.disk.run_blocking(move || write_checkpoint(&*disk, &*state, min_free_size)).await;
     checkpoint.pause_end = Some(Instant::now() + compute_pause(start_time.elapsed()));
+    record_space_shortage(&stores.lacks_checkpoint_space, &result);
+    checkpoint.log_id = result.map_err(|error| node.report_storage_error(error))?;
     Ok(())
 }
 
 /// Replaces the checkpoint by a copy of the current state, which must have no queries of format 1.
 pub async fn renew_checkpoint(node: &Node, stores: &Stores) -> LedgerResult<()> {
     let mut checkpoint = stores.checkpoint.lock().await;
-    replace_checkpoint(node, stores.get_state_store(), &mut checkpoint).await
+    replace_checkpoint(node, stores, &mut checkpoint).await
 }
 
 /// Returns the last log index in the checkpoint, after renewing one that ends before `required_index`.
@@ -82,7 +87,7 @@ pub async fn advance_checkpoint(node: &Node, stores: &Stores, required_index: u6
         && checkpoint.pause_end.is_none_or(|time| time <= Instant::now());
     // The copy would lack the queries of format 1.
     if is_due && !node.published.manifest.read().has_format_1_rows {
-        replace_checkpoint(node, stores.get_state_store(), &mut checkpoint).await?;
+        replace_checkpoint(node, stores, &mut checkpoint).await?;
     }
     Ok(checkpoint.log_id.map(|log_id| log_id.index))
 }

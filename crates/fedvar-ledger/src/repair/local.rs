@@ -138,7 +138,7 @@ fn replace_state(disk: &dyn Disk, generation: u64, log: Option<&dyn Store>) -> i
         let copy_checkpoint = || {
             let checkpoint = disk.open_store(CHECKPOINT_STORE, STATE_TABLES)?;
             State::load(&*checkpoint)?;
-            copy_state_to_store(disk, &*checkpoint, &name)?;
+            copy_state_to_store(disk, &*checkpoint, &name, 0)?;
             open_state(disk, generation, log)
         };
         if let Some(state) = discard_damaged(CHECKPOINT_STORE, copy_checkpoint())? {

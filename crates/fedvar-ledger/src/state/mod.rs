@@ -323,7 +323,7 @@ impl StateMachine {
                 (self.node.disk.clone(), self.stores.get_state_store(), self.node.draw_random());
             let copy = move || {
                 let new_store = open_state_store(&*disk, generation)?;
-                copy_state_without_queries(&*store, &*new_store).map(|()| new_store)
+                copy_state_without_queries(&*disk, &*store, &*new_store, 0).map(|()| new_store)
             };
             let new_store = self.node.disk.run_blocking(copy).await?;
             self.stores.install_state_store(&self.node.disk, generation, new_store).await?;
