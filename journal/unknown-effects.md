@@ -33,3 +33,15 @@ As a condition, it hid each deletion of unknown effect. Widening the types would
 | `G34R` beside p.Gly35Arg | The legacy numbering of histones has no mark in the text. Where the residue differs, the target is refused. |
 
 `F5 G1691A` is still read as a protein change if that residue fits. Refusing each target whose letters are bases and fit the `c.` position too would refuse a quarter of names such as `BRAF G469A`.
+
+## Fuzzing
+
+The fuzz target `protein_target` takes any text, transcript and variant through the steps of the planner and the worker, and requires that a variant is found by its own name and terms.
+`test_random_targets.py` does the same through a running service, with malformed annotations. In its first minutes the fuzzer found no panic, and three bases that were not searched:
+
+- A frameshift in the last codons can give the same protein, and is then `stop_retained_variant` without touching the stop codon.
+- A symbolic allele at a splice site is `intron_variant`, whose bases lacked those sites.
+- After a stop codon and an incomplete codon, the last three bases were taken for the stop. Such a stop is now an internal one.
+
+One limit remains. A frameshift is searched for up to 10 residues before the first that changes, and further only within the repeat of a pure indel. A complex allele in a coding repeat
+of over 30 bases whose unit is no multiple of 3 can be missed under its protein name.

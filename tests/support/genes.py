@@ -76,20 +76,25 @@ class Gene:
         return f"{self.contig} {first - 1} . {anchor}{deleted} {alternate} . PASS . GT {calls}"
 
 
-def register_genes(federation, genes, annotation_lines, assembly="GRCh38"):
-    """The `genes` of one contig are adjacent, in their order."""
-    path, sequences = federation.directory / f"{assembly}.fa", {}
-    for gene in genes:
-        sequences[gene.contig] = sequences.get(gene.contig, "") + gene.orient_bases(gene.bases)
+def write_sequences(federation, name, sequences):
+    """Writes a FASTA file of several contigs and its index, and returns the file's URL."""
     text, index_lines = "", []
     for contig, sequence in sequences.items():
         text += f">{contig}\n"
         index_lines.append(f"{contig} {len(sequence)} {len(text)} {len(sequence)} {len(sequence) + 1}")
         text += f"{sequence}\n"
-    path.write_text(text)
-    federation.write_table(f"{path.name}.fai", *index_lines)
+    (federation.directory / name).write_text(text)
+    federation.write_table(f"{name}.fai", *index_lines)
+    return (federation.directory / name).as_uri()
+
+
+def register_genes(federation, genes, annotation_lines, assembly="GRCh38"):
+    """The `genes` of one contig are adjacent, in their order."""
+    sequences = {}
+    for gene in genes:
+        sequences[gene.contig] = sequences.get(gene.contig, "") + gene.orient_bases(gene.bases)
     annotation_url = federation.write_table(f"{assembly}.gff3", *annotation_lines).as_uri()
-    body = {"reference_url": path.as_uri(), "annotation_url": annotation_url}
+    body = {"reference_url": write_sequences(federation, f"{assembly}.fa", sequences), "annotation_url": annotation_url}
     federation.service.register_resource(f"assemblies/{assembly}", body)
 
 

@@ -6,6 +6,7 @@ use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::filter::matches_pattern;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::target::parse_variant;
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantType};
@@ -42,6 +43,25 @@ impl BeaconRequest {
         };
         main.dataset_limit = self.get_row_limit().filter(|_| has_row_count);
         Ok(VariantQueries { carriers: (has_row_count && !is_boolean).then_some(count), main })
+    }
+
+    /// Returns the sequence query of the one variant that a request for alleles at one position most likely means, unless
+    /// it is one already. `read_bases` returns a number of reference bases of a contig, from a 0-based start.
+    pub fn expand_alleles(&self, read_bases: impl FnOnce(&str, u64, usize) -> Option<String>) -> Option<Self> {
+        let parameters = &self.parameters;
+        let (&[start], contig) = (&parameters.start[..], get_contig_name(parameters)?) else { return None };
+        if parameters.end.iter().any(|&end| Some(end) != start.checked_add(1))
+            || translate_target(parameters).ok()?.variant.is_some()
+        {
+            return None;
+        }
+        let alternate = parse_bases(parameters.alternate_bases.as_deref())?;
+        let pattern = parse_bases(parameters.reference_bases.as_deref());
+        let reference = read_bases(contig, start, pattern.as_ref().map_or(1, String::len))?;
+        let is_variant = matches_pattern(reference.as_bytes(), pattern.as_deref()) && reference != alternate;
+        let parameters = VariantParameters { reference_bases: Some(reference), end: Vec::new(), ..parameters.clone() };
+        (is_variant && translate_target(&parameters).ok()?.variant.is_some())
+            .then(|| Self { parameters, ..self.clone() })
     }
 
     /// A Boolean or count response has result sets only if the request asks for them.
@@ -178,8 +198,16 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
                     "bracket start {start:?} or end {end:?} is empty; brackets are half-open"
                 )));
             }
-            request.region = Some(format!("{contig}:{}-{start_limit}", min_start + 1));
-            (filter.min_position, filter.max_position) = (Some(min_start + 1), Some(start_limit));
+            // VCF starts an indel or a symbolic allele at its anchor base, and VRS after it.
+            let includes_anchor = match parameters.variant_type.as_deref().map(str::parse) {
+                None => min_end > min_start,
+                Some(variant_type) => {
+                    !matches!(variant_type, Ok(VariantType::Snv | VariantType::Mnv | VariantType::Bnd))
+                }
+            };
+            let min_position = (min_start + u64::from(!includes_anchor)).max(1);
+            request.region = Some(format!("{contig}:{min_position}-{start_limit}"));
+            (filter.min_position, filter.max_position) = (Some(min_position), Some(start_limit));
             (filter.min_end, filter.max_end) = (Some(min_end), Some(end_limit - 1));
         }
         _ => {

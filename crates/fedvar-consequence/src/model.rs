@@ -7,6 +7,7 @@ use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::transcript::Transcript;
 
 use crate::edit::{Span, convert_to_interval, orient_positions, touches_site};
+use crate::protein_target::FRAMESHIFT_MARGIN;
 use crate::residue::GeneticCode;
 use crate::term::Consequence::*;
 use crate::term::{CODON_CHANGE, Consequence, ConsequenceSet, LENGTH_CHANGE, SPLICE_SITE};
@@ -224,12 +225,15 @@ impl TranscriptModel {
         };
         let whole_terms = TranscriptAblation | TranscriptAmplification;
         match &self.coding {
-            Some(CodingRegion { span, end_codons: [first_codon, last_codon], .. }) => {
+            Some(CodingRegion { span, end_codons: [first_codon, last_codon], indexes, .. }) => {
                 let codon_terms = CODON_CHANGE - (StartLost | StartRetained | StopLost | StopRetained);
                 let other_terms = CodingSequence | FeatureTruncation | CodingTranscript | whole_terms;
                 add_exon_parts(codon_terms | LENGTH_CHANGE | other_terms, span.clone());
                 add_exon_parts(StartLost | StartRetained, first_codon.clone());
-                add_exon_parts(StopLost | StopRetained | IncompleteTerminalCodon, last_codon.clone());
+                add_exon_parts(StopLost | IncompleteTerminalCodon, last_codon.clone());
+                // A frameshift in the last codons can give the same protein.
+                let first_index = indexes.start.max(indexes.end - 3 * (FRAMESHIFT_MARGIN as i64 + 1));
+                add_exon_parts(StopRetained.into(), self.map_indexes(first_index..indexes.end));
                 add_exon_parts(FivePrimeUtr.into(), whole.start..span.start);
                 add_exon_parts(ThreePrimeUtr.into(), span.end..whole.end);
             }
@@ -239,6 +243,8 @@ impl TranscriptModel {
         let mut sites = vec![(Upstream, whole.start - flank..whole.start), (Downstream, whole.end..whole.end + flank)];
         sites.extend(self.coding.is_none().then_some((NonCodingTranscript, whole)));
         sites.extend(self.list_introns().flat_map(list_intron_sites));
+        // A symbolic allele at a splice site is intronic.
+        sites.extend(self.list_introns().map(|intron| (Intron, intron)));
         spans.extend(sites.into_iter().filter(|(term, _)| terms.contains(*term)).map(|(_, span)| span));
         self.convert_to_intervals(spans)
     }

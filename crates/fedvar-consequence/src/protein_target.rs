@@ -12,7 +12,7 @@ use crate::residue::STOP;
 use crate::term::{Consequence, ConsequenceSet, LENGTH_CHANGE};
 
 /// A frameshift can keep this many residues by chance, beyond those of a repeat, before the first that differs.
-const FRAMESHIFT_MARGIN: usize = 10;
+pub(crate) const FRAMESHIFT_MARGIN: usize = 10;
 
 #[derive(Clone, Debug)]
 pub(crate) enum ProteinTarget {
@@ -111,6 +111,7 @@ impl ProteinTarget {
             }
             Self::Edit(ProteinEdit::Replacement { range, inserted }) if range.len() != inserted.len() => 1,
             Self::NewTail { .. } => FRAMESHIFT_MARGIN,
+            Self::Edit(ProteinEdit::Silent(range)) if protein[range.end - 1] == STOP => FRAMESHIFT_MARGIN,
             Self::Residues(_) | Self::Edit(_) => 0,
         };
         let searched = match self {

@@ -65,7 +65,7 @@ impl Translation {
             protein.push(STOP);
         }
         drop(residues);
-        let internal_count = protein.len().saturating_sub(1);
+        let internal_count = protein.len() - usize::from(base_count <= 3 * protein.len());
         for (index, residue) in protein[..internal_count].iter_mut().enumerate().filter(|entry| *entry.1 == STOP) {
             if is_checked && !transcript.has_recoded_stop {
                 return Err(TranslationError::InternalStop { codon_number: index + 1 });

@@ -284,7 +284,8 @@ pub fn get_base_set(code: u8) -> usize {
     b"=ACMGRSVTWYHKDBN".iter().position(|&candidate| candidate == code).unwrap_or(0)
 }
 
-fn matches_pattern(bases: &[u8], pattern: Option<&str>) -> bool {
+/// Returns whether each of `bases` is one that its IUPAC code in `pattern` allows. `None` matches any bases.
+pub fn matches_pattern(bases: &[u8], pattern: Option<&str>) -> bool {
     let matches_code = |(&base, code)| get_base_set(base) != 0 && get_base_set(base) & !get_base_set(code) == 0;
     pattern.is_none_or(|pattern| pattern.len() == bases.len() && bases.iter().zip(pattern.bytes()).all(matches_code))
 }

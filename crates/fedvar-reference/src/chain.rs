@@ -31,6 +31,8 @@ pub enum LiftError {
     Unmapped,
     #[error("the chain maps the variant's span more than once, or with a gap")]
     NotUnique,
+    #[error("the chain maps another location to the same bases, with at least the same score")]
+    SharedDestination,
     #[error("the two references differ in the variant's span")]
     ReferencesDiffer,
     #[error("the chain is for a contig of another length than the reference's")]
@@ -46,6 +48,8 @@ struct Destination {
     /// The position to which the block's first base maps.
     position: u64,
     is_reverse: bool,
+    /// That of the block's chain.
+    score: usize,
 }
 
 /// Its bounds are 1-based and half-open.
@@ -53,6 +57,8 @@ type Block = rust_lapper::Interval<u64, Destination>;
 
 pub struct Chain {
     blocks: HashMap<ContigKey, Lapper<u64, Destination>>,
+    /// By the contig to which they map, the destinations of the blocks, each with its score.
+    destinations: HashMap<ContigKey, Lapper<u64, usize>>,
     /// The length of each source contig.
     base_counts: HashMap<ContigKey, u64>,
     digest: Digest,
@@ -74,8 +80,14 @@ impl Chain {
             blocks.entry(contig).or_default().extend(list_blocks(&section)?);
         }
         ensure!(!blocks.is_empty(), "the file has no chain");
+        let locate_destination = |block: &Block| {
+            let Interval { start, end } = map_span(block, Interval::new(block.start, block.stop - 1));
+            (block.val.contig.clone(), rust_lapper::Interval { start, stop: end + 1, val: block.val.score })
+        };
+        let destinations = blocks.values().flatten().map(locate_destination).into_group_map();
+        let destinations = destinations.into_iter().map(|(contig, spans)| (contig, Lapper::new(spans))).collect();
         let blocks = blocks.into_iter().map(|(contig, blocks)| (contig, Lapper::new(blocks))).collect();
-        Ok(Self { blocks, base_counts, digest: hash_file(path)? })
+        Ok(Self { blocks, destinations, base_counts, digest: hash_file(path)? })
     }
 
     /// Refuses a chain that does not start from the assembly of `reference`.
@@ -132,7 +144,13 @@ impl Chain {
     fn find_block(&self, contig: &ContigKey, span: Interval) -> Result<&Block, LiftError> {
         let blocks = self.blocks.get(contig).ok_or(LiftError::Unmapped)?.find(span.start, span.end + 1);
         let block = blocks.at_most_one().map_err(|_| LiftError::NotUnique)?;
-        block.filter(|block| block.start <= span.start && span.end < block.stop).ok_or(LiftError::Unmapped)
+        let block =
+            block.filter(|block| block.start <= span.start && span.end < block.stop).ok_or(LiftError::Unmapped)?;
+        // One call must not count for two copies of a segment, so only the best chain to its bases lifts.
+        let Interval { start, end } = map_span(block, span);
+        let rivals =
+            self.destinations[&block.val.contig].find(start, end + 1).filter(|other| other.val >= block.val.score);
+        if rivals.count() > 1 { Err(LiftError::SharedDestination) } else { Ok(block) }
     }
 
     pub(crate) fn digest(&self) -> Digest {
@@ -152,7 +170,8 @@ fn list_blocks(section: &Section) -> anyhow::Result<Vec<Block>> {
         let size = record.size();
         ensure!(target_offset + size <= target_size, "chain {id} continues past the end of its contig");
         let position = if is_reverse { target_size - target_offset } else { target_offset + 1 };
-        let val = Destination { contig: contig.clone(), base_count: target_size, position, is_reverse };
+        let score = section.header().score();
+        let val = Destination { contig: contig.clone(), base_count: target_size, position, is_reverse, score };
         blocks.extend((size > 0).then_some(Block { start: source_offset + 1, stop: source_offset + size + 1, val }));
         source_offset += size + record.dt().unwrap_or(0);
         target_offset += size + record.dq().unwrap_or(0);

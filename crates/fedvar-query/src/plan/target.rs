@@ -388,7 +388,7 @@ impl TargetResolver<'_> {
     fn split_region(&self, name: &str, interval: Interval) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let (mut parts, mut remainders) = (Vec::new(), vec![interval]);
         let has_x = || self.scope.find_contig(&ContigKey::new("X")).is_some();
-        for region in self.list_pseudoautosomal_regions(&self.resolve_key(name)?) {
+        for region in list_pseudoautosomal_regions(&self.scope.assembly.id, &self.resolve_key(name)?) {
             let is_inside = region.on_y.contains(interval);
             let Some(part) = region.move_to_x(interval).filter(|_| is_inside || has_x()) else { continue };
             parts.push((self.resolve_contig("X")?, part));
@@ -404,15 +404,9 @@ impl TargetResolver<'_> {
         Ok(parts)
     }
 
-    /// Returns none unless `key` is Y.
-    fn list_pseudoautosomal_regions(&self, key: &ContigKey) -> impl Iterator<Item = PseudoautosomalRegion> + use<> {
-        let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(&self.scope.assembly.id)).flatten();
-        assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions)
-    }
-
     /// Returns the position on X of a pseudoautosomal position of Y.
     fn move_to_x(&self, key: &ContigKey, position: u64) -> Option<u64> {
-        let mut regions = self.list_pseudoautosomal_regions(key);
+        let mut regions = list_pseudoautosomal_regions(&self.scope.assembly.id, key);
         regions.find_map(|region| Some(region.move_to_x(Interval::new(position, position))?.start))
     }
 
@@ -474,6 +468,15 @@ impl TargetResolver<'_> {
         target.loci.extend(loci);
         Ok(())
     }
+}
+
+/// Returns none unless `key` is Y.
+fn list_pseudoautosomal_regions(
+    assembly_id: &str,
+    key: &ContigKey,
+) -> impl Iterator<Item = PseudoautosomalRegion> + use<> {
+    let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(assembly_id)).flatten();
+    assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions)
 }
 
 async fn yield_periodically(entry_index: usize) {

@@ -1,12 +1,16 @@
 //! Maps the variants of a target to the other assemblies of its scope.
 
 use fedvar_evaluate::Surroundings;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::compute_search_interval;
+use fedvar_genome::target::VariantText;
+use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Assembly;
-use fedvar_reference::LiftError;
+use fedvar_reference::{LiftError, Reference};
 
-use super::{Locus, Target, TargetContig, TargetResolver, yield_periodically};
+use super::{Locus, Target, TargetContig, TargetResolver, list_pseudoautosomal_regions, yield_periodically};
 use crate::QueryError;
 
 /// The loci of a target in another assembly.
@@ -15,6 +19,24 @@ pub(crate) struct LiftedLoci {
     pub assembly: Name,
     /// For each of the target's own loci.
     pub loci: Vec<Result<Locus, LiftError>>,
+}
+
+/// A dataset of `assembly` has the records of Y's pseudoautosomal regions on X.
+fn move_lifted_to_x(
+    (key, variant): (ContigKey, Variant),
+    assembly: &Assembly,
+    reference: &Reference,
+) -> Result<(ContigKey, Variant), LiftError> {
+    let mut regions = list_pseudoautosomal_regions(&assembly.id, &key);
+    let Some(base) = regions.find_map(|region| region.move_to_x(Interval::new(variant.position, variant.position)))
+    else {
+        return Ok((key, variant));
+    };
+    let key = ContigKey::new("X");
+    let sequence = reference.get_contig(&key).ok_or(LiftError::Unmapped)?;
+    let moved = VariantText::from_fields("", &base.start.to_string(), &variant.reference, &variant.alternate)
+        .and_then(|text| text.normalize(Some(sequence)));
+    Ok((key, moved.map_err(|_| LiftError::ReferencesDiffer)?))
 }
 
 impl TargetResolver<'_> {
@@ -35,9 +57,12 @@ impl TargetResolver<'_> {
         };
         let chain = self.references.open_chain(&self.scope.assembly.chains[&assembly.id]).await?;
         let reference = self.references.open_reference(pin).await?;
-        Ok(chain.lift_variant((&contig.key, sequence), variant, &reference).map(|(key, variant)| {
-            let lift_variant = |other| chain.lift_variant((&contig.key, sequence), other, &reference).ok();
-            let other_reading = locus.other_reading.as_ref().and_then(lift_variant).filter(|other| other.0 == key);
+        let lift_variant = |variant: &Variant| {
+            move_lifted_to_x(chain.lift_variant((&contig.key, sequence), variant, &reference)?, assembly, &reference)
+        };
+        Ok(lift_variant(variant).map(|(key, variant)| {
+            let other_reading = locus.other_reading.as_ref().and_then(|other| lift_variant(other).ok());
+            let other_reading = other_reading.filter(|other| other.0 == key);
             let locus = Locus {
                 interval: compute_search_interval(&variant, reference.get_contig(&key)),
                 surroundings: Some(Surroundings::new(&key, &variant, reference.get_contig(&key))),

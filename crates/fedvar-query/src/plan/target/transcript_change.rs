@@ -11,7 +11,7 @@ use fedvar_reference::{AnnotatedTranscript, Annotation};
 use super::gene::partition_names;
 use super::other_spellings::{Notations, Reading};
 use super::variant::{ResolvedVariant, select_only_variant};
-use super::{TargetContig, TargetResolver, prefer_primary_copies};
+use super::{TargetContig, TargetResolver, list_pseudoautosomal_regions, prefer_primary_copies};
 use crate::QueryError;
 
 /// A transcript whose positions map to the reference.
@@ -64,7 +64,8 @@ impl TargetResolver<'_> {
     /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
     fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
         let span = transcript.get_span();
-        let region = self.list_pseudoautosomal_regions(contig).find(|region| region.on_y.contains(span))?;
+        let region =
+            list_pseudoautosomal_regions(&self.scope.assembly.id, contig).find(|region| region.on_y.contains(span))?;
         Some(Transcript {
             exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
             coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),
