@@ -14,6 +14,7 @@ from support.polling import wait_until
 from support.ports import is_listening, reserve_port
 from support.sample_data import ANNOTATION, DATASETS, IDENTIFIERS, SEQUENCE, write_dataset, write_reference
 from support.scheduling import schedule_tests
+from support.watches import Members
 
 
 def pytest_itemcollected(item):
@@ -33,6 +34,15 @@ def pytest_collection_modifyitems(items):
 def federation(tmp_path):
     with start_federation(tmp_path) as federation:
         yield federation
+
+
+@pytest.fixture
+def members(federation):
+    with federation.start_site("b"):
+        members = Members(federation)
+        members.register_carriers(1)
+        members.register_carriers(1, 1, "b")
+        yield members
 
 
 @pytest.fixture(scope="session")

@@ -14,7 +14,9 @@ site as a failure of the whole site, and after three let one caller ask it every
   Only `Outage` counts in `SiteOutages`.
 - The worker's `SiteUnavailable` was not enough for that class, because one object that answers 500 gives it too. An outage is
   a pause, or a circuit that is open for the whole site at every reader.
-- The table only limits repetitions. Each query and each watch asks a site once, whatever others have met there.
+- The table only limits repetitions. Each query asks a site once, whatever others have met there.
+- The watch that has waited for the longest is evaluated first, and three failures of a site defer only the watches that it has
+  failed before.
 - The final round asks an awaited site again, unless it is in an outage or has used the previous round's whole timeout. The
   partial answer thus names the changed file.
 

@@ -17,63 +17,13 @@ from support.federation import format_snv, start_federation
 from support.paths import BINARY
 from support.polling import wait_until
 from support.recoveries import begin_recovery
+from support.watches import FIRST, SECOND, Members
 
-FIRST, SECOND = "chr1:100:A:G", "chr1:200:A:G"
 COUNT_TEXT_LINES = """element => {
     const range = document.createRange();
     range.selectNodeContents(element);
     return range.getClientRects().length;
 }"""
-
-
-class Members:
-    """Registers datasets with given carriers, and reads the events of the user `researcher`."""
-
-    def __init__(self, federation):
-        self.federation, self.service, self.file_count = federation, federation.service, 0
-        self.client = fedvar.Client(self.service.urls, self.service.token, retry_timeout_s=120)
-
-    def register_carriers(self, first_count, second_count=0, site="a", dataset=None, **fields):
-        self.file_count += 1
-        dataset = dataset or site
-        records = [
-            format_snv(position, " ".join(["0/1"] * count + ["0/0"] * (9 - count)))
-            for position, count in ((100, first_count), (200, second_count))
-        ]
-        samples = " ".join(f"{dataset}{index}" for index in range(9))
-        files = [{"path": self.federation.write_vcf(f"file{self.file_count}", samples, records)}]
-        body = {"site": site, "assembly": "GRCh38", "files": files, "whole_genome": True, **fields}
-        self.service.register_resource(f"datasets/{dataset}", body)
-
-    def create_watch(self, target, client=None, **options):
-        client = client or self.client
-        watch_id = client.create_watch(target, assembly="GRCh38", **options)["id"]
-        wait_until(lambda: all(watch["state"] == "active" for watch in client.list_watches()))
-        return watch_id
-
-    def wait_for_events(self, event_count, watch_id=None, client=None):
-        client = client or self.client
-        wait_until(lambda: len(client.list_watch_events(watch_id)) >= event_count, timeout_s=120)
-        return [
-            (event["site"], event.get("variant"), event["previous_carrier_count"], event["carrier_count"])
-            for event in client.list_watch_events(watch_id)
-        ]
-
-    def create_client(self, user, **fields):
-        token = self.service.administer("POST", "/v1/tokens", {"user": user, **fields})
-        return fedvar.Client(self.service.urls, token["token"]), token["id"]
-
-    def delete_resource(self, path):
-        assert self.service.send_request("DELETE", f"/v1/{path}", None, self.service.admin_token).status == 204
-
-
-@pytest.fixture
-def members(federation):
-    with federation.start_site("b"):
-        members = Members(federation)
-        members.register_carriers(1)
-        members.register_carriers(1, 1, "b")
-        yield members
 
 
 def test_each_rise_of_a_variant_a_list_and_a_region_gives_one_event(members):
@@ -289,17 +239,11 @@ def test_event_of_a_site_without_a_contact_has_those_of_its_datasets(members, br
         assert page.evaluate("document.documentElement.scrollWidth") == 360
 
 
-def register_with_values(members, site, values, carrier_count, **fields):
-    rows = (f"{site}{index} {value}" for index, value in enumerate(values))
-    path = members.federation.write_table(f"sheet{members.file_count}.tsv", "sample clinic", *rows).name
-    members.register_carriers(carrier_count, site=site, samples_path=path, queryable_columns=["clinic"], **fields)
-
-
 def test_watch_of_values_that_a_site_partly_lacks_gives_its_events(members):
-    register_with_values(members, "a", ["north"] * 9, 1)
-    register_with_values(members, "b", ["south"] * 9, 1)
+    members.register_values("a", ["north"] * 9, 1)
+    members.register_values("b", ["south"] * 9, 1)
     watch_id = members.create_watch([FIRST, SECOND], people={"clinic": ["north", "south"]})
-    register_with_values(members, "a", ["north"] * 9, 2)
+    members.register_values("a", ["north"] * 9, 2)
     assert members.wait_for_events(1, watch_id) == [("a", FIRST, 1, 2)]
     members.client.create_watch(FIRST, assembly="GRCh38", people={"clinic": ["north", "suoth"]})
     wait_until(lambda: any("suoth" in str(watch.get("error")) for watch in members.client.list_watches()))
@@ -307,16 +251,16 @@ def test_watch_of_values_that_a_site_partly_lacks_gives_its_events(members):
 
 def test_event_from_true_values_needs_the_trusted_group(members):
     values = ["rare", *["common"] * 8]
-    register_with_values(members, "a", values, 0, trusted_groups=["lab"])
+    members.register_values("a", values, 0, trusted_groups=["lab"])
     trusted_client, other_client = [members.create_client("ann", groups=groups)[0] for groups in (["lab"], [])]
     members.create_watch(FIRST, trusted_client, people={"clinic": ["rare"]})
-    register_with_values(members, "a", values, 1)
+    members.register_values("a", values, 1)
     assert members.wait_for_events(1, client=trusted_client) == [("a", None, 0, 1)]
     assert other_client.list_watch_events() == []
 
 
 def test_changed_declaration_evaluates_the_watches_that_select_people(members):
-    register_with_values(members, "a", ["G40.1"] * 2 + ["G40"] * 7, 4, min_cohort_size=1)
+    members.register_values("a", ["G40.1"] * 2 + ["G40"] * 7, 4, min_cohort_size=1)
     members.create_watch(FIRST)
     watch_id = members.create_watch(FIRST, people={"clinic": ["G40"]})
     record_count = len(list_audited_requests(members))
@@ -396,8 +340,7 @@ def test_events_equal_the_rises_of_plain_counts(members, seed):
         else:
             register_dataset(dataset, generator.choice([[], [], [], ["closed"]]) if len(dataset) > 1 else [])
             datasets.add(dataset)
-        # An evaluation that activates a new watch has a catalog with the change.
-        members.client.delete_watch(members.create_watch("chr1:1-10"))
+        members.wait_for_evaluation()
         previous_counts, counts = counts, count_carriers()
         rises = [(*key, previous_counts.get(key, 0), count) for key, count in counts.items()]
         expected += [str(rise) for rise in rises if rise[-1] > rise[-2]]

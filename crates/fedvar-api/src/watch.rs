@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::query::{QueryFailure, QueryRequest};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct WatchRequest {
     /// A `count` of a variant, a list or a gene.
@@ -13,6 +13,12 @@ pub struct WatchRequest {
     /// Up to 256 bytes, which only the owner and admins see.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
+    /// That of the answer which the user has seen. The carriers of datasets that have changed since then count as new.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catalog_version: Option<u64>,
+    /// Those of that answer. Their carriers count as new.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub incomplete_sites: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,20 +51,43 @@ pub struct WatchList {
     pub next_cursor: Option<String>,
 }
 
-/// A site has more carriers than at its previous evaluation.
+/// What a site newly shows, from the most to the least certain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WatchEventKind {
+    /// Its count has risen.
+    #[default]
+    Carriers,
+    /// A dataset has its first hit that cannot be counted.
+    UncountedHit,
+    /// A dataset has a related variant, a filtered call, or a further carrier with unknown values.
+    PossibleHit,
+}
+
+impl WatchEventKind {
+    pub fn is_counted(self) -> bool {
+        self == Self::Carriers
+    }
+}
+
+/// A site shows more than at its previous evaluation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WatchEvent {
     /// Also the `cursor` of the events that follow it.
     pub id: String,
     pub watch_id: String,
+    #[serde(default)]
+    pub kind: WatchEventKind,
     /// RFC 3339.
     pub time: String,
     pub site: String,
     /// The entry of a list.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant: Option<String>,
-    pub previous_carrier_count: u64,
-    pub carrier_count: u64,
+    /// As `carrier_count`, at the previous evaluation.
+    pub previous_carrier_count: Option<u64>,
+    /// The site's count. It is `null` if the site has only hits that cannot be counted.
+    pub carrier_count: Option<u64>,
     pub catalog_version: u64,
 }
 

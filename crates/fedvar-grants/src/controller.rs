@@ -30,6 +30,9 @@ const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(2);
 /// With hundreds of sites a table takes milliseconds to plan and to store, so the next one waits this many times as long.
 const PLANNING_PAUSE_FACTOR: u32 = 8;
 
+/// A running worker reports at least twice in this time.
+const MAX_RUNNING_REPORT_AGE: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+
 /// A report is kept this long, so that a delayed earlier one is recognized.
 const REPORT_RETENTION: Duration = Duration::from_secs(60);
 
@@ -40,8 +43,37 @@ struct State {
     suspension_times: BTreeMap<(WorkerId, u64), Instant>,
     /// The latest 401, 403, 404 or changed version of each pool's site. It ends the stale data of all its readers.
     denial_times: BTreeMap<PoolKey, Instant>,
-    /// Whether each address is to be drained or undrained, with the time of the request, which its sender repeats.
-    drain_requests: BTreeMap<String, (bool, Instant)>,
+    /// By address.
+    drain_requests: BTreeMap<String, DrainRequest>,
+}
+
+/// Its sender repeats it until it is fulfilled.
+struct DrainRequest {
+    /// Otherwise the worker is to be undrained.
+    is_drain: bool,
+    first_time: Instant,
+    latest_time: Instant,
+}
+
+impl State {
+    /// Returns the workers that have reported recently, and after the start of each successor of a crashed worker, because
+    /// workers often crash together.
+    fn list_running_workers(&self, table: &GrantTable, now: Instant) -> BTreeSet<WorkerId> {
+        let has_predecessor = |worker: &WorkerId, report: &WorkerReport| {
+            table.workers.iter().any(|(other, entry)| other != worker && entry.rpc_address == report.rpc_address)
+        };
+        let successors = self.reports.iter().filter(|(worker, (report, _))| has_predecessor(worker, report));
+        let start_times = successors.map(|(_, (report, time))| time.checked_sub(report.uptime));
+        let min_time = start_times.fold(now.checked_sub(MAX_RUNNING_REPORT_AGE), Option::max);
+        self.reports.iter().filter(|(_, (_, time))| Some(*time) >= min_time).map(|(&worker, _)| worker).collect()
+    }
+
+    /// Returns whether the workers that would take over from the one at `address` can all have crashed before `time`.
+    fn awaits_other_worker(&self, table: &GrantTable, address: &str, time: Instant) -> bool {
+        let others = table.workers.iter().filter(|(_, entry)| entry.rpc_address != address && entry.is_eligible());
+        let has_reported = |worker| self.reports.get(worker).is_some_and(|(_, report_time)| *report_time >= time);
+        others.map(|(worker, _)| has_reported(worker)).max() == Some(false)
+    }
 }
 
 pub(crate) struct Controller<L> {
@@ -106,7 +138,7 @@ impl<L: GrantLedger> Controller<L> {
         let state = &mut *self.state.lock();
         state.reports.retain(|_, (_, time)| now < *time + REPORT_RETENTION);
         state.denial_times.retain(|key, _| table.pools.contains_key(key));
-        state.drain_requests.retain(|_, (_, time)| now < *time + SUSPENSION_TIMEOUT);
+        state.drain_requests.retain(|_, request| now < request.latest_time + SUSPENSION_TIMEOUT);
         state.suspension_times = (table.workers.iter())
             .filter_map(|(&worker, entry)| Some((worker, entry.suspended_revision?)))
             .map(|key| (key, state.suspension_times.get(&key).copied().unwrap_or(now)))
@@ -127,13 +159,17 @@ impl<L: GrantLedger> Controller<L> {
             .keys()
             .filter(|&worker| !reports.contains_key(worker) && (has_listened || is_replaced(worker)));
         let list_addresses = |is_drain| -> BTreeSet<_> {
-            let requests = state.drain_requests.iter().filter(|(_, request)| request.0 == is_drain);
+            let requests = state.drain_requests.iter().filter(|(address, request)| {
+                request.is_drain == is_drain
+                    && !(is_drain && state.awaits_other_worker(table, address, request.first_time))
+            });
             requests.map(|(address, _)| address.clone()).collect()
         };
         let observations = Observations {
             catalog,
             tuning: &self.tuning,
             silent_workers: silent_workers.copied().collect(),
+            running_workers: state.list_running_workers(table, now),
             reports,
             suspension_ages: state.suspension_times.iter().map(|(&(worker, _), &time)| (worker, now - time)).collect(),
             day: self.ledger.get_unix_time_ms() / 86_400_000,
@@ -231,7 +267,10 @@ impl<L: GrantLedger> Controller<L> {
         }
         if let Command::Drain { rpc_address } | Command::Undrain { rpc_address } = &command {
             let is_drain = matches!(command, Command::Drain { .. });
-            self.state.lock().drain_requests.insert(rpc_address.clone(), (is_drain, Instant::now()));
+            let (requests, latest_time) = (&mut self.state.lock().drain_requests, Instant::now());
+            let earlier_request = requests.get(rpc_address).filter(|request| request.is_drain == is_drain);
+            let first_time = earlier_request.map_or(latest_time, |request| request.first_time);
+            requests.insert(rpc_address.clone(), DrainRequest { is_drain, first_time, latest_time });
             self.planning_trigger.notify_one();
         }
         let fulfillment = async {
@@ -244,7 +283,7 @@ impl<L: GrantLedger> Controller<L> {
         }
         // The request must not apply to the next process at the address.
         if let Command::Drain { rpc_address } = &command {
-            self.state.lock().drain_requests.retain(|address, (is_drain, _)| address != rpc_address || !*is_drain);
+            self.state.lock().drain_requests.retain(|address, request| address != rpc_address || !request.is_drain);
         }
         CommandStatus::Fulfilled
     }

@@ -39,6 +39,8 @@ pub(crate) struct Observations<'a> {
     pub reports: BTreeMap<WorkerId, &'a WorkerReport>,
     /// The workers whose heartbeats are overdue.
     pub silent_workers: BTreeSet<WorkerId>,
+    /// Only these get further permits. Another can have crashed, and would take them into its quarantine.
+    pub running_workers: BTreeSet<WorkerId>,
     /// A lower bound on the time since the commit of each current suspension.
     pub suspension_ages: BTreeMap<WorkerId, Duration>,
     /// Days since the Unix epoch, in UTC.
@@ -251,16 +253,18 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         for (worker, share) in members.into_iter().zip(compute_shares(pool.cap, budget, &demands, has_byte_rate)) {
             let share = restarted_workers.limit_share(worker, share, equal_share);
             let grant = pool.grants.entry(worker).or_default();
-            let added_count = share.saturating_sub(grant.held_count).min(free_count);
+            let is_running = observations.running_workers.contains(&worker);
+            let added_count = if is_running { share.saturating_sub(grant.held_count).min(free_count) } else { 0 };
             free_count -= added_count;
             grant.is_member = true;
             grant.held_count += added_count;
             grant.permit_count = share.min(grant.held_count);
         }
         if let Some(candidate) = candidate.filter(|_| held_count <= pool.cap) {
+            let is_running = observations.running_workers.contains(&candidate);
             // A hung site keeps each candidate's permit, so together they get only half of the slack.
             let grant = pool.grants.entry(candidate).or_default();
-            grant.held_count = grant.held_count.max((2 * free_count > pool.cap / SLACK_DIVISOR).into());
+            grant.held_count = grant.held_count.max((is_running && 2 * free_count > pool.cap / SLACK_DIVISOR).into());
             grant.permit_count = grant.held_count.min(1);
         }
     }

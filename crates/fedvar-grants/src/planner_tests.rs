@@ -60,6 +60,7 @@ impl Fixture {
             reports: self.reports.iter().map(|(&worker, report)| (worker, report)).collect(),
             suspension_ages: silent_workers.iter().map(|&worker| (worker, self.suspension_age)).collect(),
             silent_workers,
+            running_workers: self.reports.keys().copied().collect(),
             day: self.day,
             drained_addresses: &self.drained_addresses,
             undrained_addresses: &self.undrained_addresses,

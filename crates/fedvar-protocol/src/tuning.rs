@@ -166,6 +166,8 @@ pub struct QueryTuning {
     /// A query with `wait_for_sites` stores its parts and runs a second round even if every site has answered. Only tests
     /// turn it on.
     pub ends_from_stored_parts: bool,
+    /// Unless it is 0, the evaluation of a watch of a variant at this position panics. Only tests set it.
+    pub panicking_watch_position: u64,
     /// The recent queries of a block after which a coordinator loads it. Tests lower it.
     pub hot_block_query_count: u32,
     /// The least time from the end of one load of a block to the start of the next. Tests lower it.
@@ -216,6 +218,7 @@ impl Default for QueryTuning {
             row_buffer_kib: 32 << 10,
             min_round_interval_ms: 1000,
             ends_from_stored_parts: false,
+            panicking_watch_position: 0,
             hot_block_query_count: 5,
             hot_block_load_interval_ms: 1000,
             negligible_plan_kib: 16 << 10,

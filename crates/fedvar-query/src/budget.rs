@@ -83,6 +83,11 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    /// The query has used its whole estimate.
+    pub fn settle_whole(&self) {
+        self.amount.store(0, Ordering::Relaxed);
+    }
+
     /// Replaces the estimate by what the query has used.
     pub fn settle_amount(&self, used_amount: u64) {
         let refund = self.budget.compute_refill_duration(self.amount.swap(0, Ordering::Relaxed));
@@ -95,7 +100,9 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.settle_amount(0);
+        if *self.amount.get_mut() > 0 {
+            self.settle_amount(0);
+        }
     }
 }
 

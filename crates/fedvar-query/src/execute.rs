@@ -407,6 +407,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if self.row_buffer.has_excess() && (!self.merger.is_finished() || self.row_buffer.get_capacity() == 0) {
                 Box::pin(self.row_buffer.spill_excess(&mut self.merger, self.sink)).await?;
             }
+            if self.pass.is_some() {
+                Box::pin(self.record_parts()).await?;
+            }
             if !self.merger.is_finished() {
                 self.wait_for_events(&mut events).await;
                 // The next plan can reuse the outputs that arrive together with a retirement.
@@ -414,9 +417,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 events.drain(..).try_for_each(|event| self.handle_event(event))?;
                 continue;
             }
-            if self.pass.is_some() {
-                Box::pin(self.record_parts()).await?;
-            }
+            self.pass.as_ref().map_or(Ok(()), |pass| pass.finish_pass(&self.merger))?;
             if !self.plan.has_row_tasks() || self.hot_rows.is_some() {
                 return Ok(());
             }
@@ -427,12 +428,15 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
     }
 
-    /// Fails if the query must wait for further sites.
     async fn record_parts(&mut self) -> Result<(), QueryError> {
-        for task_index in 0..self.plan.tasks.len() {
-            self.merger.load_rows(task_index).await?;
+        let Some(pass) = &mut self.pass else { return Ok(()) };
+        for site_index in pass.list_new_sites(&self.merger) {
+            for task_index in self.plan.sites[site_index].tasks.clone() {
+                self.merger.load_rows(task_index).await?;
+            }
+            pass.record_site(&self.merger, site_index);
         }
-        self.pass.as_ref().map_or(Ok(()), |pass| pass.record_sites(&self.merger))
+        Ok(())
     }
 
     /// Cancel safe.

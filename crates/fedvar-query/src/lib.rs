@@ -16,6 +16,7 @@ mod engine;
 mod error;
 mod execute;
 mod execute_annotation;
+mod findings;
 mod format_1;
 mod hot;
 mod interim;
@@ -34,9 +35,10 @@ mod site_error;
 pub use config::QueryConfig;
 pub use engine::{
     CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, QueryEngine, QuerySubmission,
-    ResolvedRequest, TOO_MANY_ATTEMPTS_CODE,
+    ResolvedRequest, Subquery, TOO_MANY_ATTEMPTS_CODE,
 };
 pub use error::{ErrorKind, QueryError};
+pub use findings::{Finding, Findings};
 pub use outages::SiteOutages;
 pub use request::{
     AnnotationRecord, DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_annotation_record, decode_request,

@@ -171,10 +171,22 @@ fn get_entries_mut(request: &mut QueryRequest) -> &mut [String] {
 /// Encodes `request` with each of `redacted_entries` at its index.
 pub(crate) fn encode_redacted(request: &StoredRequest, redacted_entries: &[(usize, String)]) -> Bytes {
     let mut request = Cow::Borrowed(request);
-    for (index, entry) in redacted_entries {
-        get_entries_mut(&mut request.to_mut().request)[*index].clone_from(entry);
+    if !redacted_entries.is_empty() {
+        replace_entries(&mut request.to_mut().request, redacted_entries);
     }
     encode_versioned(&request)
+}
+
+/// Puts each of `entries` at its index.
+pub(crate) fn replace_entries(request: &mut QueryRequest, entries: &[(usize, String)]) {
+    entries.iter().for_each(|(index, entry)| get_entries_mut(request)[*index].clone_from(entry));
+}
+
+/// Returns the entries at `indexes`, each with its index.
+pub(crate) fn list_entries(request: &QueryRequest, indexes: impl Iterator<Item = usize>) -> Vec<(usize, String)> {
+    let single_entry = request.variant.as_ref().or(request.target.as_ref());
+    let get_entry = |index: usize| request.variants.as_ref().map_or(single_entry, |entries| entries.get(index));
+    indexes.filter_map(|index| Some((index, get_entry(index)?.clone()))).collect()
 }
 
 pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {

@@ -17,23 +17,37 @@ use crate::{ErrorKind, QueryError};
 /// The code of the error with which a round ends if a site has yet to answer.
 pub(crate) const AWAITED_SITES_CODE: &str = "awaited_sites";
 
-/// The aggregates of one complete site.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SitePart {
+/// A site can take this long to show in a poll, and to become durable.
+pub(crate) const PART_STORE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartKey {
     pub site: Name,
     /// It is of the pass that finds the common variants.
     pub is_frequency_pass: bool,
     pub fingerprint: Digest,
+}
+
+/// The aggregates of one complete site.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SitePart {
+    pub key: PartKey,
     pub catalog_version: u64,
     pub time_unix_ms: u64,
     pub content: Bytes,
 }
 
+/// What a round has yet to store.
+#[derive(Default)]
+pub(crate) struct PartChanges {
+    pub discarded_keys: Vec<PartKey>,
+    pub new_parts: Vec<SitePart>,
+}
+
 #[derive(Default)]
 pub(crate) struct RoundState {
-    /// At most one for each site and pass.
     pub parts: Vec<SitePart>,
-    pub has_changed_parts: bool,
+    pub changes: PartChanges,
     /// The parts that have stood for their sites in a whole pass.
     pub restored_part_count: u64,
     pub answered_sites: BTreeSet<Name>,
@@ -60,6 +74,9 @@ pub(crate) struct Pass<'a> {
     fingerprints: Vec<Digest>,
     /// By site index: its results are those of its part.
     is_restored: Vec<bool>,
+    /// By site index: the round has a part with its current results.
+    has_part: Vec<bool>,
+    next_record_time: Instant,
 }
 
 fn is_frequency_pass(plan: &Plan) -> bool {
@@ -67,23 +84,28 @@ fn is_frequency_pass(plan: &Plan) -> bool {
 }
 
 impl Round {
-    /// Completes the sites whose parts are valid for `plan`, and discards the other parts of its pass.
+    /// Completes the sites whose parts are valid for `plan`, and discards the outdated parts of its pass.
     pub fn restore_sites<'a>(&'a self, plan: &'a Plan, merger: &mut Merger) -> Pass<'a> {
         let (fingerprints, mut is_restored) = (compute_site_fingerprints(plan), vec![false; plan.sites.len()]);
         let mut restore_part = |part: &SitePart| {
-            let index = plan.sites.binary_search_by(|site| site.site.id.cmp(&part.site)).ok()?;
+            let index = plan.sites.binary_search_by(|site| site.site.id.cmp(&part.key.site)).ok()?;
             let age_ms = self.time_unix_ms.saturating_sub(part.time_unix_ms);
-            (fingerprints[index] == part.fingerprint)
+            (fingerprints[index] == part.key.fingerprint)
                 .then(|| merger.restore_site(index, &part.content, age_ms))?
                 .ok()?;
             is_restored[index] = true;
             Some(())
         };
         let state = &mut *self.state.lock();
-        let part_count = state.parts.len();
-        state.parts.retain(|part| part.is_frequency_pass != is_frequency_pass(plan) || restore_part(part).is_some());
-        state.has_changed_parts |= state.parts.len() < part_count;
-        Pass { round: self, plan, fingerprints, is_restored }
+        let is_unused =
+            |part: &mut SitePart| part.key.is_frequency_pass == is_frequency_pass(plan) && restore_part(part).is_none();
+        // A part of a later catalog is that of this executor's successor.
+        for part in state.parts.extract_if(.., is_unused).filter(|part| part.catalog_version <= plan.catalog_version) {
+            state.changes.new_parts.retain(|other| other.key != part.key);
+            state.changes.discarded_keys.push(part.key);
+        }
+        let (has_part, next_record_time) = (is_restored.clone(), Instant::now() + PART_STORE_INTERVAL / 2);
+        Pass { round: self, plan, fingerprints, is_restored, has_part, next_record_time }
     }
 }
 
@@ -105,13 +127,41 @@ impl Pass<'_> {
         self.round.state.lock().last_failure_time = Some(Instant::now());
     }
 
-    /// Call it if a restored site is read again.
+    /// Call it if a complete site is read again.
     pub fn forget_restoration(&mut self, site_index: usize) {
-        self.is_restored[site_index] = false;
+        (self.is_restored[site_index], self.has_part[site_index]) = (false, false);
     }
 
-    /// Keeps the parts of the sites that have answered. Fails if the query must wait for others.
-    pub fn record_sites(&self, merger: &Merger) -> Result<(), QueryError> {
+    /// Returns the indexes of the complete sites that have no part. While a site is open, it looks only now and then.
+    pub fn list_new_sites(&mut self, merger: &Merger) -> Vec<usize> {
+        if !merger.is_finished() && Instant::now() < self.next_record_time {
+            return Vec::new();
+        }
+        self.next_record_time = Instant::now() + PART_STORE_INTERVAL / 2;
+        let is_new = |&index: &usize| !self.has_part[index] && !self.plan.sites[index].tasks.is_empty();
+        (0..self.plan.sites.len()).filter(is_new).filter(|&index| merger.is_complete(index)).collect()
+    }
+
+    /// Keeps the part of a complete site, whose rows are in memory.
+    pub fn record_site(&mut self, merger: &Merger, site_index: usize) {
+        let (plan, state) = (self.plan, &mut *self.round.state.lock());
+        let (site, fingerprint) = (plan.sites[site_index].site.id.clone(), self.fingerprints[site_index]);
+        state.answered_sites.insert(site.clone());
+        let part = SitePart {
+            key: PartKey { site, is_frequency_pass: is_frequency_pass(plan), fingerprint },
+            catalog_version: plan.catalog_version,
+            time_unix_ms: self.round.time_unix_ms,
+            content: merger.encode_site(site_index),
+        };
+        for parts in [&mut state.parts, &mut state.changes.new_parts] {
+            parts.retain(|other| other.key != part.key);
+            parts.push(part.clone());
+        }
+        self.has_part[site_index] = true;
+    }
+
+    /// Fails if the query must wait for a site.
+    pub fn finish_pass(&self, merger: &Merger) -> Result<(), QueryError> {
         let (plan, state) = (self.plan, &mut *self.round.state.lock());
         let is_selected = |id: &Name| !plan.echo.skipped_sites.iter().flatten().any(|skipped| id == skipped);
         let (mut needs_round, restored_count) = (false, self.is_restored.iter().filter(|&&is_set| is_set).count());
@@ -124,18 +174,7 @@ impl Pass<'_> {
                     .awaited_sites
                     .insert(site, merger.get_failure(index).map(|error| error.class).unwrap_or_default());
             } else if !self.is_restored[index] && !planned.tasks.is_empty() {
-                state.parts.retain(|part| (&part.site, part.is_frequency_pass) != (&site, is_frequency_pass(plan)));
-                state.answered_sites.insert(site.clone());
-                state.has_changed_parts = true;
                 needs_round |= self.round.ends_from_stored_parts && restored_count == 0;
-                state.parts.push(SitePart {
-                    site,
-                    is_frequency_pass: is_frequency_pass(plan),
-                    fingerprint: self.fingerprints[index],
-                    catalog_version: plan.catalog_version,
-                    time_unix_ms: self.round.time_unix_ms,
-                    content: merger.encode_site(index),
-                });
             }
         }
         match needs_round && !self.round.is_final {

@@ -1,115 +1,106 @@
-//! Decides which datasets each watch must read, and joins watches into queries.
+//! Joins watches into queries, and decides which datasets each query must read.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use fedvar_api::query::QueryRequest;
 use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Catalog;
 
 use crate::format::{Definition, Status};
-use crate::site_counts::{CountedScope, depends_on_all_sites};
-use crate::sites::{DatasetChanges, SiteVersion};
+use crate::progress::{SiteInputs, WatchInputs, WatchProgress, get_site_inputs};
 
 /// The single variants that share one query.
 const MAX_BATCH_LENGTH: usize = 1000;
 
-/// A site at which some watches are due.
-pub struct DueSite {
-    pub version: Arc<SiteVersion>,
-    pub number: u32,
-    pub fingerprint: u64,
-    /// Since all watches were last evaluated there. `None` if any dataset can have changed.
-    pub changes: Option<DatasetChanges>,
+/// A frequency is that of all sites, so they decide which variants of each dataset are counted.
+pub fn depends_on_all_sites(query: &QueryRequest) -> bool {
+    query.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some())
 }
 
-/// What a watch reads of a due site.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Extent {
-    AllDatasets,
-    ChangedDatasets,
-}
-
-impl DueSite {
-    /// Returns `None` if the stored counts of the watch are current.
-    fn find_extent(&self, query: &QueryRequest, status: &Status) -> Option<Extent> {
-        if !status.answered_sites.contains(self.number) {
-            return self.version.has_datasets().then_some(Extent::AllDatasets);
-        }
-        match self.changes.as_ref().filter(|_| status.error.is_none()) {
-            Some(changes) if !changes.affects_query(query.people.is_some()) => None,
-            Some(_) if !depends_on_all_sites(query) => Some(Extent::ChangedDatasets),
-            _ => Some(Extent::AllDatasets),
-        }
-    }
-
-    /// Returns the datasets of `extent` for `query`.
-    pub fn list_datasets(&self, extent: Extent, query: &QueryRequest) -> Vec<&Name> {
-        match self.changes.as_ref().filter(|_| extent == Extent::ChangedDatasets) {
-            Some(changes) => changes.list_datasets(query.people.is_some()).collect(),
-            None => self.version.list_datasets().collect(),
-        }
-    }
-}
-
-/// Watches that one query evaluates, in the same datasets.
-pub struct Batch {
-    pub query: QueryRequest,
-    pub watch_indexes: Vec<usize>,
-    /// Each with its index among the due sites.
-    pub extents: Vec<(usize, Extent)>,
-}
+/// Watches that one query evaluates, each with its index among its owner's. All have the same progress.
+pub struct Batch(pub Vec<(usize, Definition)>);
 
 impl Batch {
-    /// Returns what it reads of those of `sites` that are selected.
-    pub fn build_scope(&self, sites: &[DueSite], is_selected: impl Fn(&Name) -> bool) -> CountedScope {
-        let extents = self.extents.iter().map(|&(index, extent)| (&sites[index], extent));
-        let extents = Vec::from_iter(extents.filter(|(site, _)| is_selected(&site.version.key.0)));
-        let has_part = extents.iter().any(|&(_, extent)| extent == Extent::ChangedDatasets);
-        let dataset_ids = extents.iter().flat_map(|&(site, extent)| site.list_datasets(extent, &self.query));
-        CountedScope {
-            site_ids: extents.iter().map(|(site, _)| site.version.key.0.clone()).collect(),
-            dataset_ids: has_part.then(|| dataset_ids.cloned().collect()),
+    /// With several watches, each is the entry with its index in the batch.
+    pub fn build_request(&self) -> QueryRequest {
+        let request = self.0[0].1.build_request();
+        if self.0.len() == 1 {
+            return request;
         }
+        let variants = self.0.iter().filter_map(|(_, definition)| definition.build_request().variant);
+        QueryRequest { variant: None, variants: Some(variants.collect()), ..request }
     }
 }
 
-/// Joins the single variants that have the same options and the same due datasets into lists.
-pub fn plan_batches<'a>(watches: impl Iterator<Item = (&'a Definition, &'a Status)>, sites: &[DueSite]) -> Vec<Batch> {
-    let (mut batches, mut open_lists) = (Vec::<Batch>::new(), BTreeMap::new());
-    for (watch_index, (definition, status)) in watches.enumerate() {
-        let find_extent =
-            |(index, site): (usize, &DueSite)| Some((index, site.find_extent(&definition.query, status)?));
-        let extents = Vec::from_iter(sites.iter().enumerate().filter_map(find_extent));
-        if extents.is_empty() && status.is_active {
-            continue;
+/// Joins the single variants that have the same options and the same progress into lists.
+pub fn plan_batches<'a>(
+    watches: impl Iterator<Item = (usize, Definition, &'a Status, &'a WatchProgress)>,
+) -> VecDeque<Batch> {
+    let (mut batches, mut open_lists) = (VecDeque::<Batch>::new(), HashMap::new());
+    for (watch_index, definition, status, progress) in watches {
+        let mut batch_index = batches.len();
+        if definition.is_single_variant && definition.query.filter.is_none() && status.error.is_none() {
+            // An entry on another transcript can make the change of a gene ambiguous.
+            let options = (QueryRequest { variant: None, ..definition.build_request() }, &definition.query.transcript);
+            let options = serde_json::to_vec(&options).expect("a request is JSON");
+            let key = (options, &progress.inputs, &progress.failed_sites, status.has_answer());
+            let open_index = open_lists.entry(key).or_insert(batch_index);
+            if batches.get(*open_index).is_some_and(|batch| batch.0.len() == MAX_BATCH_LENGTH) {
+                *open_index = batch_index;
+            }
+            batch_index = *open_index;
         }
-        let mut query = definition.query.clone();
-        // One entry's error would stop the evaluation of the others.
-        let is_joinable = definition.is_single_variant && query.filter.is_none() && status.error.is_none();
-        let Some(variant) = query.variant.take_if(|_| is_joinable) else {
-            batches.push(Batch { query, watch_indexes: vec![watch_index], extents });
-            continue;
-        };
-        let key = (serde_json::to_vec(&query).expect("a request is JSON"), extents.clone());
-        let open_index = open_lists
-            .get(&key)
-            .copied()
-            .filter(|&index: &usize| batches[index].watch_indexes.len() < MAX_BATCH_LENGTH);
-        let batch_index = open_index.unwrap_or_else(|| {
-            open_lists.insert(key, batches.len());
-            batches.push(Batch { query, watch_indexes: Vec::new(), extents });
-            batches.len() - 1
-        });
-        let batch = &mut batches[batch_index];
-        batch.query.variants.get_or_insert_default().push(variant);
-        batch.watch_indexes.push(watch_index);
-    }
-    // A single target gives the counts of all datasets at once.
-    for &index in open_lists.values() {
-        let Batch { query, watch_indexes, .. } = &mut batches[index];
-        if watch_indexes.len() == 1 {
-            query.variant = query.variants.take().and_then(|mut variants| variants.pop());
+        match batches.get_mut(batch_index) {
+            Some(batch) => batch.0.push((watch_index, definition)),
+            None => batches.push_back(Batch(vec![(watch_index, definition)])),
         }
     }
     batches
+}
+
+/// A site whose inputs differ from those of a batch's stored counts.
+pub struct DueSite {
+    pub number: usize,
+    /// The remaining datasets whose stored counts no longer hold. `None` for all of them.
+    pub outdated_ids: Option<BTreeSet<Name>>,
+    /// Those of them that the query can consult.
+    pub read_ids: Vec<Name>,
+    /// Some stored count can differ from the current one.
+    pub is_affected: bool,
+}
+
+/// Compares the `earlier` inputs of `request` with the `current` ones, which are those of `catalog` and `groups`.
+pub fn list_due_sites(
+    request: &QueryRequest,
+    earlier: &WatchInputs,
+    current: &[SiteInputs],
+    (catalog, groups): (&Catalog, &[Name]),
+) -> Vec<DueSite> {
+    let [sites, excluded_sites, datasets] = [&request.sites, &request.exclude_sites, &request.datasets]
+        .map(|ids| ids.as_ref().map(|ids| BTreeSet::from_iter(ids.iter().map(String::as_str))));
+    let is_consulted = |id: &&Name| {
+        let dataset = &catalog.datasets[*id];
+        sites.as_ref().is_none_or(|ids| ids.contains(dataset.site.as_str()))
+            && excluded_sites.as_ref().is_none_or(|ids| !ids.contains(dataset.site.as_str()))
+            && datasets.as_ref().is_none_or(|ids| ids.contains(id.as_str()))
+            && dataset.is_open_to(groups)
+    };
+    let describe_site = |(number, inputs): (usize, &SiteInputs)| {
+        let earlier = get_site_inputs(earlier, number);
+        if earlier == Some(inputs) {
+            return None;
+        }
+        let earlier = earlier.filter(|earlier| earlier.groups_fingerprint == inputs.groups_fingerprint);
+        let changes = earlier.and_then(|earlier| inputs.version.list_changes(&earlier.version));
+        let selects_people = request.people.is_some();
+        let outdated_ids: Option<BTreeSet<_>> =
+            changes.as_ref().map(|changes| changes.list_datasets(selects_people).cloned().collect());
+        let read_ids = match &outdated_ids {
+            Some(ids) => ids.iter().filter(is_consulted).cloned().collect(),
+            None => inputs.version.list_datasets().filter(is_consulted).cloned().collect(),
+        };
+        let is_affected = changes.is_none_or(|changes| changes.affects_query(selects_people));
+        Some(DueSite { number, outdated_ids, read_ids, is_affected })
+    };
+    current.iter().enumerate().filter_map(describe_site).collect()
 }

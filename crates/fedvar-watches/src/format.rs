@@ -7,9 +7,11 @@ use fedvar_api::query::{QueryFailure, QueryRequest};
 use fedvar_api::watch::WatchEvent;
 use fedvar_ledger::QueryId;
 use fedvar_ledger::manifest::BitSet;
+use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::migration::repair_echo;
 use crate::rights::Credential;
 
 /// Every key of this crate starts with it.
@@ -76,6 +78,8 @@ pub enum Kind {
     Outbox = 11,
     /// Owner and the hash of an idempotency key: the watch.
     IdempotencyKey = 12,
+    /// A catalog version that the leader has yet to evaluate: that version.
+    Checkpoint = 13,
 }
 
 impl Kind {
@@ -95,6 +99,9 @@ pub struct Owner {
     /// Increases with each change of this record.
     pub revision: u64,
     pub target_count: usize,
+    /// The sum of [`Definition::charged_size`].
+    #[serde(default)]
+    pub size: usize,
     pub credential: Credential,
 }
 
@@ -102,13 +109,14 @@ pub struct Owner {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct EvaluationCounters {
     pub commit_count: u64,
+    /// The least number of the next event.
     pub event_count: u64,
 }
 
 /// A site's ID and incarnation.
 pub type SiteKey = (Name, u64);
 
-/// The site, and the fingerprint of its version and the owner's groups at which all watches were last evaluated.
+/// The site, and the fingerprint of its version and the owner's groups for which the counts of all watches hold.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SiteProgress(pub SiteKey, pub Option<u64>);
 
@@ -117,8 +125,13 @@ pub struct Definition {
     pub id: WatchId,
     pub label: Option<String>,
     pub created_at: String,
-    /// With its target normalized. A gene has no `regions`.
+    /// With its target normalized, for documents and events. A gene has no `regions`.
     pub query: QueryRequest,
+    /// As submitted, with the redactions of the audit log. Version 0.4 stored only `query`.
+    #[serde(default)]
+    pub request: Option<Box<QueryRequest>>,
+    #[serde(default)]
+    pub charged_size: usize,
     pub is_single_variant: bool,
     pub request_digest: Digest,
     pub key_digest: Option<Digest>,
@@ -128,6 +141,44 @@ impl Definition {
     pub fn count_targets(&self) -> usize {
         self.query.variants.as_ref().map_or(1, Vec::len)
     }
+
+    pub fn measure_size(&self) -> usize {
+        match self.charged_size {
+            0 => serde_json::to_vec(&(&self.query, &self.request)).expect("a request is JSON").len(),
+            size => size,
+        }
+    }
+
+    /// Returns the request that each evaluation runs.
+    pub fn build_request(&self) -> QueryRequest {
+        self.request.as_deref().cloned().unwrap_or_else(|| repair_echo(self.query.clone()))
+    }
+}
+
+/// The data whose carriers the owner can have seen at the creation of a watch, and which therefore give no event.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Baseline {
+    pub catalog_version: u64,
+    /// The last one before `catalog_version`. The versions after a later restore cannot be compared with it.
+    pub restored_backup: Option<Digest>,
+    pub groups: Vec<Name>,
+    pub incomplete_sites: Vec<Name>,
+}
+
+impl Baseline {
+    /// It has all datasets of `catalog` that are open to `groups`.
+    pub fn new(catalog: &Catalog, groups: Vec<Name>) -> Self {
+        let restored_backup = catalog.restore.map(|(backup, _)| backup.digest);
+        Self { catalog_version: catalog.version, restored_backup, groups, incomplete_sites: Vec::new() }
+    }
+
+    pub fn includes_dataset(&self, catalog: &Catalog, id: &Name) -> bool {
+        let dataset = &catalog.datasets[id];
+        self.restored_backup == catalog.restore.map(|(backup, _)| backup.digest)
+            && dataset.version <= self.catalog_version
+            && dataset.is_open_to(&self.groups)
+            && !self.incomplete_sites.contains(&dataset.site)
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -136,8 +187,20 @@ pub struct Status {
     pub revision: u64,
     /// The numbers of the sites that have given a first answer.
     pub answered_sites: BitSet,
+    /// Those of them whose counts also have the uncounted and the possible hits, which version 0.4 did not store.
+    #[serde(default)]
+    pub inspected_sites: BitSet,
+    /// For the first answer of each site. A watch of version 0.4 gets it at its next evaluation.
+    #[serde(default)]
+    pub baseline: Option<Baseline>,
     pub is_active: bool,
     pub error: Option<QueryFailure>,
+}
+
+impl Status {
+    pub fn has_answer(&self) -> bool {
+        self.answered_sites != BitSet::default()
+    }
 }
 
 #[derive(Serialize, Deserialize)]

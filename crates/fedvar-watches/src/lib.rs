@@ -1,4 +1,4 @@
-//! Watches: stored `count` queries that give an event whenever a site's count rises.
+//! Watches: stored `count` queries that give an event whenever a site shows more than before.
 //!
 //! Everything durable is in the ledger's records. Any coordinator creates, reads and deletes watches, and the leader
 //! evaluates them. A count and its event are committed together, on the condition that no other evaluation of the
@@ -7,13 +7,15 @@
 #![forbid(unsafe_code)]
 
 mod batches;
+mod checkpoint;
 mod counts;
 mod evaluation;
 mod events;
 mod format;
+mod migration;
+mod progress;
 mod rights;
 mod scheduler;
-mod site_counts;
 mod sites;
 mod store;
 mod webhook;

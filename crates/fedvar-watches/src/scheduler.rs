@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +10,14 @@ use fedvar_ledger::{RecordSnapshot, RecordVersion};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_query::SiteOutages;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Watches;
-use crate::evaluation::Progress;
+use crate::checkpoint::read_checkpoints;
 use crate::format::{Key, Kind, Owner};
+use crate::progress::Progress;
 use crate::rights::CurrentRights;
 use crate::sites::{SiteVersions, list_erased_sites};
 
@@ -43,6 +45,8 @@ struct OwnerState {
     progress: Option<Progress>,
     end_time: Instant,
     is_running: bool,
+    /// No change up to this catalog version is left to evaluate, except at sites that have not answered.
+    evaluated_catalog_version: u64,
 }
 
 impl OwnerState {
@@ -93,6 +97,7 @@ impl Schedule {
                 progress: None,
                 end_time: Instant::now().checked_sub(ERROR_RETRY_DELAY).unwrap_or_else(Instant::now),
                 is_running: false,
+                evaluated_catalog_version: 0,
             });
             self.owners.insert(owner.name.clone(), OwnerState { owner, ..state });
         }
@@ -106,11 +111,13 @@ impl Schedule {
         } else {
             self.generation
         };
-        if let Ok(Some((generation, owners))) =
-            ledger.read_records(move |records| read_owners(records, generation)).await
-        {
-            self.generation = generation;
-            self.replace_owners(owners);
+        match ledger.read_records(move |records| read_owners(records, generation)).await {
+            Ok(Some((generation, owners))) => {
+                self.generation = generation;
+                self.replace_owners(owners);
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(%error, "cannot read the owners of watches"),
         }
         self.queue.clear();
         if self.owners.is_empty() && !catalog.is_recovery_pending && !self.catalog.is_recovery_pending {
@@ -124,7 +131,7 @@ impl Schedule {
         }
         let rights =
             CurrentRights::new(&self.catalog, ledger.get_unix_time_ms() / 1000, |user| self.owners.contains_key(user));
-        for (name, state) in &self.owners {
+        for (name, state) in &mut self.owners {
             let inputs = Inputs {
                 owner_revision: state.owner.revision,
                 site_change_count: self.site_change_count,
@@ -132,11 +139,21 @@ impl Schedule {
                 removal_time_ms: self.catalog.user_removal_times_ms.get(name).copied(),
                 is_recovery_pending: self.catalog.is_recovery_pending,
             };
+            if !state.is_running && state.inputs.as_ref() == Some(&inputs) {
+                state.evaluated_catalog_version = self.catalog.version;
+            }
             if state.is_due(&inputs, outages) {
                 self.queue.push((name.clone(), inputs));
             }
         }
         self.queue.sort_by_key(|(name, _)| std::cmp::Reverse(self.owners[name].end_time));
+    }
+
+    /// Returns those of the stored checkpoints that every owner has passed.
+    async fn list_passed_checkpoints(&self, service: &Watches) -> Vec<u64> {
+        let mut versions = service.ledger.read_records(read_checkpoints).await.unwrap_or_default();
+        versions.retain(|&version| self.owners.values().all(|state| state.evaluated_catalog_version >= version));
+        versions
     }
 }
 
@@ -144,6 +161,7 @@ impl Watches {
     pub(crate) async fn schedule_evaluations(&self) {
         let (outages, mut schedule) = (self.engine.get_outages(), Schedule::default());
         let (mut evaluations, mut ticks) = (FuturesUnordered::new(), interval(CHECK_INTERVAL));
+        let mut removals = FuturesUnordered::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             while evaluations.len() < MAX_CONCURRENT_OWNER_COUNT
@@ -152,19 +170,30 @@ impl Watches {
                 let state = schedule.owners.get_mut(&name).expect("the queue is rebuilt with the owners");
                 (state.inputs, state.is_running) = (Some(inputs), true);
                 let (owner, progress) = (state.owner.clone(), state.progress.take());
-                evaluations.push(async move { (name, self.evaluate_owner(owner, progress, outages).await) });
+                let (evaluation, catalog_version) =
+                    (AssertUnwindSafe(self.evaluate_owner(owner, progress, outages)), schedule.catalog.version);
+                evaluations.push(async move { (name, catalog_version, evaluation.catch_unwind().await) });
             }
             tokio::select! {
-                _ = ticks.tick() => schedule.refresh_queue(self, outages).await,
-                Some((name, result)) = evaluations.next() => {
+                _ = ticks.tick() => {
+                    schedule.refresh_queue(self, outages).await;
+                    let versions = schedule.list_passed_checkpoints(self).await;
+                    if removals.is_empty() && !versions.is_empty() {
+                        removals.push(self.remove_checkpoints(versions));
+                    }
+                }
+                Some(_) = removals.next() => {}
+                Some((name, catalog_version, result)) = evaluations.next() => {
                     let Some(state) = schedule.owners.get_mut(&name) else { continue };
                     (state.is_running, state.end_time) = (false, Instant::now());
                     match result {
-                        Ok(progress) => state.progress = progress,
-                        Err(error) => {
-                            tracing::debug!(owner = %name, %error, "an evaluation of watches will be repeated");
+                        Ok(Ok(progress)) => (state.progress, state.evaluated_catalog_version) = (progress, catalog_version),
+                        Ok(Err(error)) => {
+                            tracing::info!(owner = %name, %error, "an evaluation of watches will be repeated");
                             state.inputs = None;
                         }
+                        // The same inputs would repeat the panic.
+                        Err(_) => tracing::error!(owner = %name, "an evaluation of watches has panicked"),
                     }
                 }
             }

@@ -22,7 +22,7 @@ pub fn list_erased_sites(ledger: &Ledger) -> BTreeSet<SiteKey> {
         .collect()
 }
 
-fn compute_fingerprint(value: &impl Serialize) -> u64 {
+pub fn compute_fingerprint(value: &impl Serialize) -> u64 {
     let digest = blake3::hash(&codec::encode(value));
     u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
 }
@@ -36,7 +36,7 @@ struct DatasetState {
     columns_fingerprint: u64,
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Default, PartialEq, Eq)]
 pub struct SiteVersion {
     pub key: SiteKey,
     pub is_paused: bool,
@@ -71,8 +71,9 @@ impl DatasetChanges {
 }
 
 impl SiteVersion {
-    pub fn has_datasets(&self) -> bool {
-        !self.datasets.is_empty()
+    /// Returns the version of a site that the catalog no longer has.
+    pub fn new_removed(key: &SiteKey) -> Self {
+        Self { key: key.clone(), ..Self::default() }
     }
 
     fn find_dataset(&self, id: &Name) -> Option<&DatasetState> {
@@ -125,6 +126,10 @@ pub struct SiteVersions {
 }
 
 impl SiteVersions {
+    pub fn find_site(&self, key: &SiteKey) -> Option<&Arc<SiteVersion>> {
+        self.sites.binary_search_by_key(&key, |site| &site.key).ok().map(|index| &self.sites[index])
+    }
+
     /// It shares the sites that are equal in `earlier`, so that the owners' progress holds few copies of each.
     fn new(catalog: &Catalog, erased_sites: BTreeSet<SiteKey>, earlier: &Self) -> Self {
         let mut datasets = BTreeMap::<_, Vec<_>>::new();
@@ -151,10 +156,11 @@ impl SiteVersions {
                 access_groups: datasets.iter().flat_map(|dataset| dataset.groups.clone()).collect(),
                 trusted_groups: datasets.iter().flat_map(|dataset| dataset.trusted_groups.clone()).collect(),
             };
-            match earlier.sites.binary_search_by_key(&&version.key, |other| &other.key) {
-                Ok(index) if *earlier.sites[index] == version => earlier.sites[index].clone(),
-                _ => version.into(),
-            }
+            earlier
+                .find_site(&version.key)
+                .filter(|other| ***other == version)
+                .cloned()
+                .unwrap_or_else(|| version.into())
         });
         Self { sites: sites.collect(), erased_sites }
     }

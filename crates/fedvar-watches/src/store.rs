@@ -1,22 +1,27 @@
 //! Creates, reads and deletes watches.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_api::watch::{WatchDocument, WatchList, WatchRequest, WatchState};
-use fedvar_ledger::{RecordSnapshot, RecordTransaction, RecordVersion};
+use fedvar_ledger::{LedgerResult, RecordSnapshot, RecordTransaction, RecordVersion};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::{Digest, Name};
 use fedvar_query::{ErrorKind, QueryError};
 
 use crate::Watches;
-use crate::format::{Definition, Key, Kind, Owner, Status, WatchId, format_time};
+use crate::batches::depends_on_all_sites;
+use crate::format::{Baseline, Definition, Key, Kind, Owner, SiteProgress, Status, WatchId, format_time};
+use crate::migration::check_echo;
 use crate::rights::{Credential, WatchUser, is_after_removal};
-use crate::site_counts::depends_on_all_sites;
 
 const MAX_TARGET_COUNT: usize = 10_000;
+/// Of the requests of one user's watches, as submitted and as normalized. Every voter stores them.
+const MAX_OWNER_SIZE: usize = 16 << 20;
 const MAX_LABEL_SIZE: usize = 256;
 const MAX_PAGE_TARGET_COUNT: usize = 10_000;
+const MAX_PAGE_SIZE: usize = 4 << 20;
 /// The records of each kind that one transaction removes.
 pub(crate) const MAX_REMOVAL_COUNT: usize = 1000;
 
@@ -28,17 +33,19 @@ fn report_unknown_watch() -> QueryError {
     QueryError::new(ErrorKind::NotFound, "not_found", "no watch has this ID")
 }
 
-fn check_target_count(target_count: usize) -> Result<(), QueryError> {
-    if target_count <= MAX_TARGET_COUNT {
+fn check_limits(target_count: usize, size: usize) -> Result<(), QueryError> {
+    let message = if target_count > MAX_TARGET_COUNT {
+        format!("the user would watch {target_count} targets, and the limit is {MAX_TARGET_COUNT}; delete some")
+    } else if size > MAX_OWNER_SIZE {
+        format!("the user's watches would take {size} bytes, and the limit is {MAX_OWNER_SIZE}; delete some")
+    } else {
         return Ok(());
-    }
-    let message =
-        format!("the user would watch {target_count} targets, and the limit is {MAX_TARGET_COUNT}; delete some");
+    };
     let retry_after = std::time::Duration::from_secs(3600);
     Err(QueryError::new(ErrorKind::Busy { retry_after }, "too_many_watches", message))
 }
 
-fn validate_request(WatchRequest { query, label }: &WatchRequest) -> Result<(), QueryError> {
+fn validate_request(WatchRequest { query, label, .. }: &WatchRequest) -> Result<(), QueryError> {
     let refusals = [
         (query.kind != QueryKind::Count, "a watch needs kind \"count\""),
         (query.group_by.is_some(), "a watch cannot have group_by; watch each group with people"),
@@ -54,14 +61,11 @@ fn validate_request(WatchRequest { query, label }: &WatchRequest) -> Result<(), 
     if let Some(size) = label.as_ref().map(String::len).filter(|&size| size > MAX_LABEL_SIZE) {
         return Err(refuse_request(format!("label has {size} bytes, and the limit is {MAX_LABEL_SIZE}")));
     }
-    check_target_count(query.variants.as_ref().map_or(1, Vec::len))
+    check_limits(query.variants.as_ref().map_or(1, Vec::len), 0)
 }
 
-/// Omits the options that only shape a response, and the regions of a gene, which each evaluation resolves again.
-fn select_stored_fields(query: QueryRequest) -> QueryRequest {
-    let regions = query.regions.filter(|_| query.gene.is_none() && query.variant.is_none());
+fn remove_response_options(query: QueryRequest) -> QueryRequest {
     QueryRequest {
-        regions,
         limit: None,
         timeout_s: None,
         include_datasets: false,
@@ -71,15 +75,23 @@ fn select_stored_fields(query: QueryRequest) -> QueryRequest {
     }
 }
 
+/// An echo has `regions` beside a gene, or beside a region of Y that is partly on X.
+fn remove_derived_regions(echo: QueryRequest) -> QueryRequest {
+    let has_other_target = echo.gene.is_some() || echo.variant.is_some() || echo.region.is_some();
+    QueryRequest { regions: echo.regions.filter(|_| !has_other_target), ..echo }
+}
+
 fn read_document(records: &RecordSnapshot, owner: &str, definition: Definition) -> io::Result<WatchDocument> {
     let key = Kind::Status.for_owner(owner).with_watch(definition.id).build();
     let status: Status = records.get_record(&key)?.0.unwrap_or_default();
-    let Definition { id, label, created_at, query, .. } = definition;
+    let Definition { id, label, created_at, query, request, .. } = definition;
+    let error = status.error.or_else(|| check_echo(&query).filter(|_| request.is_none()));
+    let query = remove_derived_regions(query);
     let state = if status.is_active { WatchState::Active } else { WatchState::Starting };
-    Ok(WatchDocument { id: id.to_string(), owner: owner.into(), label, state, created_at, query, error: status.error })
+    Ok(WatchDocument { id: id.to_string(), owner: owner.into(), label, state, created_at, query, error })
 }
 
-fn read_definition(records: &RecordSnapshot, owner: &str, id: WatchId) -> io::Result<Option<Definition>> {
+pub(crate) fn read_definition(records: &RecordSnapshot, owner: &str, id: WatchId) -> io::Result<Option<Definition>> {
     Ok(records.get_record(&Kind::Definition.for_owner(owner).with_watch(id).build())?.0)
 }
 
@@ -112,10 +124,9 @@ fn plan_deletion(records: &RecordSnapshot, name: &Name, id: WatchId) -> io::Resu
     let mut transaction = RecordTransaction::default();
     if events.len() < MAX_REMOVAL_COUNT {
         let (owner, version) = read_owner(records, name)?;
-        transaction = begin_owner_change(
-            Owner { target_count: owner.target_count - definition.count_targets(), ..owner },
-            version,
-        );
+        let (target_count, size) =
+            (owner.target_count - definition.count_targets(), owner.size - definition.charged_size);
+        transaction = begin_owner_change(Owner { target_count, size, ..owner }, version);
         // An evaluation changes the status with each event.
         let status_key = Kind::Status.for_owner(name).with_watch(id).build();
         transaction.expect_version(status_key.clone(), records.get_record::<Status>(&status_key)?.1);
@@ -169,15 +180,27 @@ impl Watches {
         let key_digest =
             idempotency_key.map(|key| hash_json(serde_json::json!([key, catalog.user_removal_times_ms.get(name)])));
         let resolved = self.engine.resolve_request(request.query, user.principal.clone(), catalog).await?;
-        let definition = Definition {
+        let mut definition = Definition {
             id,
             label: request.label,
             created_at: format_time(self.ledger.get_unix_time_ms()),
-            query: select_stored_fields(resolved.normalized_request),
+            query: remove_derived_regions(remove_response_options(resolved.normalized_request)),
+            request: Some(remove_response_options(resolved.redacted_request).into()),
+            charged_size: 0,
             is_single_variant: resolved.is_single_variant,
             request_digest,
             key_digest,
         };
+        definition.charged_size = definition.measure_size();
+        let owner = Owner { name: name.clone(), credential: user.credential.clone(), ..Owner::default() };
+        let incomplete_sites =
+            catalog.sites.keys().filter(|id| request.incomplete_sites.iter().any(|other| *id == other));
+        let baseline = Baseline {
+            catalog_version: request.catalog_version.map_or(catalog.version, |version| version.min(catalog.version)),
+            incomplete_sites: incomplete_sites.cloned().collect(),
+            ..Baseline::new(catalog, self.find_groups(&owner, catalog).unwrap_or_default())
+        };
+        let status = Status { baseline: Some(baseline), ..Status::default() };
         loop {
             let owner_name = name.clone();
             let step = self.ledger.read_records(move |records| check_creation(records, &owner_name, id, key_digest));
@@ -189,18 +212,39 @@ impl Watches {
                 }
                 CreationStep::Pending(owner, version) => (owner, version),
             };
-            let target_count = owner.target_count + definition.count_targets();
-            check_target_count(target_count)?;
+            let (target_count, size) =
+                (owner.target_count + definition.count_targets(), owner.size + definition.charged_size);
+            check_limits(target_count, size)?;
             let mut transaction =
-                begin_owner_change(Owner { target_count, credential: user.credential.clone(), ..owner }, version);
+                begin_owner_change(Owner { target_count, size, credential: user.credential.clone(), ..owner }, version);
             transaction.put_record(Kind::Definition.for_owner(name).with_watch(id).build(), &definition);
-            transaction.put_record(Kind::Status.for_owner(name).with_watch(id).build(), &Status::default());
+            transaction.put_record(Kind::Status.for_owner(name).with_watch(id).build(), &status);
             transaction.put_record(Kind::WatchOwner.for_watch(id).build(), name);
             if let Some(digest) = key_digest {
                 transaction.put_record(Kind::IdempotencyKey.for_owner(name).with_bytes(&digest).build(), &id);
             }
             self.ledger.commit_records(transaction).await?;
         }
+    }
+
+    /// Returns the ID and the incarnation of each site of which a count or an event can be stored.
+    pub async fn list_stored_sites(&self) -> LedgerResult<BTreeSet<(Name, u64)>> {
+        let read = |records: &RecordSnapshot| {
+            let mut keys = BTreeSet::new();
+            for record in records.scan_records::<Owner>(Key::new(Kind::Owner).build(), None) {
+                // The deletion of a watch removes its counts and its events.
+                let Some(owner) = Some(record?.value).filter(|owner| owner.target_count > 0) else { continue };
+                let sites = records.get_record::<Vec<SiteProgress>>(&Kind::Progress.for_owner(&owner.name).build())?.0;
+                keys.extend(sites.into_iter().flatten().map(|site| site.0));
+            }
+            Ok(keys)
+        };
+        self.ledger.read_records(read).await
+    }
+
+    pub async fn has_watches(&self, user: &Name) -> Result<bool, QueryError> {
+        let user = user.clone();
+        Ok(self.ledger.read_records(move |records| read_owner(records, &user)).await?.0.target_count > 0)
     }
 
     /// Stores the current groups of a provider's user, if that user has watches.
@@ -264,11 +308,13 @@ impl Watches {
             cursor.map(|cursor| parse_cursor(cursor).ok_or_else(|| refuse_cursor(cursor))).transpose()?;
         let prefix = owner.map_or(Key::new(Kind::Definition), |owner| Kind::Definition.for_owner(&owner)).build();
         let read = move |records: &RecordSnapshot| {
-            let (mut watches, mut target_count) = (Vec::<(WatchId, WatchDocument)>::new(), 0);
+            let (mut watches, mut target_count, mut size) = (Vec::<(WatchId, WatchDocument)>::new(), 0, 0);
             for record in records.scan_records::<Definition>(prefix, previous_key) {
                 let definition = record?.value;
                 target_count += definition.count_targets();
-                if let Some((id, last)) = watches.last().filter(|_| target_count > MAX_PAGE_TARGET_COUNT) {
+                size += definition.measure_size();
+                let is_full = target_count > MAX_PAGE_TARGET_COUNT || size > MAX_PAGE_SIZE;
+                if let Some((id, last)) = watches.last().filter(|_| is_full) {
                     let next_cursor = format!("{id}-{}", last.owner);
                     return Ok((watches, Some(next_cursor)));
                 }

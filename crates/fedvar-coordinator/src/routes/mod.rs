@@ -40,7 +40,7 @@ use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::audit_events::{AuditedResource, record_audit_events};
-use crate::auth::track_request_token;
+use crate::auth::{check_request_token, track_request_token};
 use crate::error::ApiError;
 use crate::http::{append_end_marker, reserve_response_memory};
 use crate::state::SharedState;
@@ -83,10 +83,22 @@ pub fn build_router(state: SharedState) -> Router {
         .with_state(state)
 }
 
+/// The routes that can wait long for an answer, so that their token is checked again before it is sent.
+const ANSWER_PREFIXES: [&str; 4] = ["/v1/queries", "/v1/annotations", "/beacon", "/vlm"];
+
 /// What every route runs in. It is one layer, because each costs several allocations and dynamic calls.
 async fn run_route(State(state): State<SharedState>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let run_handler = |request| reserve_response_memory(&state, request, next);
+    let shows_answer =
+        route.as_ref().is_some_and(|route| ANSWER_PREFIXES.iter().any(|prefix| route.as_str().starts_with(prefix)));
+    let run_handler = async |request| {
+        let response = reserve_response_memory(&state, request, next).await;
+        let check_token = || check_request_token(&state.ledger.get_local_catalog()).err();
+        (shows_answer && response.status().is_success())
+            .then(check_token)
+            .flatten()
+            .map_or(response, ApiError::into_response)
+    };
     let mut response = track_request_token(record_audit_events(&state, route.as_ref(), request, run_handler)).await;
     // The server's metrics have the pattern of the route.
     if let Some(route) = route {

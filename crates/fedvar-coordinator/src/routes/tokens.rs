@@ -158,11 +158,12 @@ async fn remove_user(
 ) -> ApiResult<StatusCode> {
     let (user, mut removal_time_ms) = (parse_label("user", &user)?, 0);
     let has_queries = !state.results.list_queries(&user, 1).await.is_ok_and(|queries| queries.is_empty());
+    let has_watches = state.watches.has_watches(&user).await?;
     let build_changes = |catalog: &Catalog| {
         let tokens = catalog.tokens.iter().filter(|(_, token)| token.principal.user == user);
         let mut changes: Vec<_> = tokens.map(|(digest, _)| CatalogChange::DeleteToken(*digest)).collect();
         // A mistyped name must not look like a success.
-        if changes.is_empty() && !has_queries && !catalog.user_removal_times_ms.contains_key(&user) {
+        if changes.is_empty() && !has_queries && !has_watches && !catalog.user_removal_times_ms.contains_key(&user) {
             return Err(ApiError::not_found("user", &user));
         }
         removal_time_ms = state.ledger.estimate_time_ms() + LEDGER_TIME_TOLERANCE_MS;

@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use self::delay::StandingDelay;
 use self::load::ReadLoad;
 use self::pacing::{Pacer, Ticket, estimate_cost};
-pub(crate) use self::planning::PlanningQueues;
+pub(crate) use self::planning::{PlanSize, PlanningPermit, PlanningQueues};
 pub(crate) use self::window::Slot;
 use self::window::{Delays, SlotRequest, Window};
 use crate::QueryError;
@@ -67,6 +67,8 @@ const TASKS_PER_WEIGHT: u64 = 64;
 const MAX_WEIGHT: u64 = 32;
 /// Before its commit, a query waits about this often for a thread.
 const QUEUES_PER_QUERY: u32 = 3;
+const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(60);
+const ADMISSION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 struct UserUsage {
     /// By [`WorkClass`].
@@ -266,6 +268,22 @@ impl Admission {
     pub async fn observe_commit<T, E>(&self, commit: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let start_time = Instant::now();
         commit.await.inspect(|_| self.commit_delay.lock().record_latency(start_time.elapsed()))
+    }
+
+    /// As [`Self::admit_query`], for work without a client that could try again.
+    pub async fn wait_for_admission(
+        self: &Arc<Self>,
+        user: &Name,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+    ) -> Result<AdmissionPermit, QueryError> {
+        let deadline = Instant::now() + MAX_ADMISSION_WAIT;
+        loop {
+            match self.admit_query(user, plan, directory) {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(ADMISSION_RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
     }
 
     pub fn admit_query(

@@ -35,8 +35,9 @@ pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{EncodedRows, RowEncoder, RowIndex};
 use self::sites::{SiteBuilder, list_sites};
+use crate::findings::DatasetFindings;
 use crate::merge::{GroupAnswer, Merger, VariantAnswer, VariantTotals};
-use crate::plan::{Plan, TargetForm};
+use crate::plan::{Plan, Purpose, TargetForm};
 use crate::progress::Timing;
 use crate::request::as_json;
 use crate::site_error::{FailureClass, SiteError};
@@ -78,6 +79,9 @@ pub(crate) struct Answer {
     /// With `include_consequences`: that of the variant, or of each entry of the list.
     #[serde(default)]
     pub consequences: Vec<VariantConsequence>,
+    /// Only in the answer of a subquery, which is not stored.
+    #[serde(skip)]
+    pub findings: DatasetFindings,
 }
 
 /// The totals of the sites that `site_detail` hides, and that add nothing else to the document.
@@ -279,6 +283,7 @@ impl Answer {
             unknown_value_carrier_count: (plan.echo.people.is_some() && plan.echo.has_single_verdict())
                 .then(|| merger.count_unknown_value_carriers()),
             dataset_rows,
+            findings: if plan.purpose == Purpose::Subquery { merger.list_findings() } else { DatasetFindings::new() },
         }
     }
 }

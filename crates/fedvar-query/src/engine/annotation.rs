@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use super::QueryEngine;
 use super::redaction::redact_reason;
+use crate::admission::PlanningPermit;
 use crate::budget::Budget;
 use crate::plan::Purpose;
 use crate::request::{AnnotationRecord, StoredRequest, encode_annotation};
@@ -67,7 +68,7 @@ impl QueryEngine {
         principal: &Principal,
         catalog: &Catalog,
     ) -> Result<(), QueryError> {
-        let scope = self.0.scopes.resolve_scope(&options.to_query(), principal, catalog)?;
+        let scope = self.0.scopes.resolve_scope(&options.to_query(), principal, catalog, Purpose::Annotation)?;
         let assembly = &scope.assembly;
         // The client names hg19's mitochondrial sequence by its accession, so that only its variants are refused.
         let lengths = check.contig_lengths.iter().map(|(name, &length)| (ContigKey::new(name), length));
@@ -125,8 +126,9 @@ impl QueryEngine {
         let request = encode_annotation(&stored_request, record);
         stored_request.request.variants = Some(text.lines().map(str::to_owned).collect());
         // The batch can have waited for minutes.
+        let catalog = self.0.ledger.read_catalog().await?;
         let plan =
-            self.plan_request(&stored_request, &*self.0.ledger.read_catalog().await?, Purpose::Annotation).await?;
+            self.plan_request(&stored_request, &catalog, Purpose::Annotation, &PlanningPermit::UNRESERVED).await?;
 
         // Other batches can have used the budget while this one waited.
         limits.budget.check_amount(&user, variant_count as u64)?;

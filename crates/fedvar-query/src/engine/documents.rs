@@ -13,7 +13,9 @@ use tokio::time::{sleep, timeout};
 
 use super::waiting::is_waiting_request;
 use super::{MIN_SERIALIZED_CRASH_COUNT, QueryEngine};
+use crate::admission::PlanSize;
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
+use crate::plan::Purpose;
 use crate::progress::Progress;
 use crate::request::{StoredRequest, as_json, decode_catalog_version, decode_versioned, resolve_limit};
 use crate::result_size::ListSize;
@@ -174,8 +176,10 @@ impl QueryEngine {
     ///
     /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
     async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
+        let size = PlanSize::from_encoded_request(&record.request);
+        let permit = self.0.planning_queues.client_pool.acquire_permit(&record.owner, size).await?;
         if is_waiting_request(&record.request) {
-            return Box::pin(self.describe_waiting_query(record)).await;
+            return Box::pin(self.describe_waiting_query(record, &permit)).await;
         }
         let document = self.find_current_progress(record).await;
         // If planning is what crashes coordinators, a client that polls must not repeat it.
@@ -189,7 +193,7 @@ impl QueryEngine {
             return Ok(self.0.draining.run_until_cancelled(poll).await.and_then(Result::ok).flatten());
         }
         let stored_request: StoredRequest = decode_versioned(&record.request)?;
-        let plan = self.plan_query(&stored_request, &catalog).await.ok();
+        let plan = self.plan_request(&stored_request, &catalog, Purpose::Repetition, &permit).await.ok();
         let Some(plan) = plan else { return Ok(None) };
         Ok(Some(render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan))).await))
     }

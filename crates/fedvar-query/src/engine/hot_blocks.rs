@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::QueryEngine;
+use crate::admission::PlanningPermit;
 use crate::hot::{BlockLoad, HotBlock, LoadRequest};
+use crate::plan::Purpose;
 
 const MAX_CONCURRENT_LOAD_COUNT: usize = 32;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,7 +79,8 @@ impl QueryEngine {
     async fn plan_and_load(&self, request: &LoadRequest, previous_block: Option<&HotBlock>) -> Option<HotBlock> {
         let catalog = self.0.ledger.get_local_catalog();
         let load = BlockLoad::new(request, previous_block, &catalog);
-        let plan = self.plan_query(&load.build_request(&catalog)?, &catalog).await.ok()?;
+        let request = load.build_request(&catalog)?;
+        let plan = self.plan_request(&request, &catalog, Purpose::Query, &PlanningPermit::UNRESERVED).await.ok()?;
         let reference = match &catalog.assemblies.get(plan.echo.assembly.as_str())?.reference {
             Some(pinned_reference) => Some(self.0.references.open_reference(pinned_reference).await.ok()?),
             None => None,

@@ -44,7 +44,7 @@ use self::isolation::CountUnreachableSites;
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;
-pub use self::unstored::ResolvedRequest;
+pub use self::unstored::{ResolvedRequest, Subquery};
 use self::waiting::Schedule;
 use crate::admission::{Admission, PlanningQueues};
 use crate::budget::Budget;
@@ -82,7 +82,7 @@ struct EngineState {
     directory: ReaderDirectory,
     admission: Arc<Admission>,
     planning_queues: PlanningQueues,
-    variant_budget: Budget,
+    variant_budget: Arc<Budget>,
     row_budget: Arc<Budget>,
     annotation_limits: AnnotationLimits,
     large_page_permits: Semaphore,
@@ -128,7 +128,7 @@ impl QueryEngine {
             admission: Admission::new(config.core_count, registry),
             planning_queues: PlanningQueues::default(),
             tuning,
-            variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
+            variant_budget: Budget::new("variants and regions", config.user_variants_per_hour).into(),
             row_budget: Budget::new("rows", config.user_rows_per_hour).into(),
             annotation_limits: AnnotationLimits::new(config.user_annotated_alleles_per_hour),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),

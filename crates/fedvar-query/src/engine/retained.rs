@@ -33,7 +33,16 @@ fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
 
 impl QueryEngine {
     pub async fn get_query_summary(&self, id: &str, principal: &Principal) -> Result<QuerySummary, QueryError> {
-        summarize_record(&self.read_record(id, principal).await?)
+        self.summarize_for_caller(&self.read_record(id, principal).await?, principal)
+    }
+
+    /// Omits the answer of a query that `caller` can no longer read.
+    fn summarize_for_caller(&self, record: &QueryRecord, caller: &Principal) -> Result<QuerySummary, QueryError> {
+        let summary = summarize_record(record)?;
+        match self.check_provider_groups(caller, record) {
+            Ok(()) => Ok(summary),
+            Err(_) => Ok(QuerySummary { verdict: None, row_count: 0, ..summary }),
+        }
     }
 
     /// Returns up to `limit` queries of `principal` before `cursor`, newest first.
@@ -55,7 +64,7 @@ impl QueryEngine {
         let mut summaries = Vec::new();
         for record in records {
             if self.is_owner(principal, &record) {
-                summaries.push(summarize_record(&record)?);
+                summaries.push(self.summarize_for_caller(&record, principal)?);
             }
             tokio::task::consume_budget().await;
         }

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::QueryEngine;
 use super::failure::encode_within_limit;
 use super::submit::SubmissionRun;
-use crate::admission::AdmissionPermit;
+use crate::admission::{AdmissionPermit, PlanningPermit};
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
@@ -179,18 +179,16 @@ impl QueryEngine {
         Ok(self.0.results.add_query_sites(query.id, query.get_sites(), plan.catalog_version).await?)
     }
 
-    pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
-        self.plan_request(stored, catalog, Purpose::Query).await
-    }
-
+    /// The caller keeps its permit until the plan is admitted or dropped.
     pub(super) async fn plan_request(
         &self,
         stored: &StoredRequest,
         catalog: &Catalog,
         purpose: Purpose,
+        _permit: &PlanningPermit,
     ) -> Result<Plan, QueryError> {
         validate_request(&stored.request)?;
-        let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog)?;
+        let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog, purpose)?;
         let decode_thread_count = self.0.directory.count_decode_threads();
         let planner = Planner {
             catalog,
@@ -227,11 +225,22 @@ impl QueryEngine {
         earlier_duration: Duration,
     ) -> Result<Arc<RunningQuery>, QueryError> {
         let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
+        Ok(self.create_running_query(id, stored_request, plan, earlier_duration, permit))
+    }
+
+    pub(super) fn create_running_query(
+        &self,
+        id: QueryId,
+        stored_request: StoredRequest,
+        plan: Plan,
+        earlier_duration: Duration,
+        permit: AdmissionPermit,
+    ) -> Arc<RunningQuery> {
         let row_reservation = (plan.echo.kind == QueryKind::Records)
             .then(|| self.0.row_budget.reserve_amount(&stored_request.principal.user, plan.estimate_row_count()));
         let sites = Mutex::new(plan.number_queried_sites(&self.0.ledger));
         let progress = Mutex::new(Some(Progress::new(Arc::new(plan))));
-        Ok(Arc::new(RunningQuery {
+        Arc::new(RunningQuery {
             id,
             stored_request,
             progress,
@@ -247,7 +256,7 @@ impl QueryEngine {
             adopted: CancellationToken::new(),
             size_error: OnceLock::new(),
             round: OnceLock::new(),
-        }))
+        })
     }
 
     /// Returns `None` if this node already runs the query.
@@ -347,8 +356,14 @@ impl QueryEngine {
             if catalog.version == progress.plan.catalog_version {
                 sleep(RETRY_DELAY).await;
             }
-            let purpose = if progress.plan.is_annotation { Purpose::Annotation } else { Purpose::Query };
-            let plan = Box::pin(self.plan_request(&query.stored_request, &catalog, purpose)).await?;
+            let purpose = match progress.plan.purpose {
+                Purpose::Query => Purpose::Repetition,
+                purpose => purpose,
+            };
+            let mut plan =
+                Box::pin(self.plan_request(&query.stored_request, &catalog, purpose, &PlanningPermit::UNRESERVED))
+                    .await?;
+            plan.checks_people_values = progress.plan.checks_people_values;
             Box::pin(self.record_sites(query, &plan)).await?;
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = Some(progress.clone());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
 use fedvar_ledger::LedgerResult;
-use fedvar_protocol::catalog::{Catalog, Principal};
+use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_results::{AuditPosition, CatalogCheck, IdempotencyKey, Outcome, QueryRecord, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
@@ -20,7 +20,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::redaction::redact_reasons;
 use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
-use crate::admission::Slot;
+use crate::admission::{PlanSize, Slot};
+use crate::budget::Reservation;
+use crate::plan::Purpose;
 use crate::request::{
     StoredRequest, append_catalog_version, check_repeated_request, encode_redacted, encode_versioned,
 };
@@ -51,13 +53,15 @@ impl SubmissionRun {
     }
 }
 
-/// An admitted query. Dropping it before its commit stores its audit record, unless it has one or is provisional.
+/// An admitted query. Unless it is provisional, dropping it before its commit charges it, and gives it an audit record.
 struct UncommittedQuery {
     engine: QueryEngine,
     query: Arc<RunningQuery>,
     /// Of its first plan.
     catalog_version: u64,
     is_committed: bool,
+    /// Of the user's budget of variants.
+    reservation: Reservation,
 }
 
 enum Admitted {
@@ -66,21 +70,36 @@ enum Admitted {
     New(UncommittedQuery, Option<Slot>),
 }
 
+/// It no longer holds the parsed request, because its wait can take an hour.
+struct CommittedSubmission {
+    record: QueryRecord,
+    role: Role,
+    wait_deadline: Instant,
+    _slot: Option<Slot>,
+}
+
 impl UncommittedQuery {
     fn build_submission(&self) -> Submission {
         self.engine.build_submission(&self.query).expect("admit_submission has set the submission")
     }
 
-    fn confirm_commit(mut self) {
+    /// `record` is that of another query if a concurrent request with the same idempotency key was first.
+    fn confirm_commit(mut self, record: &QueryRecord) {
         self.is_committed = true;
+        if record.id == self.query.id {
+            self.reservation.settle_whole();
+        }
     }
 }
 
 impl Drop for UncommittedQuery {
     fn drop(&mut self) {
         let is_confirmed = || self.query.run.get().is_some_and(|run| run.check.is_confirmed());
-        if !self.is_committed && is_confirmed() && !self.query.has_early_record() {
-            self.engine.0.results.record_abandoned_query(self.build_submission());
+        if !self.is_committed && is_confirmed() {
+            self.reservation.settle_whole();
+            if !self.query.has_early_record() {
+                self.engine.0.results.record_abandoned_query(self.build_submission());
+            }
         }
     }
 }
@@ -99,9 +118,9 @@ impl QueryEngine {
     pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
         let (key, run) =
             (hash_idempotency_key(&submission), SubmissionRun::new_confirmed(&submission.catalog, OnceLock::new()));
-        self.answer_submission(submission.into(), key, &run)
-            .await
-            .inspect_err(|error| self.0.metrics.record_refusal(error))
+        let result =
+            async { self.answer_submission(self.commit_submission(submission.into(), key, &run).await?).await };
+        result.await.inspect_err(|error| self.0.metrics.record_refusal(error))
     }
 
     /// As [`Self::submit_query`], on a local catalog that has passed no barrier. The query's first append confirms it.
@@ -115,8 +134,14 @@ impl QueryEngine {
         let key = hash_idempotency_key(&submission);
         let check = CatalogCheck::new(&submission.catalog, key.as_ref());
         let run = Arc::new(SubmissionRun { check, audit_position: OnceLock::new() });
-        let mut error = match self.answer_submission(submission.clone(), key, &run).await {
-            Ok(document) => return Ok(document),
+        let mut error = match self.commit_submission(submission.clone(), key, &run).await {
+            Ok(committed) => {
+                drop(submission);
+                return Ok(self
+                    .answer_submission(committed)
+                    .await
+                    .inspect_err(|error| self.0.metrics.record_refusal(error))?);
+            }
             Err(error) => error,
         };
         // These two show nothing of the catalog, and the barrier would be slow.
@@ -133,23 +158,29 @@ impl QueryEngine {
             let principal = authenticate(catalog.clone()).await?;
             let submission = Box::new(QuerySubmission { principal, catalog, ..*submission });
             let key = hash_idempotency_key(&submission);
-            let result = self.answer_submission(submission, key, &run).await;
+            let result =
+                async { self.answer_submission(self.commit_submission(submission, key, &run).await?).await }.await;
             Ok(result.inspect_err(|error| self.0.metrics.record_refusal(error))?)
         };
         Box::pin(run_again).await
     }
 
-    async fn answer_submission(
+    async fn commit_submission(
         &self,
         submission: Box<QuerySubmission>,
         idempotency_key: Option<IdempotencyKey>,
         run: &Arc<SubmissionRun>,
-    ) -> Result<QueryDocument, QueryError> {
+    ) -> Result<CommittedSubmission, QueryError> {
         let (role, wait_deadline) = (submission.principal.role.clone(), Instant::now() + submission.wait);
-        let (record, _slot) = match Box::pin(self.admit_submission(submission, idempotency_key, run)).await? {
+        let (record, slot) = match Box::pin(self.admit_submission(submission, idempotency_key, run)).await? {
             Admitted::Stored(record) => (record, None),
             Admitted::New(query, slot) => (self.run_until_commit(query, run, wait_deadline).await?, slot),
         };
+        Ok(CommittedSubmission { record, role, wait_deadline, _slot: slot })
+    }
+
+    async fn answer_submission(&self, committed: CommittedSubmission) -> Result<QueryDocument, QueryError> {
+        let CommittedSubmission { record, role, wait_deadline, _slot } = committed;
         let document = self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await?;
         Ok(redact_reasons(document, &role))
     }
@@ -194,6 +225,8 @@ impl QueryEngine {
     ) -> Result<Admitted, QueryError> {
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, check) = (&self.0.results, &run.check);
+        let (queues, size) = (&self.0.planning_queues, PlanSize::from_request(&submission.request));
+        let _queued_request = queues.queue_request(&submission.principal.user, size)?;
         // The ID holds this replica's ledger time, by which the owner's queries are listed.
         if !check.is_confirmed() && (!self.0.ledger.has_current_clock() || results.knows_key(check)) {
             results.confirm_catalog(check).await?;
@@ -209,9 +242,8 @@ impl QueryEngine {
         let slot = self.0.admission.acquire_slot(&principal.user, &self.0.directory).await?;
         results.request_admission(&principal.user).await?;
         let stored_request = StoredRequest { principal, request };
-        let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
-        let plan = self.plan_query(&stored_request, &catalog).await?;
-        drop(planning_permit);
+        let planning_permit = queues.client_pool.acquire_permit(&stored_request.principal.user, size).await?;
+        let plan = self.plan_request(&stored_request, &catalog, Purpose::Query, &planning_permit).await?;
         let redacted_entries = &plan.target.redacted_entries;
         let user = stored_request.principal.user.clone();
         let encoded_request = encode_redacted(&stored_request, redacted_entries);
@@ -223,6 +255,7 @@ impl QueryEngine {
         if plan.echo.kind == QueryKind::Records {
             self.0.row_budget.check_amount(&user, 1)?;
         }
+        let reservation = self.0.variant_budget.reserve_amount(&user, locus_count);
         // An ID from after the user's removal would belong to the name's next holder.
         let earlier_position = run.audit_position.get().copied();
         let position = earlier_position
@@ -246,24 +279,26 @@ impl QueryEngine {
             let submission =
                 Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request: encoded_request, sites };
             results.confirm_catalog(check).await?;
-            let record = Box::pin(self.commit_waiting_query(submission, plan)).await?;
-            self.0.variant_budget.charge_amount(&record.owner, locus_count);
+            let record = Box::pin(self.commit_waiting_query(submission, &stored_request.request, plan)).await?;
+            if record.id == id {
+                reservation.settle_whole();
+            }
             check_repeated_request(&record.request, &stored_request.request)?;
             return Ok(Admitted::Stored(record));
         }
         let query = self.admit_query_without_reads(id, stored_request, plan, submission_time.elapsed())?;
+        drop(planning_permit);
         if wait < MIN_REFUSAL_WAIT {
             self.admit_reads(&query)?;
             query.permit.acquire_read_slot(&query.get_progress().plan, &self.0.directory).await?;
         }
         let slot = query.permit.needs_slot().then_some(slot);
-        self.0.variant_budget.charge_amount(&user, locus_count);
         query.run.get_or_init(|| run.clone());
         let (request, sites) = (encoded_request, Default::default());
         let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };
         query.submission.get_or_init(|| submission);
-        let catalog_version = catalog.version;
-        Ok(Admitted::New(UncommittedQuery { engine: self.clone(), query, catalog_version, is_committed: false }, slot))
+        let (engine, catalog_version) = (self.clone(), catalog.version);
+        Ok(Admitted::New(UncommittedQuery { engine, query, catalog_version, is_committed: false, reservation }, slot))
     }
 
     /// Returns the record of `uncommitted`, or of a concurrent query with its key.
@@ -301,7 +336,7 @@ impl QueryEngine {
                 query.release_progress();
                 let commit = pin!(results.log_query(uncommitted.build_submission(), early_outcome, &run.check));
                 let record = self.0.ledger.require_contact(self.0.admission.observe_commit(commit)).await?;
-                uncommitted.confirm_commit();
+                uncommitted.confirm_commit(&record);
                 record
             }
             None => self.commit_running_query(uncommitted, outcome)?.await.map_err(QueryError::internal)??,
@@ -320,8 +355,7 @@ impl QueryEngine {
     ) -> Result<(), QueryError> {
         let (query, submission) = (uncommitted.query.clone(), uncommitted.build_submission());
         let commit = self.0.results.submit_query(Submission { idempotency_key: None, ..submission }, outcome);
-        self.0.ledger.require_contact(commit).await?;
-        uncommitted.confirm_commit();
+        uncommitted.confirm_commit(&self.0.ledger.require_contact(commit).await?);
         self.release_query(&query.id.to_string(), &query.stored_request.principal).await
     }
 
@@ -351,7 +385,7 @@ impl QueryEngine {
                 result = engine.0.results.submit_query(submission, None) => result,
                 never = run_query => never,
             };
-            let result = result.inspect(|_| uncommitted.confirm_commit());
+            let result = result.inspect(|record| uncommitted.confirm_commit(record));
             // Another ID means that a concurrent request with the same idempotency key was first.
             let is_committed = result.as_ref().is_ok_and(|record| record.id == id);
             let _ = record_sender.send(result);

@@ -18,7 +18,9 @@ use super::QueryEngine;
 use super::attempts::{AttemptHistory, CRASH_BACKOFF, MIN_DELAYED_CRASH_COUNT};
 use super::waiting::is_waiting_request;
 use crate::QueryError;
+use crate::admission::PlanSize;
 use crate::dispatch::mix_hash;
+use crate::plan::Purpose;
 use crate::request::{StoredRequest, decode_versioned};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -179,6 +181,8 @@ impl QueryEngine {
         is_last_attempt: bool,
     ) -> Result<(), QueryError> {
         let (ledger, results, id) = (&self.0.ledger, &self.0.results, record.id);
+        let (pool, size) = (&self.0.planning_queues.background_pool, PlanSize::from_encoded_request(&record.request));
+        let permit = pool.acquire_permit(&record.owner, size).await?;
         let catalog = ledger.read_catalog().await?;
         if !history.was_planned {
             results.set_attempt(id, true).await?;
@@ -187,7 +191,10 @@ impl QueryEngine {
         history.run_count += 1;
         let planned = async {
             let stored_request: StoredRequest = decode_versioned(&record.request)?;
-            Ok::<_, QueryError>((self.plan_query(&stored_request, &catalog).await?, stored_request))
+            Ok::<_, QueryError>((
+                self.plan_request(&stored_request, &catalog, Purpose::Repetition, &permit).await?,
+                stored_request,
+            ))
         }
         .await;
         (history.run_count, history.was_planned) = (history.run_count - 1, true);
@@ -197,6 +204,7 @@ impl QueryEngine {
             Err(error) => return self.fail_query(record, error).await.map(drop),
         };
         let query = self.admit_query(id, stored_request, plan, compute_age(ledger, record));
+        drop(permit);
         let query = query.inspect_err(|_| history.refusal_count += 1)?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         results.set_attempt(id, true).await?;

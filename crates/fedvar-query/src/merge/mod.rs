@@ -7,6 +7,7 @@ mod batches;
 mod combination;
 mod dataset;
 mod early_rows;
+mod findings;
 mod frequencies;
 mod lookups;
 mod parts;

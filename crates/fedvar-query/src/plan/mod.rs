@@ -116,6 +116,7 @@ pub(crate) struct Plan {
     pub checks_people_values: bool,
     /// Such a plan only states the cost and the sites. [`Self::plan_loci`] gives those that run.
     pub is_annotation: bool,
+    pub purpose: Purpose,
     /// Set in the plan of an annotation that only counts.
     pub summed_loci: Option<Arc<SummedLoci>>,
     /// Set for a list of variants.
@@ -141,7 +142,9 @@ pub(crate) struct Planner<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Query,
-    /// It counts only a part of its user's datasets, so it accepts a contig on which none of those has a record.
+    /// A further plan of an accepted query. It accepts an excluded site or a column that the catalog has lost since.
+    Repetition,
+    /// A repetition for a part of its user's datasets. It accepts a removed one, and a contig on which none has a record.
     Subquery,
     Annotation,
 }
@@ -234,6 +237,7 @@ impl Planner<'_> {
             value_plan: None,
             checks_people_values: true,
             is_annotation: self.purpose == Purpose::Annotation,
+            purpose: self.purpose,
             summed_loci: None,
             reference: None,
             max_rare_frequency: None,

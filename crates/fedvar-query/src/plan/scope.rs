@@ -13,6 +13,7 @@ use fedvar_protocol::dataset::{AnswerDetail, Dataset};
 use itertools::Itertools;
 use parking_lot::RwLock;
 
+use super::Purpose;
 use super::compiled::CompiledContig;
 use crate::QueryError;
 
@@ -34,6 +35,8 @@ struct ScopeKey {
     grouping_columns: Vec<String>,
     /// A field that discloses more than existence.
     disclosing_field: Option<&'static str>,
+    /// The request is new, so a column that no dataset has is a mistake.
+    is_submission: bool,
 }
 
 /// The registered datasets that a query does not consult.
@@ -98,8 +101,9 @@ impl ScopeCache {
         request: &QueryRequest,
         principal: &Principal,
         catalog: &Catalog,
+        purpose: Purpose,
     ) -> Result<Arc<Scope>, QueryError> {
-        let key = ScopeKey::new(request, principal, catalog)?;
+        let key = ScopeKey::new(request, principal, catalog, purpose)?;
         if let (version, scopes) = &*self.0.read()
             && let Some(scope) = scopes.get(&key).filter(|_| *version == catalog.version)
         {
@@ -141,7 +145,13 @@ impl Scope {
 }
 
 impl ScopeKey {
-    fn new(request: &QueryRequest, principal: &Principal, catalog: &Catalog) -> Result<Self, QueryError> {
+    fn new(
+        request: &QueryRequest,
+        principal: &Principal,
+        catalog: &Catalog,
+        purpose: Purpose,
+    ) -> Result<Self, QueryError> {
+        let is_submission = matches!(purpose, Purpose::Query | Purpose::Annotation);
         let has_frequency_filter = request.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some());
         let disclosing_fields = [
             ("people", request.people.is_some()),
@@ -155,16 +165,17 @@ impl ScopeKey {
             groups: principal.groups.clone(),
             sites: resolve_ids("sites", "unknown_site", &request.sites, |id| catalog.sites.contains_key(id))?,
             excluded_sites: resolve_ids("exclude_sites", "unknown_site", &request.exclude_sites, |id| {
-                catalog.sites.contains_key(id)
+                !is_submission || catalog.sites.contains_key(id)
             })?
             .unwrap_or_default(),
             datasets: resolve_ids("datasets", "unknown_dataset", &request.datasets, |id| {
-                catalog.datasets.contains_key(id)
+                purpose == Purpose::Subquery || catalog.datasets.contains_key(id)
             })?,
             required_columns: request.people.iter().flat_map(|people| people.keys().cloned()).collect(),
             has_frequency_filter,
             grouping_columns: request.group_by.clone().unwrap_or_default(),
             disclosing_field: disclosing_fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field)),
+            is_submission,
         })
     }
 
@@ -175,7 +186,7 @@ impl ScopeKey {
         let datasets = catalog.datasets.values().filter(|dataset| self.has_access(dataset));
         let columns: BTreeSet<_> = datasets.flat_map(|dataset| &dataset.queryable_columns).map(Name::as_str).collect();
         for (field, names) in [("people", &self.required_columns), ("group_by", &self.grouping_columns)] {
-            if let Some(name) = names.iter().find(|name| !columns.contains(name.as_str())) {
+            if let Some(name) = names.iter().find(|name| self.is_submission && !columns.contains(name.as_str())) {
                 let message = format!(
                     "not a queryable column of any dataset; those are [{}]",
                     columns.iter().take(20).join(", ")

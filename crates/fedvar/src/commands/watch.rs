@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use fedvar_api::query::{QueryKind, QueryRequest};
-use fedvar_api::watch::{WatchDocument, WatchEvent, WatchRequest};
+use fedvar_api::watch::{WatchDocument, WatchEvent, WatchEventKind, WatchRequest};
 use fedvar_client::{Client, ClientConfig};
 
 use super::admin::{OutputFormat, format_api_name, format_optional};
@@ -70,7 +70,13 @@ fn format_events(events: Vec<WatchEvent>, watches: &[WatchDocument], contacts: &
         let label = format_optional(watch.and_then(|watch| watch.label.as_ref()));
         let target = format_optional(event.variant.or(watch.map(|watch| format_target(&watch.query))));
         let contact = contacts.get(&event.site);
-        let carriers = format!("{} -> {}", event.previous_carrier_count, event.carrier_count);
+        let carriers = match event.kind {
+            WatchEventKind::Carriers => [event.previous_carrier_count, event.carrier_count]
+                .map(|count| count.map_or("not counted".to_owned(), |count| count.to_string()))
+                .join(" -> "),
+            WatchEventKind::UncountedHit => "new hit, not counted".to_owned(),
+            WatchEventKind::PossibleHit => "possible new carrier".to_owned(),
+        };
         vec![event.time, label, target, event.site, carriers, format_optional(contact), event.id]
     });
     format_table(&["TIME", "LABEL", "TARGET", "SITE", "CARRIERS", "CONTACT", "EVENT"], rows)
@@ -82,7 +88,10 @@ pub async fn run(Arguments { action, format, connection }: Arguments) -> Result<
         Action::Add { request, assembly, label } => {
             let assembly = resolve_assembly(&client, assembly).await?;
             let (query, _) = request.build_request(&client, QueryKind::Count, assembly).await?;
-            format.print_document(client.create_watch(&WatchRequest { query, label }).await?, |watch| watch.id + "\n")
+            format.print_document(
+                client.create_watch(&WatchRequest { query, label, ..WatchRequest::default() }).await?,
+                |watch| watch.id + "\n",
+            )
         }
         Action::List => format.print_document(client.list_watches().await?, format_watches),
         Action::Events { id, after } => {

@@ -380,7 +380,9 @@ fn alter_audit_log(entry: &mut Entry, alter: fn(&mut Vec<AuditRecord>)) -> bool 
 const CLIENT_ALTERATIONS: [(Promise, Alteration); 16] = [
     (Promise::Watches, |entry| alter_each_event_list(entry, Vec::clear)),
     (Promise::Watches, |entry| {
-        alter_each_event_list(entry, |events| events.iter_mut().for_each(|event| event.carrier_count += 1))
+        alter_each_event_list(entry, |events| {
+            events.iter_mut().for_each(|event| *event.carrier_count.get_or_insert(0) += 1)
+        })
     }),
     // As from a coordinator that has lost an event, or from an evaluation that was committed twice.
     (Promise::Watches, |entry| {

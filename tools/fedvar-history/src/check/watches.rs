@@ -85,7 +85,8 @@ impl<'a> OwnerHistory<'a> {
     fn check_sequences(&self, events: &[&WatchEvent]) -> Result<()> {
         let mut last_events = HashMap::new();
         for &event in events {
-            ensure!(event.carrier_count > event.previous_carrier_count, "{event:?} is no rise");
+            let is_rise = event.carrier_count.unwrap_or(0) > event.previous_carrier_count.unwrap_or(0);
+            ensure!(is_rise == event.kind.is_counted(), "the counts of {event:?} contradict its kind");
             let mut changing_datasets =
                 DATASETS.iter().filter(|plan| plan.placements.len() > 1 || plan.has_weekly_updates());
             let has_changes =
@@ -95,7 +96,7 @@ impl<'a> OwnerHistory<'a> {
                 continue;
             };
             ensure!(
-                event.previous_carrier_count <= previous.carrier_count,
+                event.previous_carrier_count.unwrap_or(0) <= previous.carrier_count.unwrap_or(0),
                 "a rise between {previous:?} and {event:?} has no event"
             );
             ensure!(
@@ -110,7 +111,7 @@ impl<'a> OwnerHistory<'a> {
             if self.polled_events.iter().any(|(_, event)| (&event.watch_id, &event.variant, &event.site) == key) {
                 let event = last_events[&key];
                 ensure!(
-                    event.carrier_count >= *carrier_count,
+                    event.carrier_count.unwrap_or(0) >= *carrier_count,
                     "the rise from {event:?} to {carrier_count} has no event"
                 );
             }
@@ -126,7 +127,12 @@ impl<'a> OwnerHistory<'a> {
             let expected_rises = list.switch_cohort(dataset_index);
             let rises = events.iter().skip(event_index).take(expected_rises.len()).map(|event| {
                 let variant = event.variant.clone().unwrap_or_default();
-                (event.site.clone(), variant, event.previous_carrier_count, event.carrier_count)
+                (
+                    event.site.clone(),
+                    variant,
+                    event.previous_carrier_count.unwrap_or(0),
+                    event.carrier_count.unwrap_or(0),
+                )
             });
             let (rises, time_us) = (rises.sorted().collect_vec(), entry.end_us);
             ensure!(rises == expected_rises, "the switch at {time_us} us gave {rises:?}, expected {expected_rises:?}");

@@ -150,7 +150,7 @@ impl WatchRecorder<'_> {
     /// Sends the request until it is acknowledged twice.
     async fn create_watch(&self, owner: &Owner, query: QueryRequest) {
         let (recorder, mut ids) = (self.recorder, Vec::new());
-        let watch = WatchRequest { query, label: None };
+        let watch = WatchRequest { query, ..WatchRequest::default() };
         let request = Request::new(Method::POST, &["v1", "watches"]).with_json(&watch);
         let request = Request { idempotency_key: Some(generate_idempotency_key()), ..request };
         let start_us = recorder.history.get_time_us();
@@ -252,7 +252,7 @@ impl WatchRecorder<'_> {
                 let is_same_count = |event: &&WatchEvent| {
                     (&event.watch_id, &event.variant, &event.site) == (&watch_id, &variant, &site.id)
                 };
-                events.iter().rfind(is_same_count).is_none_or(|event| event.carrier_count >= carrier_count)
+                events.iter().rfind(is_same_count).is_none_or(|event| event.carrier_count.unwrap_or(0) >= carrier_count)
             };
             self.poll_until(owner, is_reported).await;
         }

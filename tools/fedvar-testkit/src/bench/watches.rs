@@ -134,7 +134,7 @@ impl<'a> WatchRun<'a> {
             let (assembly, variant) = (self.federation.assembly.clone(), Some(target.text.clone()));
             let query = QueryRequest { kind: QueryKind::Count, assembly, variant, ..QueryRequest::default() };
             let request = Request {
-                body: Some(serde_json::to_vec(&WatchRequest { query, label: None })?.into()),
+                body: Some(serde_json::to_vec(&WatchRequest { query, ..WatchRequest::default() })?.into()),
                 idempotency_key: Some(index.into()),
                 ..Request::build_get(user_index, "/v1/watches".into())?
             };
@@ -220,7 +220,12 @@ impl<'a> WatchRun<'a> {
                     delays_s
                         .push(event.time.parse::<Timestamp>()?.duration_since(registration_times[index]).as_secs_f64());
                 }
-                let rise = (event.watch_id, event.site, event.previous_carrier_count, event.carrier_count);
+                let rise = (
+                    event.watch_id,
+                    event.site,
+                    event.previous_carrier_count.unwrap_or(0),
+                    event.carrier_count.unwrap_or(0),
+                );
                 wrong_count += usize::from(!rises.remove(&rise));
             }
             wrong_count += rises.len();

@@ -1,8 +1,8 @@
 //! Queries with `wait_for_sites`.
 //!
 //! Such a query is committed as running before its first read, and then runs in rounds. A round plans it on the current
-//! catalog, restores the sites that have a valid part, asks the others, and either ends the query or stores the new
-//! parts. Between rounds it holds only an entry of its executor's schedule. Any coordinator renders it from its parts.
+//! catalog, restores the sites that have a valid part, asks the others, and stores the part of each that answers
+//! before the query ends. Between rounds it holds only an entry of its executor's schedule. Any coordinator renders it from its parts.
 
 mod access;
 mod schedule;
@@ -19,23 +19,31 @@ use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::WorkClass;
 use fedvar_results::{QueryRecord, Submission};
 use futures::FutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 pub(super) use self::schedule::Schedule;
 use super::QueryEngine;
 use super::takeover::compute_age;
+use crate::admission::{PlanSize, PlanningPermit};
 use crate::answer::render_running_document;
 use crate::merge::Merger;
-use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, SMALL_PLAN_TIMEOUT};
+use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, Purpose, SMALL_PLAN_TIMEOUT};
 use crate::progress::Progress;
-use crate::request::{StoredRequest, decode_request, decode_versioned};
-use crate::round::{AWAITED_SITES_CODE, Round, RoundState};
+use crate::request::{StoredRequest, decode_request, decode_versioned, list_entries, replace_entries};
+use crate::round::{AWAITED_SITES_CODE, PART_STORE_INTERVAL, Round, RoundState};
 use crate::{FailureClass, QueryError};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A round just before the query's timeout must not take a healthy site for one that is down.
 const MIN_ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_USER_QUERY_COUNT: usize = 1000;
+/// Every coordinator has the requests of all running queries in memory. Smaller ones are bounded by their number.
+const MIN_CHARGED_REQUEST_SIZE: usize = 16 << 10;
+const MAX_USER_REQUEST_SIZE: usize = 64 << 20;
+const MAX_TOTAL_REQUEST_SIZE: usize = 384 << 20;
+/// A poll of a query with more rows takes a permit of the large pages.
+const MIN_LARGE_ROW_SIZE: u64 = 1 << 20;
 
 fn get_timeout(request: &QueryRequest) -> Duration {
     request.timeout_s.map_or(DEFAULT_TIMEOUT, Duration::from_secs_f64)
@@ -45,10 +53,13 @@ pub(super) fn is_waiting_request(encoded_request: &[u8]) -> bool {
     decode_request(encoded_request).is_ok_and(|request| request.wait_for_sites)
 }
 
+fn measure_rows(plan: &Plan) -> u64 {
+    plan.frequency_plan.as_deref().into_iter().chain([plan]).map(Plan::estimate_row_bytes).max().unwrap_or(0)
+}
+
 /// The parts of a query are encoded in memory, and every voter stores them.
 fn check_row_size(plan: &Plan) -> Result<(), QueryError> {
-    let size =
-        plan.frequency_plan.as_deref().into_iter().chain([plan]).map(Plan::estimate_row_bytes).max().unwrap_or(0);
+    let size = measure_rows(plan);
     if size <= plan.row_buffer_size {
         return Ok(());
     }
@@ -80,11 +91,15 @@ impl QueryEngine {
     pub(super) async fn commit_waiting_query(
         &self,
         submission: Submission,
+        request: &QueryRequest,
         plan: Plan,
     ) -> Result<QueryRecord, QueryError> {
         check_row_size(&plan)?;
+        let entry_texts = list_entries(request, plan.target.redacted_entries.iter().map(|&(index, _)| index));
         drop(plan);
         self.check_waiting_count(&submission.owner)?;
+        self.check_request_size(&submission)?;
+        self.0.schedule.keep_entry_texts(submission.id, entry_texts);
         let record = self.0.results.submit_query(submission, None).await?;
         self.0.schedule.report_submission(record.id);
         Ok(record)
@@ -108,14 +123,39 @@ impl QueryEngine {
         Err(QueryError::busy("too_many_waiting_queries", Duration::from_secs(60), message))
     }
 
+    fn check_request_size(&self, submission: &Submission) -> Result<(), QueryError> {
+        let (mut own_size, mut total_size) = (submission.request.len(), submission.request.len());
+        if own_size < MIN_CHARGED_REQUEST_SIZE {
+            return Ok(());
+        }
+        for query in self.0.ledger.read_manifest().running_queries.values() {
+            let size = if query.request.len() < MIN_CHARGED_REQUEST_SIZE { 0 } else { query.request.len() };
+            total_size += size;
+            own_size += if query.owner == submission.owner { size } else { 0 };
+        }
+        // A user's share shrinks with the free space, so that a few users cannot take all of it.
+        let max_size =
+            MAX_USER_REQUEST_SIZE.min((MAX_TOTAL_REQUEST_SIZE + submission.request.len()).saturating_sub(total_size));
+        if own_size <= max_size {
+            return Ok(());
+        }
+        let message = format!(
+            "the user's running lists would take {own_size} bytes, and with wait_for_sites the limit is now {max_size}; \
+             cancel some, or retry later"
+        );
+        Err(QueryError::busy("too_many_waiting_queries", Duration::from_secs(60), message))
+    }
+
     async fn plan_waiting_query(
         &self,
         record: &QueryRecord,
         catalog: &Catalog,
+        permit: &PlanningPermit,
     ) -> Result<(StoredRequest, Plan), QueryError> {
         let mut stored_request: StoredRequest = decode_versioned(&record.request)?;
+        replace_entries(&mut stored_request.request, &self.0.schedule.get_entry_texts(record.id));
         self.narrow_access(&mut stored_request.principal, record.id, catalog)?;
-        let plan = self.plan_query(&stored_request, catalog).await?;
+        let plan = self.plan_request(&stored_request, catalog, Purpose::Repetition, permit).await?;
         check_row_size(&plan)?;
         Ok((stored_request, plan))
     }
@@ -133,16 +173,24 @@ impl QueryEngine {
         })
     }
 
-    /// Returns the running document, or `None` after failing a query that can no longer be planned.
+    /// Returns the running document, or `None` if the query has ended. It fails one that can no longer be planned.
     pub(super) async fn describe_waiting_query(
         &self,
         record: &QueryRecord,
+        permit: &PlanningPermit,
     ) -> Result<Option<QueryDocument>, QueryError> {
-        let plan = match self.plan_waiting_query(record, &self.0.ledger.get_local_catalog()).await {
+        let plan = match self.plan_waiting_query(record, &self.0.ledger.get_local_catalog(), permit).await {
             Ok((_, plan)) => plan,
             Err(error) if error.is_transient() => return Err(error),
             Err(error) => return self.fail_query(record, error).await.map(|_| None),
         };
+        // No round on an earlier catalog can end the query once its reader has seen this one.
+        self.0.results.add_query_sites(record.id, record.sites.clone(), plan.catalog_version).await?;
+        if self.0.results.find_running_query(record.id).is_none() {
+            return Ok(None);
+        }
+        let has_large_rows = measure_rows(&plan) >= MIN_LARGE_ROW_SIZE;
+        let _row_permit = if has_large_rows { self.0.large_page_permits.acquire().await.ok() } else { None };
         let (progress, round) = (Progress::new(Arc::new(plan)), self.load_round(record).await?);
         let mut merger = Merger::new(&progress.plan);
         round.restore_sites(&progress.plan, &mut merger);
@@ -172,10 +220,14 @@ impl QueryEngine {
         timeout_factor: u32,
         blocked_sites: BlockedSites,
     ) -> Result<RoundEnd, QueryError> {
-        let (results, catalog, start_time) = (&self.0.results, self.0.ledger.read_catalog().await?, Instant::now());
+        let (pool, size) = (&self.0.planning_queues.background_pool, PlanSize::from_encoded_request(&record.request));
+        let planning_permit = pool.acquire_permit(&record.owner, size).await?;
+        let (results, catalog) = (&self.0.results, self.0.ledger.read_catalog().await?);
         results.check_not_erased(&record.sites)?;
-        let (stored_request, plan) = self.plan_waiting_query(record, &catalog).await?;
-        let age = compute_age(&self.0.ledger, record);
+        let (stored_request, plan) = self.plan_waiting_query(record, &catalog, &planning_permit).await?;
+        let permit = self.0.admission.wait_for_admission(&record.owner, &plan, &self.0.directory).await?;
+        drop(planning_permit);
+        let (age, start_time) = (compute_age(&self.0.ledger, record), Instant::now());
         let remaining_time = get_timeout(&stored_request.request).saturating_sub(age);
         let timeout =
             timeout_factor * if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
@@ -184,14 +236,26 @@ impl QueryEngine {
             if is_final { timeout / timeout_factor } else { timeout.min(remaining_time.max(MIN_ROUND_TIMEOUT)) };
         let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
         let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
-        let query = self.admit_query(record.id, stored_request, plan, age)?;
+        let query = self.create_running_query(record.id, stored_request, plan, age, permit);
+        self.admit_reads(&query)?;
         let round = query.round.get_or_init(|| round);
         let Some(registration) = self.register_query(&query) else { return Ok(RoundEnd::default()) };
         if query.get_sites().iter().any(|number| !record.sites.contains(number)) {
             results.add_query_sites(record.id, query.get_sites(), catalog.version).await?;
         }
-        let error = self.finish_query(registration, self.clone().compute_outcome(query.clone())).await;
-        let state = std::mem::take(&mut *round.state.lock());
+        let (end, mut storage_error) = (CancellationToken::new(), None);
+        let run_query = async {
+            let _end_on_drop = end.drop_guard_ref();
+            self.finish_query(registration, self.clone().compute_outcome(query.clone())).await
+        };
+        let store_parts = async {
+            while storage_error.is_none() && end.run_until_cancelled(sleep(PART_STORE_INTERVAL)).await.is_some() {
+                let changes = std::mem::take(&mut round.state.lock().changes);
+                storage_error = self.store_parts(record, &query.get_sites(), changes).await.err();
+            }
+        };
+        let (error, ()) = tokio::join!(biased; run_query, store_parts);
+        let (state, sites) = (std::mem::take(&mut *round.state.lock()), query.get_sites());
         // The admission permit is not held during the commit.
         drop(query);
         self.0.metrics.restored_parts.inc_by(state.restored_part_count);
@@ -199,13 +263,14 @@ impl QueryEngine {
         state.awaited_sites.iter().for_each(|(site, &class)| self.0.outages.record_failure(site, class));
         let has_timed_out = start_time.elapsed() >= timeout * 9 / 10;
         let failure_duration = state.last_failure_time.map_or(Duration::ZERO, |time| time - start_time);
-        let Some(error) = error else { return Ok(RoundEnd::default()) };
-        if state.has_changed_parts {
-            self.store_parts(&record.owner, record.id, state.parts).await?;
+        // A poll can have excluded the outcome, and the next round then needs these parts.
+        if results.find_running_query(record.id).is_some() {
+            storage_error.map_or(Ok(()), Err)?;
+            self.store_parts(record, &sites, state.changes).await?;
         }
-        match error.code {
-            AWAITED_SITES_CODE => Ok(RoundEnd { awaited_sites: state.awaited_sites, has_timed_out, failure_duration }),
-            _ => Err(error),
+        match error {
+            Some(error) if error.code != AWAITED_SITES_CODE => Err(error),
+            _ => Ok(RoundEnd { awaited_sites: state.awaited_sites, has_timed_out, failure_duration }),
         }
     }
 }

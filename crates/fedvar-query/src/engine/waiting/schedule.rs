@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 use super::{BlockedSites, QueryEngine, RoundEnd, get_timeout};
+use crate::admission::PlanSize;
 use crate::engine::takeover::{SCAN_INTERVAL_PER_QUERY, compute_age};
 use crate::{FailureClass, QueryError, SiteOutages, decode_request};
 
@@ -22,6 +23,10 @@ const ORPHAN_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_CONCURRENT_ROUND_COUNT: usize = 256;
 /// The rounds of one user, so that slow ones leave room for those of others.
 const MAX_USER_ROUND_COUNT: usize = 32;
+/// The rounds of long lists, which wait for memory, leave room for those of small queries.
+const MAX_LARGE_ROUND_COUNT: usize = 16;
+/// A query whose commit has failed leaves its entry texts for this long.
+const MAX_COMMIT_DURATION: Duration = Duration::from_secs(60);
 const MAX_TIMEOUT_FACTOR: u32 = 64;
 /// The interval between the rounds of a query that meets an unusable file doubles up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
@@ -34,7 +39,12 @@ pub(crate) struct Schedule {
     scheduled_ids: Mutex<BTreeSet<QueryId>>,
     /// An estimate of each user's running queries in the cluster.
     owner_counts: Mutex<BTreeMap<Name, usize>>,
+    /// For the queries that were submitted here: that time, and the entries whose text the ledger must not have.
+    entry_texts: Mutex<BTreeMap<QueryId, (Instant, EntryTexts)>>,
 }
+
+/// Each with its index in the list.
+type EntryTexts = Vec<(usize, String)>;
 
 impl Schedule {
     pub fn contains_query(&self, id: QueryId) -> bool {
@@ -45,6 +55,14 @@ impl Schedule {
     pub fn report_submission(&self, id: QueryId) {
         self.submitted_ids.lock().push(id);
         self.submission.notify_one();
+    }
+
+    pub(super) fn keep_entry_texts(&self, id: QueryId, texts: EntryTexts) {
+        self.entry_texts.lock().extend((!texts.is_empty()).then(|| (id, (Instant::now(), texts))));
+    }
+
+    pub(super) fn get_entry_texts(&self, id: QueryId) -> EntryTexts {
+        self.entry_texts.lock().get(&id).map(|(_, texts)| texts.clone()).unwrap_or_default()
     }
 
     /// Returns about how many running queries `owner` had before.
@@ -61,6 +79,7 @@ type Queue = BTreeSet<(Instant, QueryId)>;
 struct Entry {
     owner: Name,
     deadline: Instant,
+    is_large: bool,
     timeout_factor: u32,
     /// The previous round has used its whole timeout.
     has_timed_out: bool,
@@ -91,6 +110,7 @@ struct Queues {
     general: Queue,
     by_site: BTreeMap<Name, Queue>,
     round_counts: BTreeMap<Name, usize>,
+    large_round_count: usize,
     min_round_interval: Duration,
 }
 
@@ -126,6 +146,7 @@ impl Queues {
         let entry = Entry {
             owner: query.owner.clone(),
             deadline,
+            is_large: PlanSize::from_encoded_request(&query.request).is_large(),
             timeout_factor: 1,
             has_timed_out: false,
             backoff_exponent: 0,
@@ -139,8 +160,11 @@ impl Queues {
     /// Returns the query that has been due for the longest, among those of users with a free round.
     fn find_due_query(&self, outages: &SiteOutages) -> Option<QueryId> {
         let now = Instant::now();
-        let has_free_round =
-            |id| self.round_counts.get(&self.entries[id].owner).is_none_or(|&count| count < MAX_USER_ROUND_COUNT);
+        let has_free_round = |id| {
+            let Entry { owner, is_large, .. } = &self.entries[id];
+            self.round_counts.get(owner).is_none_or(|&count| count < MAX_USER_ROUND_COUNT)
+                && (!is_large || self.large_round_count < MAX_LARGE_ROUND_COUNT)
+        };
         let site_queues = self.by_site.iter().filter(|(site, _)| outages.can_ask(site)).map(|(_, queue)| queue);
         let queues = site_queues.chain([&self.general]);
         let candidates = queues
@@ -194,6 +218,9 @@ impl QueryEngine {
             running_queries.binary_search_by_key(id, |query| query.id).ok().map(|index| running_queries[index].executor)
         };
         let own_executor = Some(self.0.ledger.get_executor_id());
+        let is_needed =
+            |id: &QueryId, time: Instant| find_executor(id).is_some() || time.elapsed() < MAX_COMMIT_DURATION;
+        self.0.schedule.entry_texts.lock().retain(|id, (time, _)| is_needed(id, *time));
         let departed_ids: Vec<_> =
             queues.entries.keys().filter(|id| find_executor(id) != own_executor).copied().collect();
         let remove_query = |id| {
@@ -215,7 +242,8 @@ impl QueryEngine {
             tokio::select! {
                 biased;
                 Some(result) = rounds.join_next() => {
-                    let (id, owner, result) = result.expect("a round catches its panics");
+                    let (id, owner, is_large, result) = result.expect("a round catches its panics");
+                    queues.large_round_count -= usize::from(is_large);
                     queues.finish_round(id, &owner, result);
                 }
                 Some(_) = removals.join_next() => {}
@@ -249,10 +277,12 @@ impl QueryEngine {
                 let Some(query) = self.0.results.find_running_query(id) else { continue };
                 let (engine, record, entry) = (self.clone(), QueryRecord::from(&*query), &queues.entries[&id]);
                 let (timeout_factor, blocked_sites) = (entry.timeout_factor, entry.list_blocked_sites(&self.0.outages));
+                let is_large = entry.is_large;
+                queues.large_round_count += usize::from(is_large);
                 *queues.round_counts.entry(record.owner.clone()).or_default() += 1;
                 rounds.spawn(async move {
                     let result = engine.run_round(&record, timeout_factor, blocked_sites).await;
-                    (id, record.owner, result)
+                    (id, record.owner, is_large, result)
                 });
             }
         }

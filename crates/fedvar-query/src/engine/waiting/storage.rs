@@ -1,23 +1,26 @@
 //! The parts of waiting queries, in the ledger's records.
 //!
-//! A part is used only under its fingerprint and can be computed again, so no write needs a condition, and a part that
-//! is lost, torn or unreadable only makes its site answer again.
+//! Each part has its own keys, which include its fingerprint. A former executor can therefore replace a part only by an
+//! equal one, and no write needs a condition. A part that is torn or unreadable only makes its site answer again.
 
 use std::io;
 
 use bytes::Bytes;
+use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{QueryId, RecordSnapshot, RecordTransaction};
 use fedvar_protocol::{Name, codec};
+use fedvar_results::QueryRecord;
+use itertools::Itertools;
 
 use super::QueryEngine;
-use crate::round::SitePart;
+use crate::round::{PartChanges, PartKey, SitePart};
 use crate::{ErrorKind, QueryError};
 
 const KEY_PREFIX: &[u8] = b"part/";
 /// Keeps a log entry short.
 const CHUNK_SIZE: usize = 512 << 10;
-/// Smaller parts are bounded by the number of a user's queries.
-const MIN_CHARGED_SIZE: usize = 64 << 10;
+/// The parts of a query with fewer bytes are bounded by the number of a user's queries.
+const MIN_CHARGED_SIZE: usize = 256 << 10;
 const MAX_OWNER_SIZE: usize = 256 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -29,61 +32,101 @@ fn build_query_prefix(owner: &str, id: QueryId) -> Bytes {
     [&build_owner_prefix(owner)[..], &id.to_u128().to_be_bytes()].concat().into()
 }
 
+/// A chunk's index follows it. In version 0.4, that followed the query's prefix.
+fn build_part_prefix(query_prefix: &[u8], key: &PartKey) -> Bytes {
+    [query_prefix, &blake3::hash(&codec::encode(key)).as_bytes()[..16]].concat().into()
+}
+
+fn parse_query_id(key: &[u8]) -> Option<QueryId> {
+    let owner_end = key.iter().position(|&byte| byte == 0)?;
+    Some(QueryId::from_u128(u128::from_be_bytes(*key[owner_end + 1..].first_chunk()?)))
+}
+
 fn list_keys(records: &RecordSnapshot, prefix: Bytes) -> io::Result<Vec<Bytes>> {
     records.scan_bytes(prefix, None).map(|entry| Ok(entry?.0)).collect()
 }
 
-/// The frame's checksum exposes chunks of two different writes.
-fn encode_parts(parts: &[SitePart]) -> io::Result<Bytes> {
-    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
-    compressor.include_checksum(true)?;
-    Ok(compressor.compress(&codec::encode(parts))?.into())
+fn measure_records(records: &RecordSnapshot, prefix: Bytes) -> io::Result<usize> {
+    records.scan_bytes(prefix, None).map(|entry| Ok(entry?.1.len())).sum()
 }
 
-fn decode_parts(frame: &[u8]) -> Option<Vec<SitePart>> {
+fn decode_part(frame: &[u8]) -> Option<SitePart> {
     codec::decode(&zstd::decode_all(frame).ok()?).ok()
 }
 
+/// Returns the transactions that make `changes`, and the bytes that they write.
+fn plan_writes(
+    records: &RecordSnapshot,
+    prefix: &[u8],
+    changes: &PartChanges,
+) -> io::Result<(Vec<RecordTransaction>, usize)> {
+    let (mut transactions, mut size) = (vec![RecordTransaction::default()], 0);
+    for key in changes.discarded_keys.iter().chain(changes.new_parts.iter().map(|part| &part.key)) {
+        list_keys(records, build_part_prefix(prefix, key))?
+            .into_iter()
+            .for_each(|key| transactions[0].remove_record(key));
+    }
+    // The frame's checksum exposes chunks of two different writes.
+    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+    compressor.include_checksum(true)?;
+    for part in &changes.new_parts {
+        let frame = Bytes::from(compressor.compress(&codec::encode(part))?);
+        size += frame.len();
+        for (index, chunk) in (0u32..).zip(frame.chunks(CHUNK_SIZE)) {
+            let mut transaction = transactions.pop_if(|last| last.estimate_size() < CHUNK_SIZE / 2).unwrap_or_default();
+            let key = [&build_part_prefix(prefix, &part.key)[..], &index.to_be_bytes()].concat();
+            transaction.put_record(key.into(), &frame.slice_ref(chunk));
+            transactions.push(transaction);
+        }
+    }
+    Ok((transactions, size))
+}
+
 impl QueryEngine {
+    /// The parts of version 0.4 rest on its rules of evidence, so their sites answer again.
     pub(super) async fn load_parts(&self, owner: &str, id: QueryId) -> Result<Vec<SitePart>, QueryError> {
         let prefix = build_query_prefix(owner, id);
         let read = move |records: &RecordSnapshot| {
-            let chunks = records.scan_records::<Bytes>(prefix, None).map(|record| Ok(record?.value));
-            Ok(decode_parts(&chunks.collect::<io::Result<Vec<_>>>()?.concat()).unwrap_or_default())
+            let chunks: Vec<_> = records.scan_records::<Bytes>(prefix.clone(), None).try_collect()?;
+            let get_part_prefix = |key: &Bytes| key.slice(..key.len() - size_of::<u32>());
+            let parts = chunks.chunk_by(|left, right| get_part_prefix(&left.key) == get_part_prefix(&right.key));
+            let frames = parts.filter(|chunks| get_part_prefix(&chunks[0].key) != prefix);
+            let frames = frames.map(|chunks| Vec::from_iter(chunks.iter().map(|chunk| &chunk.value[..])).concat());
+            Ok(frames.filter_map(|frame| decode_part(&frame)).collect())
         };
         Ok(self.0.ledger.read_records(read).await?)
     }
 
-    /// Replaces the parts of query `id`.
-    pub(super) async fn store_parts(&self, owner: &str, id: QueryId, parts: Vec<SitePart>) -> Result<(), QueryError> {
-        let (owner_prefix, prefix) = (Bytes::from(build_owner_prefix(owner)), build_query_prefix(owner, id));
-        let plan_writes = move |records: &RecordSnapshot| {
-            let frame = if parts.is_empty() { Bytes::new() } else { encode_parts(&parts)? };
-            let mut owner_size = frame.len();
-            for entry in records.scan_bytes(owner_prefix, None).take_while(|_| frame.len() >= MIN_CHARGED_SIZE) {
-                let (key, value) = entry?;
-                owner_size += if key.starts_with(&prefix) { 0 } else { value.len() };
-            }
-            let mut transactions = vec![RecordTransaction::default(); frame.len().div_ceil(CHUNK_SIZE).max(1)];
-            list_keys(records, prefix.clone())?.into_iter().for_each(|key| transactions[0].remove_record(key));
-            for ((index, chunk), transaction) in (0u32..).zip(frame.chunks(CHUNK_SIZE)).zip(&mut transactions) {
-                transaction.put_record([&prefix[..], &index.to_be_bytes()].concat().into(), &frame.slice_ref(chunk));
-            }
-            Ok((transactions, owner_size))
+    /// It stores nothing if one of the query's `sites` is erased.
+    pub(super) async fn store_parts(
+        &self,
+        record: &QueryRecord,
+        sites: &BitSet,
+        changes: PartChanges,
+    ) -> Result<(), QueryError> {
+        if changes.discarded_keys.is_empty() && changes.new_parts.is_empty() {
+            return Ok(());
+        }
+        let (owner_prefix, prefix) = (build_owner_prefix(&record.owner), build_query_prefix(&record.owner, record.id));
+        let read = move |records: &RecordSnapshot| {
+            let (transactions, size) = plan_writes(records, &prefix, &changes)?;
+            let is_charged = size > 0 && size + measure_records(records, prefix)? >= MIN_CHARGED_SIZE;
+            Ok((transactions, if is_charged { size + measure_records(records, owner_prefix.into())? } else { 0 }))
         };
-        let (transactions, owner_size) = self.0.ledger.read_records(plan_writes).await?;
+        let (transactions, owner_size) = self.0.ledger.read_records(read).await?;
         if owner_size > MAX_OWNER_SIZE {
             let message =
                 format!("the user's waiting queries would store {owner_size} bytes, and the limit is {MAX_OWNER_SIZE}");
             return Err(QueryError::new(ErrorKind::TooLarge, "too_large", message));
         }
-        for transaction in transactions.into_iter().filter(|transaction| !transaction.is_empty()) {
+        for mut transaction in transactions.into_iter().filter(|transaction| !transaction.is_empty()) {
+            transaction.add_sites(sites);
             self.0.ledger.commit_records(transaction).await?;
         }
         Ok(())
     }
 
-    /// Removes the parts of `queries`, which have ended.
+    /// Removes the parts of `queries`.
     pub(super) async fn remove_parts(&self, queries: Vec<(Name, QueryId)>) -> Result<(), QueryError> {
         let read = move |records: &RecordSnapshot| {
             let keys = queries.iter().map(|(owner, id)| list_keys(records, build_query_prefix(owner, *id)));
@@ -92,14 +135,18 @@ impl QueryEngine {
         self.remove_keys(self.0.ledger.read_records(read).await?).await
     }
 
+    /// Afterwards no part is stored of a query that has read one of `sites`.
+    pub async fn remove_parts_of_sites(&self, sites: &BitSet) -> Result<(), QueryError> {
+        let queries = self.0.results.list_running_queries().into_iter().filter(|query| query.sites.intersects(sites));
+        self.remove_parts(queries.map(|query| (query.owner.clone(), query.id)).collect()).await?;
+        self.remove_orphaned_parts().await
+    }
+
     /// Removes the parts whose executor crashed, or wrote them after the end of their query.
     pub(super) async fn remove_orphaned_parts(&self) -> Result<(), QueryError> {
         let mut keys = self.0.ledger.read_records(|records| list_keys(records, KEY_PREFIX.into())).await?;
         // The manifest is at least as new as the records, and a query starts before its first part.
-        keys.retain(|key| {
-            let id = key[..key.len() - size_of::<u32>()].last_chunk().map(|id| u128::from_be_bytes(*id));
-            id.is_none_or(|id| self.0.results.find_running_query(QueryId::from_u128(id)).is_none())
-        });
+        keys.retain(|key| parse_query_id(key).is_none_or(|id| self.0.results.find_running_query(id).is_none()));
         self.remove_keys(keys).await
     }
 

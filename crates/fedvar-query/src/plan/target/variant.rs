@@ -164,7 +164,7 @@ impl TargetResolver<'_> {
         let other_reading = other_reading.filter(|other| *other != variant);
         let surroundings = Some(match self.purpose {
             Purpose::Annotation => Surroundings::for_counts(&variant, self.get_sequence(&contig.key)),
-            Purpose::Query | Purpose::Subquery => {
+            Purpose::Query | Purpose::Repetition | Purpose::Subquery => {
                 Surroundings::new(&contig.key, &variant, self.get_sequence(&contig.key))
             }
         });

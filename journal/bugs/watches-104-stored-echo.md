@@ -1,0 +1,19 @@
+# watches-104: a watch stored the echo, which is another request
+
+**Found by** four independent testers of 0.4.
+
+**Symptom.** A gene's watch failed for good at its transcript's next version. A list with a filter by consequences judged its
+entries on the main transcript, silently. Watches of `chrY`, and of a deletion after an `N`, never started.
+
+**Cause.** The echo adds a transcript and regions, drops each entry's transcript, and can have a spelling that the parser refuses.
+
+**Fix.** A watch stores the submitted request, with the audit log's redactions, and evaluates that. The echo stays for display.
+
+The watches of 0.4 have only the echo, from which `migration.rs` derives a request: without the derived regions, with the
+main transcript's current version, and with HGVS for an indel after an unknown base. Removing the version failed, because the
+planner refuses a transcript without one. An entry's transcript cannot be recovered. Dropping the
+filter would give events that the query does not show, so such a list goes on, with the standing error `outdated_watch`.
+
+**Cost.** A definition is up to twice as large.
+
+**Tests.** `tests/watches/test_watched_requests.py`, and `tests/upgrade/test_stored_watches.py` on directories of the real 0.4.

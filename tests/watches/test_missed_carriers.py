@@ -1,0 +1,194 @@
+"""Whenever a user's query shows more than before, their watch has an event, and otherwise none."""
+
+import fedvar
+import pytest
+from support.cluster import kill_node, restart_node
+from support.federation import start_federation
+from support.polling import poll_condition, wait_until
+from support.recoveries import start_restored_cluster
+from support.watches import FIRST, SECOND, Members
+
+RARE = {"filter": {"max_carrier_frequency": 0.25}}
+
+
+def post_watch(members, query, **fields):
+    body = {"query": {"kind": "count", "assembly": "GRCh38", **query}, **fields}
+    return members.service.send_request("POST", "/v1/watches", body)
+
+
+def set_paused(members, site, is_paused):
+    members.service.administer("PATCH", f"/v1/sites/{site}", {"paused": is_paused})
+
+
+def list_kinds(members, watch_id):
+    return [event["kind"] for event in members.client.list_watch_events(watch_id)]
+
+
+@pytest.mark.parametrize("target", [SECOND, [FIRST, SECOND], "chr1:150-250"])
+def test_first_hit_without_a_count_gives_one_event(members, target):
+    members.register_carriers(0, dataset="closed", max_detail="exists")
+    watch_id, entry = members.create_watch(target), SECOND if isinstance(target, list) else None
+    for count in (1, 2):
+        members.register_carriers(0, count, dataset="closed", max_detail="exists")
+        members.wait_for_evaluation()
+    path = members.federation.write_vcf("sites", "", ["chr1 200 . A G . PASS AC=1"])
+    members.federation.add_dataset(path, dataset_id="sites", site_id="b")
+    assert members.wait_for_events(2, watch_id) == [("a", entry, 0, None), ("b", entry, 1, 1)]
+    assert list_kinds(members, watch_id) == ["uncounted_hit"] * 2
+
+
+@pytest.mark.parametrize("target", [SECOND, "chr1:150-250"])
+def test_each_carrier_with_an_unknown_value_gives_an_event(members, target):
+    def register_carriers(count):
+        rows = ["a0 one", "a1 two", *(f"a{index} affected" for index in range(2, 9))]
+        path = members.federation.write_table(f"sheet{count}.tsv", "sample status", *rows).name
+        members.register_carriers(0, count, samples_path=path, queryable_columns=["status"], min_cohort_size=2)
+
+    register_carriers(0)
+    watch_id = members.create_watch(target, people={"status": ["affected"]})
+    for count in (1, 2):
+        register_carriers(count)
+        assert members.wait_for_events(count, watch_id) == [("a", None, 0, 0)] * count
+    assert list_kinds(members, watch_id) == ["possible_hit"] * 2
+
+
+def test_new_member_gives_an_event(members):
+    members.create_watch(FIRST)
+    with members.federation.start_site("c"):
+        members.register_carriers(2, site="c")
+        assert members.wait_for_events(1) == [("c", None, 0, 2)]
+
+
+def test_first_answer_is_a_baseline_only_for_unchanged_datasets(members):
+    members.register_carriers(2, site="b", dataset="restricted", groups=["g"])
+    client, _ = members.create_client("member")
+    set_paused(members, "b", True)
+    members.create_watch(FIRST, client)
+    client, _ = members.create_client("member", groups=["g"])
+    set_paused(members, "b", False)
+    assert members.wait_for_events(1, client=client) == [("b", None, 1, 3)]
+
+
+def test_watch_of_an_earlier_or_partial_answer_reports_what_that_answer_lacked(members):
+    catalog_version = members.federation.run_query(variant=SECOND)["catalog_version"]
+    members.register_carriers(1, 2)
+    response = post_watch(members, {"variant": SECOND}, catalog_version=catalog_version, incomplete_sites=["b"])
+    assert members.wait_for_events(2, response.json()["id"]) == [("a", None, 0, 2), ("b", None, 0, 1)]
+
+
+def test_watch_is_not_active_while_no_worker_runs(members):
+    [worker] = members.federation.get_nodes("worker")
+    kill_node(worker)
+    post_watch(members, {"variant": FIRST})
+    assert not poll_condition(lambda: members.client.list_watches()[0]["state"] == "active", 15)
+
+
+def test_value_of_only_a_paused_site_is_no_error(members):
+    for site, value in (("a", "north"), ("b", "south")):
+        members.register_values(site, [value] * 9, 1)
+    set_paused(members, "b", True)
+    members.create_watch(FIRST, people={"clinic": ["north", "south"]})
+    members.register_values("a", ["north"] * 9, 3)
+    assert members.wait_for_events(1) == [("a", None, 1, 3)]
+
+
+def test_frequency_at_another_site_does_not_hide_a_new_carrier(members):
+    members.register_carriers(0, site="b")
+    watch_id = members.create_watch("chr1", **RARE)
+    members.register_carriers(9, site="b")
+    members.wait_for_evaluation()
+    members.register_carriers(1, 1)
+    assert members.wait_for_events(1, watch_id) == [("a", None, 0, 1)]
+
+
+def test_watch_of_rare_variants_waits_for_a_site_that_is_down(members):
+    members.register_carriers(9, site="b")
+    watch_id = members.create_watch("chr1", **RARE)
+    members.federation.inject_fault("unavailable", "b")
+    members.register_carriers(2, 1)
+    members.wait_for_evaluation()
+    assert members.client.list_watch_events(watch_id) == []
+    members.federation.inject_fault(None, "b")
+    assert members.wait_for_events(1, watch_id) == [("a", None, 0, 1)]
+
+
+def test_count_of_a_dataset_that_was_removed_before_a_restart_is_dropped(members):
+    members.create_watch(FIRST)
+    members.register_carriers(3, dataset="added")
+    members.wait_for_events(1)
+    set_paused(members, "a", True)
+    members.delete_resource("datasets/added")
+    [coordinator] = members.federation.get_nodes("coordinator")
+    kill_node(coordinator)
+    with restart_node(coordinator):
+        members.client.list_watches()
+        set_paused(members, "a", False)
+        members.wait_for_evaluation()
+        members.register_carriers(3)
+        assert members.wait_for_events(2)[1] == ("a", None, 1, 3)
+
+
+def test_failing_watches_do_not_starve_a_later_one(members):
+    members.register_values("a", ["north"] * 9, 1)
+    members.federation.write_table(f"sheet{members.file_count - 1}.tsv", "sample clinic", "a0 south")
+    for end in range(300, 305):
+        members.create_watch(f"chr1:1-{end}", people={"clinic": ["north"]})
+    watch_id = members.create_watch(FIRST)
+    members.register_carriers(2, dataset="other")
+    assert members.wait_for_events(1, watch_id) == [("a", None, 1, 3)]
+
+
+def test_panic_fails_only_its_own_watch(tmp_path):
+    with start_federation(tmp_path, "--tuning", "query.panicking_watch_position=200") as federation:
+        members = Members(federation)
+        members.register_carriers(1, 1)
+        for variant in (FIRST, SECOND, "chr1:300:A:G"):
+            post_watch(members, {"variant": variant})
+
+        def list_outcomes():
+            return [watch.get("error", {}).get("code", watch["state"]) for watch in members.client.list_watches()]
+
+        wait_until(lambda: list_outcomes() == ["active", "internal", "active"])
+        members.register_carriers(2, 2)
+        assert members.wait_for_events(1) == [("a", None, 1, 2)]
+        assert list_outcomes() == ["active", "internal", "active"]
+
+
+def test_event_after_a_restore_follows_the_cursor_of_a_lost_one(members):
+    members.create_watch(FIRST)
+    members.federation.run_command("admin", "backup", "--catalog-only", "backup")
+    members.register_carriers(2)
+    members.wait_for_events(1)
+    [lost_event] = members.client.list_watch_events()
+    with start_restored_cluster(members.federation) as federation:
+        federation.run_command("admin", "confirm-recovery", "--keep-tokens")
+        restored = Members(federation)
+        restored.client = fedvar.Client(restored.service.urls, members.service.token)
+        restored.file_count = members.file_count
+        restored.register_carriers(3, site="b")
+        restored.wait_for_events(1)
+        assert [event["site"] for event in restored.client.list_watch_events(after=lost_event["id"])] == ["b"]
+
+
+def test_user_who_has_only_watches_can_be_removed(members):
+    client, token_id = members.create_client("former")
+    members.create_watch(FIRST, client)
+    for path in (f"tokens/{token_id}", "users/former"):
+        members.delete_resource(path)
+    assert members.create_client("former")[0].list_watches() == []
+
+
+def test_watched_list_has_one_audit_record_without_entries_or_hits(members):
+    members.create_watch([FIRST, "chr1:300:A:G"])
+    token = members.service.administer("POST", "/v1/tokens", {"user": "steward", "role": "steward", "site": "a"})
+    entries = members.service.send_request("GET", "/v1/sites/a/audit", None, token["token"]).json()["entries"]
+    [entry] = [entry for entry in entries if entry["user"] == "researcher"]
+    assert (entry["variant_count"], {"variant", "variants", "sites", "datasets"} & set(entry["query"])) == (2, set())
+
+
+def test_size_of_a_users_watches_is_limited(members):
+    regions = [f"chr1:{start}-{start + 5}" for start in range(10**7, 10**7 + 600_000, 10)]
+    responses = [post_watch(members, {"regions": regions}) for _ in range(6)]
+    assert [response.status for response in responses] == [201] * 5 + [429]
+    members.client.delete_watch(responses[0].json()["id"])
+    assert post_watch(members, {"regions": regions}).status == 201
