@@ -132,3 +132,9 @@ def test_replaced_file_keeps_its_permissions(service, tmp_path):
     source.chmod(0o600)
     assert annotate(service, source, source).returncode == 0
     assert source.stat().st_mode & 0o777 == 0o600
+
+
+def test_file_that_ends_inside_its_samples_is_refused(service, tmp_path):
+    source = write_input(tmp_path / "in.vcf", [SNV])
+    source.write_text(source.read_text().removesuffix("\t0/0\n"))
+    assert "truncated" in annotate(service, source, tmp_path / "out.vcf").stderr

@@ -130,3 +130,27 @@ def test_phone_shows_the_changes_of_a_protein_target(page):
     expect(page.locator("#records").get_by_role("cell", name="A>G p.Thr3Ala")).to_be_visible()
     expect(page.locator("#contacts").get_by_role("button", name="Site")).to_be_visible()
     assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+@pytest.mark.parametrize(
+    "fields", [{"target": "ABC1:c.7A>G", "transcript": "NM_000001.2"}, {"target": "ABC1", "padding": 300}]
+)
+def test_search_again_keeps_the_options_of_another_client(page, service, fields):
+    page.goto(f"{service.url}/#query={service.run_query(kind='count', **fields)['id']}")
+    expect(page.locator("#earlier-answer")).to_be_visible()
+    with page.expect_response("**/v1/queries?wait=*") as response:
+        page.get_by_role("button", name="Search", exact=True).click()
+    summary = service.send_request("GET", f"/v1/queries/{response.value.json()['id']}/summary").json()
+    actual = (summary["input"], summary.get("transcript"), summary["query"].get("padding"))
+    assert actual == (fields["target"], fields.get("transcript"), fields.get("padding"))
+
+
+def test_restored_file_is_not_answered_on_another_assembly(page, tmp_path):
+    (tmp_path / "list.txt").write_text("# GRCh38\n17-101-A-C\n")
+    page.locator("input[type=file]").set_input_files(tmp_path / "list.txt")
+    assert "1 absent" in send_list(page)
+    page.reload()
+    expect(page.locator("#earlier-answer")).to_be_visible()
+    page.get_by_label("Assembly").select_option("degraded")
+    page.get_by_role("button", name="Search", exact=True).click()
+    expect(page.get_by_role("alert")).to_contain_text("read for GRCh38")

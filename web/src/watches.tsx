@@ -6,6 +6,7 @@ import { type ApiError, requestJson, sendRequest } from "./api";
 import { abbreviateBases, formatCount, formatNames, formatTarget, formatTime, listScope } from "./format";
 import { repeatTask, useResource, useTask } from "./hooks";
 import { buildQuestionLink } from "./route";
+import { fetchSummary, restoreForm } from "./search/restore";
 import { type Column, Table } from "./table";
 import type {
   Catalog,
@@ -44,16 +45,15 @@ export function WatchesLink({ user, isCurrent }: { user: string; isCurrent: bool
   return <a href="#view=watches">Watches {newCount ? <span class="badge">{formatCount(newCount)} new</span> : null}</a>;
 }
 
-export function WatchForm({ document: { id, query } }: { document: QueryDocument }) {
+export function WatchForm({ answer }: { answer: QueryDocument }) {
   const [label, setLabel] = useState("");
   const [isStored, setStored] = useState(false);
   const [{ isRunning, error }, startTask] = useTask();
   const storeWatch = async (signal: AbortSignal) => {
-    const regions = query.gene || query.variant || query.region ? undefined : query.regions;
-    const options = { kind: "count", regions, group_by: undefined, wait_for_sites: undefined };
-    const body = new Blob([JSON.stringify({ query: { ...query, ...options }, label: label.trim() || undefined })]);
+    const query = { ...restoreForm(answer, await fetchSummary(answer.id, signal)), kind: "count", group_by: undefined };
+    const body = new Blob([JSON.stringify({ query, label: label.trim() || undefined })]);
     // One answer has one watch, whatever its label.
-    const headers = { "Idempotency-Key": `watch-${id}` };
+    const headers = { "Idempotency-Key": `watch-${answer.id}` };
     await sendRequest("/v1/watches", { method: "POST", body, headers, signal }).catch((cause: ApiError) => {
       if (cause.code !== "idempotency_key_reused") throw cause;
     });

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use fedvar_lists::{ListError, StatedAssembly, identify_header_assembly};
 use indicatif::ProgressBar;
 
@@ -60,6 +60,10 @@ fn scan_chunk(chunk: &Chunk, header: &Header, format: OutputFormat) -> Result<Sc
         let line =
             if header.is_bcf { bcf::format_site(record, header, &mut site_text)? } else { split_terminator(record).0 };
         let Some(columns) = Columns::parse(line)? else { return Ok(()) };
+        if !header.is_bcf && line.len() == record.len() && !columns.samples.is_empty() && header.sample_count > 0 {
+            let column_count = memchr::memchr_iter(b'\t', columns.samples).count();
+            ensure!(column_count > header.sample_count, "it lacks columns and a line break, so the file is truncated");
+        }
         scanned.add_variants(&columns);
         if format != OutputFormat::Bcf && header.is_bcf && header.has_leading_phase && !scanned.has_leading_phase {
             scanned.has_leading_phase = bcf::has_leading_phase(record, header)?;

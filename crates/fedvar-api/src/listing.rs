@@ -15,6 +15,9 @@ pub struct QuerySummary {
     /// The single target as it was submitted. `query` has it normalized.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub input: Option<String>,
+    /// The `transcript` that was submitted. `query` can have a default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transcript: Option<String>,
     /// RFC 3339.
     pub submitted_at: String,
     /// The stored rows, which `DELETE /v1/queries/{id}/records` releases.

@@ -171,7 +171,9 @@ fn list_ends(layout: &Layout, row: &Row, position: u64, allele_count: usize) -> 
             .filter_map(add_length)
             .collect(),
     ];
-    let row_ends = sources.into_iter().find(|ends| !ends.is_empty()).unwrap_or_default();
+    // As in a dataset, SVLEN replaces an END that it exceeds by more than the base at POS.
+    let is_end_short = matches!((&sources[0][..], &sources[1][..]), ([end], [other_end]) if *other_end > end + 1);
+    let row_ends = sources.into_iter().skip(is_end_short.into()).find(|ends| !ends.is_empty()).unwrap_or_default();
     let row_end = row_ends.into_iter().dedup().at_most_one().map_err(|_| RowError::InvalidPosition)?;
     let ends = match allele_lengths.filter(|lengths| allele_count > 1 && lengths.split(',').count() == allele_count) {
         Some(lengths) => lengths.split(',').map(|length| add_length(length).or(row_end)).collect(),

@@ -13,6 +13,8 @@ pub enum ListError {
     TooWide(u64),
     #[error("the compressed list is damaged or truncated ({0}); copy or compress it again")]
     Damaged(String),
+    #[error("line {0} is the last, and lacks columns and a line break, so the file is truncated; copy it again")]
+    Truncated(u64),
     #[error("the list is a binary file; save it as CSV, TSV, VCF or BED")]
     Binary,
     #[error("the list has no entries")]

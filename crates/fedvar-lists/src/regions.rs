@@ -15,6 +15,7 @@ use crate::titles::{ASSEMBLY_VALUE, ONE_BASED, ZERO_BASED, can_title_assemblies}
 use crate::{ListError, ListParser, ListText, TargetList};
 
 declare_patterns! {
+    JOINED_CONTIG = ".chr[0-9xym]+$|[a-z+.-][0-9]{1,3}$";
     /// Such a name is an assembly, or one of a series of features.
     NUMBERED_NAME = "^(?:b|hs|mm)[0-9]+$";
 }
@@ -22,7 +23,7 @@ declare_patterns! {
 pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<TargetList, ListError> {
     let (mut statements, names) = (Statements::new(parser, text), NameLookup::new(parser.names.as_ref()));
     let has_feature_names = text.content.lines().any(has_feature_name);
-    let mut assembly_indexes = BTreeSet::new();
+    let (mut assembly_indexes, mut previous_field_count) = (BTreeSet::new(), 0);
     for (line, line_number) in text.content.lines().zip(1..) {
         let create_error = |cause: &str| ListError::InvalidBed { line_number, cause: cause.into() };
         let mut cells = split_bed_fields(line).map(clean_cell);
@@ -36,6 +37,10 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
             assembly_indexes.extend(indexes);
             continue;
         };
+        let field_count = split_bed_fields(line).count();
+        if is_two_lines(line, field_count, std::mem::replace(&mut previous_field_count, field_count)) {
+            return Err(create_error("it has two regions, as if a line break between two files is missing"));
+        }
         let contig = clean_cell(contig);
         if !names.has_contig(&contig) {
             names.check_lookups()?;
@@ -57,6 +62,18 @@ pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<Targ
         )?;
     }
     statements.build_list(|line_number, error| Err(ListError::from_bed_row(line_number, error)))
+}
+
+/// Returns whether the last field that the previous line has ends with a contig, and an ascending range follows it.
+fn is_two_lines(line: &str, field_count: usize, previous_field_count: usize) -> bool {
+    if previous_field_count == 0 || field_count < previous_field_count + 2 {
+        return false;
+    }
+    let fields = split_bed_fields(line).skip(previous_field_count - 1).next_array();
+    fields.is_some_and(|[joined, start, end]| {
+        JOINED_CONTIG.is_match(joined)
+            && start.parse::<u64>().is_ok_and(|start| end.parse().is_ok_and(|end| start < end))
+    })
 }
 
 /// Returns whether the fourth field of `line` shows that its column does not hold assemblies.

@@ -55,6 +55,8 @@ pub struct ListReader {
     follows_carriage_return: bool,
     size: u64,
     line_count: u64,
+    /// The tabs of a VCF file's previous record, or of its titles if they name samples.
+    expected_tab_count: usize,
     reads_genotypes: bool,
     text: ListText,
 }
@@ -70,6 +72,7 @@ impl ListReader {
             follows_carriage_return: false,
             size: 0,
             line_count: 0,
+            expected_tab_count: 0,
             reads_genotypes: false,
             text: ListText { content: String::new(), limits, uncarried_alleles: BTreeMap::new(), is_vcf: false },
         }
@@ -106,6 +109,12 @@ impl ListReader {
         }
         let inflated = take(self.inflater.get_mut());
         self.decode_bytes(&inflated, true)?;
+        if !self.line.trim().is_empty()
+            && !self.line.starts_with('#')
+            && count_tabs(&self.line) < self.expected_tab_count
+        {
+            return Err(ListError::Truncated(self.line_count + 1));
+        }
         if !self.line.is_empty() {
             self.finish_line()?;
         }
@@ -150,6 +159,9 @@ impl ListReader {
         }
         let (line, text) = (self.line.trim_start_matches('\u{feff}'), &mut self.text);
         text.is_vcf |= line.starts_with(VCF_TITLES);
+        if text.is_vcf && (!line.starts_with('#') || line.contains("\tFORMAT\t")) {
+            self.expected_tab_count = count_tabs(line);
+        }
         let kept_text = if text.is_vcf { cut_vcf_line(line) } else { line };
         match kept_text {
             "" => text.content.push(' '),
@@ -166,6 +178,10 @@ impl ListReader {
     }
 }
 
+fn count_tabs(line: &str) -> usize {
+    line.bytes().filter(|&byte| byte == b'\t').count()
+}
+
 fn report_damage(error: io::Error) -> ListError {
     ListError::Damaged(error.to_string())
 }
@@ -176,6 +192,7 @@ fn cut_vcf_line(line: &str) -> &str {
     let fields = cut_line(5);
     match fields.rsplit_once('\t') {
         Some((_, alternate)) if REFERENCE_BLOCK_ALLELES.contains(&alternate) => "",
+        Some((_, ".")) if cut_line(8).split(['\t', ';']).any(|entry| entry.starts_with("END=")) => "",
         _ if fields.starts_with('#') || fields.contains('<') => cut_line(8),
         _ => fields,
     }

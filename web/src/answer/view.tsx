@@ -218,7 +218,7 @@ export function AnswerView({ documents, catalog, earlierTime, onWait }: AnswerPr
           <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
         )}
         <Actions documents={hasDosageCondition ? [first] : documents} />
-        {result && <WatchForm document={first} />}
+        {result && <WatchForm answer={first} />}
       </section>
       {result?.groups && result.verdict !== "inconclusive" && (
         <Card id="groups" title="Groups">

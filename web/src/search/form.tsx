@@ -62,12 +62,14 @@ function FilterFields(props: FieldProps) {
     pass_only: false,
     calls: undefined,
   });
+  if (form.transcript) conditions.push(`transcript: ${form.transcript}`);
   const resetFilters = () =>
     onChange({
       filter: undefined,
       people: undefined,
       combine: undefined,
       min_dosage: undefined,
+      transcript: undefined,
       sites: undefined,
       exclude_sites: undefined,
       datasets: undefined,

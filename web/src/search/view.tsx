@@ -4,12 +4,13 @@ import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { AnswerView } from "../answer/view";
 import { buildQueryPath, requestJson, sleep } from "../api";
 import { useResource, useTask } from "../hooks";
-import { buildQueryLink, navigate, pickSearchOptions } from "../route";
-import type { Catalog, QueryDocument, QueryRequest, QuerySummary } from "../types";
+import { buildQueryLink, navigate } from "../route";
+import type { Catalog, QueryDocument, QueryRequest } from "../types";
 import { ErrorMessage } from "../widgets";
 import { ColumnPreview } from "./columns";
 import { SearchForm } from "./form";
 import { Introduction } from "./introduction";
+import { fetchSummary, restoreForm } from "./restore";
 import { submitSearch } from "./submit";
 import {
   buildTarget,
@@ -24,7 +25,6 @@ import {
   type Upload,
   type UploadNotes,
 } from "./upload";
-import { omitEmptyFields } from "./values";
 
 // Bounds the rate of requests to a coordinator that answers without waiting.
 const POLL_DELAY_MS = 100;
@@ -33,39 +33,6 @@ const MAX_EDITED_ENTRY_COUNT = 10_000;
 
 // The form has these fields only while it holds the unchanged list of an earlier answer.
 const NO_LIST = { variants: undefined, regions: undefined };
-
-// Returns the form that gives `documents`. `input` is the target as it was typed.
-function restoreForm(
-  { query, result }: QueryDocument,
-  documents: QueryDocument[],
-  input?: string | null,
-): QueryRequest {
-  const { protein_change: proteinChange, ...filter } = query.filter ?? {};
-  const hasEverything =
-    documents.length > 1 || (query.kind === "count" && (query.variant || query.variants || query.min_dosage));
-  const kind = hasEverything ? "records" : query.kind;
-  const [target, feature] = [
-    query.variant
-      ? (input ?? query.variant)
-      : proteinChange
-        ? (input ?? `${query.transcript}:${proteinChange}`)
-        : (query.gene ?? query.region),
-    (query.feature === "gene" && !query.padding) || proteinChange ? undefined : query.feature,
-  ];
-  const variants = result?.variants?.map((entry) => entry.input) ?? query.variants;
-  const list = target ? {} : { variants, regions: query.regions };
-  return {
-    ...pickSearchOptions(query),
-    filter: omitEmptyFields(filter),
-    padding: feature && (query.padding ?? 0),
-    combine: query.combine,
-    min_dosage: query.min_dosage,
-    kind,
-    target,
-    feature,
-    ...list,
-  };
-}
 
 // The parser does not read the entries that it makes of compared notations and of invalid rows.
 const formatEditableList = (entries?: string[] | null) =>
@@ -97,6 +64,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   const [{ isRunning, error }, startTask] = useTask();
   const submittedDocuments = useRef<QueryDocument[]>([]);
   const restoredNotes = useRef<UploadNotes | null>(null);
+  const restoredAssembly = useRef("");
 
   useEffect(() => {
     const parameters = new URLSearchParams(route);
@@ -124,13 +92,14 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         requestJson<QueryDocument>(buildQueryPath(id), { signal });
       const ids = parameters.getAll("query");
       // The form of a search that was just submitted may already hold the next one.
-      const summaryPath = knownDocuments.length === 0 && ids[0] && `${buildQueryPath(ids[0])}/summary`;
+      const restoredId = knownDocuments.length === 0 && ids[0];
       const [loaded, summary] = await Promise.all([
         Promise.all(ids.map(loadDocument)),
-        summaryPath ? requestJson<QuerySummary>(summaryPath, { signal }) : undefined,
+        restoredId ? fetchSummary(restoredId, signal) : undefined,
       ]);
       if (loaded[0] && summary) {
-        const restored = restoreForm(loaded[0], loaded, summary.input);
+        const restored = restoreForm(loaded[0], summary, loaded.length > 1);
+        restoredAssembly.current = restored.assembly;
         setForm(restored);
         restoredNotes.current = loadUploadNotes(loaded[0].id);
         setPastedText(restoredNotes.current?.pastedText ?? formatEditableList(restored.variants));
@@ -169,6 +138,12 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     setDocuments([]);
     startTask(async (signal) => {
       if (file) return submitList(file, signal);
+      // The entries of a restored list no longer state the assembly that its file stated.
+      if (!form.target && form.assembly !== restoredAssembly.current) {
+        const text = restoredNotes.current?.pastedText;
+        if (text) return submitList(createPastedFile(text), signal);
+        throw new Error(`This list was read for ${restoredAssembly.current}. Choose its file again.`);
+      }
       if (!form.target) return sendSearch({ ...form, target: undefined }, restoredNotes.current, signal);
       // A target is sent as it is, so a row is parsed as a list, which leaves out its other cells.
       const rowText = (await isTableRow(form.target, signal)) ? form.target : "";
@@ -183,9 +158,11 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   function waitForSites() {
     const [first] = documents;
     if (!first) return;
-    const request = { ...restoreForm(first, documents), wait_for_sites: true };
     setDocuments([]);
-    startTask((signal) => sendSearch(request, loadUploadNotes(first.id), signal));
+    startTask(async (signal) => {
+      const request = restoreForm(first, await fetchSummary(first.id, signal), documents.length > 1);
+      await sendSearch({ ...request, wait_for_sites: true }, loadUploadNotes(first.id), signal);
+    });
   }
 
   function changeRoles(upload: Upload, roles: ColumnRoles) {

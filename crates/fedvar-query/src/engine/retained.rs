@@ -26,9 +26,10 @@ fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
         [&request.target, &request.variant, &request.gene, &request.region].into_iter().flatten().next().cloned();
     let answer = document.as_ref().and_then(|document| document.answer.as_ref().ok());
     let verdict = answer.filter(|_| request.has_single_verdict()).map(|answer| answer.decision.into());
+    let transcript = request.transcript.clone();
     let query = document.map_or(request, |document| document.echo);
     let (id, submitted_at) = (record.id.to_string(), submitted_at.to_string());
-    Ok(QuerySummary { id, state, verdict, input, submitted_at, row_count, query })
+    Ok(QuerySummary { id, state, verdict, input, transcript, submitted_at, row_count, query })
 }
 
 impl QueryEngine {

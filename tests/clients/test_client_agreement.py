@@ -1,0 +1,157 @@
+"""One table of questions gets the API's verdict and carriers through every client."""
+
+import json
+import re
+from urllib.parse import urlencode
+
+import fedvar
+import pandas
+import pytest
+from playwright.sync_api import expect
+from support.beacon import query_variants
+from support.federation import format_snv, start_federation
+from support.sample_data import ANNOTATION, SEQUENCE, write_reference
+
+pytestmark = [pytest.mark.xdist_group("client_agreement"), pytest.mark.filterwarnings("ignore:these datasets")]
+
+CARRIED, OTHER, MISS = "chr17:101:A:G", "chr17:905:A:G", "chr17:101:A:C"
+FILTERED, UNCALLED, UNCOUNTED = "chr17:1101:A:G", "chr17:1501:A:G", "chr17:1901:A:G"
+# The verdict, the carriers and the request's fields. Each excludes the paused site, unless it names `sites`.
+CASES = {
+    "variant": ("present", 3, {"target": CARRIED}),
+    "miss": ("absent", 0, {"target": MISS}),
+    "uncalled": ("inconclusive", None, {"target": UNCALLED, "datasets": ["lab"]}),
+    "uncounted": ("present", None, {"target": UNCOUNTED}),
+    "partial_hit": ("present", 3, {"target": CARRIED, "sites": ["a", "b"]}),
+    "partial_miss": ("inconclusive", None, {"target": MISS, "sites": ["a", "b"]}),
+    "pass_only": ("inconclusive", None, {"target": FILTERED, "pass_only": True}),
+    "calls": ("present", 2, {"target": CARRIED, "calls": "high_quality"}),
+    "datasets": ("absent", 0, {"target": UNCOUNTED, "datasets": ["lab"]}),
+    "people": ("present", 2, {"target": CARRIED, "people": {"status": ["case"]}}),
+    "other_people": ("absent", 0, {"target": OTHER, "people": {"status": ["case"]}}),
+    "group_by": ("present", 3, {"target": CARRIED, "group_by": ["status"]}),
+    "region": ("present", 4, {"target": "chr17:1-1000"}),
+    "min_dosage": ("present", 1, {"target": "ABC1", "min_dosage": 2}),
+    "unmet_min_dosage": ("absent", 0, {"target": "chr17:900-910", "min_dosage": 2}),
+    "filter": ("absent", 0, {"target": "ABC1", "filter": {"variant_types": ["DEL"]}}),
+    "feature": ("present", 4, {"target": "ABC1", "feature": "cds", "padding": 0}),
+    "padding": ("present", 5, {"target": "ABC1", "feature": "exon", "padding": 200}),
+    "transcript": ("present", 3, {"target": "ABC1:c.7A>G", "transcript": "NM_000001.2"}),
+    "any": ("present", 4, {"variants": [CARRIED, OTHER], "combine": "any"}),
+    "all": ("absent", 0, {"variants": [CARRIED, OTHER], "combine": "all"}),
+}
+SCOPE_FIELDS = {"target", "sites", "exclude_sites", "datasets"}
+
+
+def parametrize_cases(is_selected=lambda _: True):
+    cases = [
+        pytest.param((verdict, count), ({} if "sites" in fields else {"exclude_sites": ["b"]}) | fields, id=name)
+        for name, (verdict, count, fields) in CASES.items()
+        if is_selected(fields)
+    ]
+    return pytest.mark.parametrize(("expected", "fields"), cases)
+
+
+def is_plain_variant(fields, allowed_fields):
+    return fields.get("target", "").count(":") == 3 and set(fields) <= allowed_fields
+
+
+@pytest.fixture(scope="module")
+def federation(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("agreement")
+    with start_federation(directory) as federation, federation.start_site("b"):
+        (directory / "genes.gff3").write_text(ANNOTATION)
+        reference_url = write_reference(directory / "reference.fa", "chr17", SEQUENCE[:511] + "A" * 1500)
+        assembly = {"reference_url": reference_url, "annotation_url": (directory / "genes.gff3").as_uri()}
+        federation.service.register_resource("assemblies/GRCh38", assembly)
+        records = [
+            "chr17 101 . A G . PASS . GT:GQ 1/1:99 0/1:5 0/1:99 0/0:99 0/0:99",
+            format_snv(905, "0/0 0/0 0/0 0/1 0/0", "chr17"),
+            "chr17 1101 . A G . q10 . GT 0/0 0/0 0/0 0/0 0/1",
+            format_snv(1501, "./. ./. ./. ./. ./.", "chr17"),
+        ]
+        federation.write_table("people.tsv", "sample status", "A case", "B case", "C control", "D control", "E control")
+        options = ["--samples=people.tsv", "--queryable-columns=status", "--min-cohort-size=1"]
+        federation.add_dataset(federation.write_vcf("lab", "A B C D E", records), *options)
+        hidden = federation.write_vcf("hidden", "H", [format_snv(1901, "1/1", "chr17")])
+        federation.add_dataset(hidden, "--max-detail=exists", dataset_id="hidden")
+        late = federation.write_vcf("late", "L", [format_snv(101, "0/1", "chr17")])
+        federation.add_dataset(late, dataset_id="late", site_id="b")
+        federation.run_command("admin", "site", "pause", "b")
+        yield federation
+
+
+def select_answer(result):
+    """No client shows the carriers of an inconclusive answer."""
+    return result["verdict"], None if result["verdict"] == "inconclusive" else result.get("carrier_count")
+
+
+def format_options(fields):
+    options = []
+    for name, value in fields.items():
+        text = ",".join(value) if isinstance(value, list) else json.dumps(value) if isinstance(value, dict) else value
+        option = "--" + name.replace("_", "-")
+        options += {"target": [value], "variants": value}.get(name, [option] if value is True else [option, text])
+    return options
+
+
+@parametrize_cases()
+def test_api_and_python(federation, expected, fields):
+    assert select_answer(federation.run_query(**fields)["result"]) == expected
+    client = fedvar.Client(federation.service.url, federation.service.token)
+    result = client.count(assembly="GRCh38", allow_partial=True, **fields)
+    assert select_answer({"verdict": result.verdict, "carrier_count": result.carrier_count}) == expected
+
+
+@parametrize_cases()
+def test_command_line(federation, expected, fields):
+    process = federation.run_command("query", "count", *format_options(fields), check=False)
+    lines = dict(re.findall(r"^(Answer|Carriers)  +(\w+)", process.stdout, re.MULTILINE))
+    carriers = lines.get("Carriers", "unknown")
+    assert (lines["Answer"], None if carriers == "unknown" else int(carriers)) == expected
+    assert process.returncode == (3 if "sites" in fields else 4 if expected[0] == "inconclusive" else 0)
+
+
+@parametrize_cases()
+def test_page(federation, browser, expected, fields):
+    service = federation.service
+    with browser.new_page() as page:
+        route = urlencode({"query": federation.run_query(**fields)["id"], "token": service.token})
+        page.goto(f"{service.url}/#{route}")
+        expect(page.locator("#earlier-answer")).to_be_visible()
+        page.get_by_label("Answer", exact=True).select_option("records")
+        page.get_by_role("button", name="Search", exact=True).click()
+        expect(page.locator("#earlier-answer")).to_have_count(0)
+        expect(page.locator("#records").get_by_text("Reading the sites")).to_have_count(0)
+        expect(page.locator("#verdict h2 .state")).to_have_text(expected[0].capitalize())
+        finding = {0: "No carrier among", None: "^(?![0-9]|No carrier among)"}.get(expected[1], f"^{expected[1]} carrier")
+        expect(page.locator(".finding")).to_contain_text(re.compile(finding))
+
+
+@parametrize_cases(lambda fields: is_plain_variant(fields, SCOPE_FIELDS | {"pass_only", "calls"}))
+def test_annotation(federation, expected, fields):
+    options = {name: value for name, value in fields.items() if name != "target"}
+    contig, position, reference, alternate = fields["target"].split(":")
+    frame = pandas.DataFrame([{"chr": contig, "pos": int(position), "ref": reference, "alt": alternate}])
+    client = fedvar.Client(federation.service.url, federation.service.token)
+    (row,) = client.annotate(frame, assembly="GRCh38", allow_partial=True, **options).to_dict("records")
+    assert (row["fedvar_verdict"], row["fedvar_carriers"]) == expected
+    source = federation.write_vcf("patient", "", [f"{contig} {position} . {reference} {alternate} . . ."])
+    federation.run_command("annotate", source, "-o", "annotated.vcf", *format_options(options), check=False)
+    carriers = "." if expected[1] is None else expected[1]
+    text = (federation.directory / "annotated.vcf").read_text()
+    assert f"FEDVAR_VERDICT={expected[0]};FEDVAR_CARRIERS={carriers};" in text
+
+
+@parametrize_cases(lambda fields: is_plain_variant(fields, SCOPE_FIELDS))
+def test_beacon(federation, expected, fields):
+    _, position, reference, alternate = fields["target"].split(":")
+    parameters = {"start": int(position) - 1, "referenceBases": reference, "alternateBases": alternate}
+    datasets = fields.get("datasets", ["lab", "hidden", *["late"] * ("sites" in fields)])
+    document = query_variants(
+        federation.service, requestedGranularity="count", datasets=",".join(datasets), **parameters
+    )
+    verdict = {True: "present", False: "absent"}.get(document.get("responseSummary", {}).get("exists"), "inconclusive")
+    # Beacon has no totals beside an incomplete site.
+    carrier_count = None if "sites" in fields else expected[1]
+    assert (verdict, document.get("info", {}).get("carrierCount")) == (expected[0], carrier_count)
