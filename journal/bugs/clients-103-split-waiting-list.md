@@ -6,4 +6,6 @@
 
 **Fix.** All parts are submitted first, and the advice has their joined ID. If the service is busy for a later part, the command says that it must keep running, waits for an earlier part, and prints no ID until all are submitted.
 
-**Test.** `test_printed_id_of_a_waiting_list_has_every_part` in `tests/clients/test_lost_input.py`.
+**The first fix caused a wrong count,** as its tester showed: it bypassed the schedule, so a site that failed in one part stayed in the others. The awaited parts now enter the schedule, and a join refuses parts in which one site differs.
+
+**Test.** `test_site_that_fails_in_one_waiting_part_is_in_no_count` and `test_printed_id_of_a_waiting_list_has_every_part` in `tests/clients/test_lost_input.py`.

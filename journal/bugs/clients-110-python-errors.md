@@ -4,6 +4,6 @@
 
 **Cause.** The join of exports needed the dataset lists that `site_detail` omits. A result held its connection pools, which cannot be pickled.
 
-**Fix.** One part keeps its own metadata. A pickled transport has no pools.
+**Fix.** One part keeps its own metadata. A pickled result has no transport. The first fix kept one without its pools, and its tester found the bearer token in saved results.
 
 **Test.** `tests/clients/test_lost_input.py`.

@@ -105,7 +105,7 @@ def test_values_equal_those_of_single_queries(service, tmp_path, input_name, out
 
 
 def test_other_bytes_of_a_text_file_stay(service, tmp_path):
-    lines = ["chr17 101 . A G 1.50 q10 X=007;Y GT 0/1 1", "", "chr17 102 . C T . . ."]
+    lines = ["chr17 101 . A G 1.50 q10 X=007;Y GT 0/1 1", "", "chr17 102 . C T . . . GT 0/1 1"]
     source = write_input(tmp_path / "in.vcf", lines, terminator="\r\n")
     text = source.read_bytes().removesuffix(b"\r\n")
     source.write_bytes(gzip.compress(text))
@@ -245,11 +245,8 @@ def test_unsorted_file_of_several_batches_survives_a_coordinator(tmp_path):
                 federation.clear_fault()
                 assert process.wait(300) == 0
     expected = [str(0 if position % 7 else 1 + position % 2) for position in positions]
-    verdicts = read_field(tmp_path / "out.bcf", "FEDVAR_VERDICT")
-    # Only the positions outside the dataset's records are uncovered.
-    for index in (index for index, verdict in enumerate(verdicts) if verdict == "inconclusive"):
-        assert not 7 <= positions[index] <= 49_994
-        expected[index] = "."
+    # The dataset covers nothing outside its records.
+    expected = [count if 7 <= position <= 49_994 else "." for position, count in zip(positions, expected, strict=True)]
     assert read_field(tmp_path / "out.bcf", "FEDVAR_AC") == expected
 
 

@@ -138,3 +138,32 @@ def test_file_that_ends_inside_its_samples_is_refused(service, tmp_path):
     source = write_input(tmp_path / "in.vcf", [SNV])
     source.write_text(source.read_text().removesuffix("\t0/0\n"))
     assert "truncated" in annotate(service, source, tmp_path / "out.vcf").stderr
+
+
+@pytest.mark.parametrize("line", ["##bcftools_annotateCommand=annotate_-a_g1k.vcf.gz", "##SAMPLE=<ID=HS1>"])
+def test_mention_of_an_assembly_states_none(service, tmp_path, line):
+    assert annotate_records(service, tmp_path, [SNV], [line]).returncode == 0
+
+
+def test_names_of_unconsulted_datasets_state_no_assembly(service, tmp_path):
+    assert annotate_records(service, tmp_path, [SNV], ["##fedvar_annotate_unconsulted_datasets=hg19"]).returncode == 0
+    assert service.run_command("count", "--variants-file", tmp_path / "in.vcf").returncode == 0
+
+
+@pytest.mark.parametrize(
+    "columns", [{"coordinates": "17:101:A:G"}, {"INFO": "GRCh37_POS=5"}, {"Lifted from build": 37}, {"Building": 37}]
+)
+def test_other_columns_of_a_frame_change_nothing(client, columns):
+    assert list(client.annotate(pandas.DataFrame(FRAME | columns), assembly="GRCh38")["fedvar_carriers"]) == [3]
+
+
+def test_frame_with_integer_labels_keeps_its_rows(client):
+    frame = pandas.DataFrame([["17", 101, "A", "G"], ["17", 102, "C", "T"]])
+    roles = dict(enumerate(["contig", "position", "ref", "alt"]))
+    assert list(client.annotate(frame, assembly="GRCh38", columns=roles)["fedvar_carriers"]) == [3, 1]
+
+
+@pytest.mark.parametrize("columns", [{"ALT": "<DEL>", "POS": 1201, "INFO_END": 1400}, {"source": "GRCh37"}])
+def test_frame_row_with_an_end_or_an_assembly_under_another_title_has_an_error(client, columns):
+    frame = pandas.DataFrame(FRAME | columns)
+    assert client.annotate(frame, assembly="GRCh38")["fedvar_error"].notna().all()

@@ -153,8 +153,8 @@ def test_incomplete_query_is_an_error_or_a_hit_without_totals(service, granulari
     hit = query_variants(service, assemblyId="degraded", start=100, end=105, requestedGranularity=granularity)
     assert hit["responseSummary"] == {"exists": True}
     assert hit["info"]["incompleteSites"] == ["down"] and "carrierCount" not in hit["info"]
-    dataset_ids = [result_set["id"] for result_set in hit.get("response", {}).get("resultSets", [])]
-    expected = ("record", ["online"]) if granularity == "record" else ("boolean", [])
+    dataset_ids = [result_set["id"] for result_set in hit["response"]["resultSets"]] if "response" in hit else None
+    expected = ("record", ["online"]) if granularity == "record" else ("boolean", None)
     assert (hit["meta"]["returnedGranularity"], dataset_ids) == expected
 
 

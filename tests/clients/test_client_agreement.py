@@ -70,8 +70,10 @@ def federation(tmp_path_factory):
             "chr17 1101 . A G . q10 . GT 0/0 0/0 0/0 0/0 0/1",
             format_snv(1501, "./. ./. ./. ./. ./.", "chr17"),
         ]
-        federation.write_table("people.tsv", "sample status", "A case", "B case", "C control", "D control", "E control")
-        options = ["--samples=people.tsv", "--queryable-columns=status", "--min-cohort-size=1"]
+        people = ["A case 1", "B case 2", "C control 3", "D control 1", "E control 1"]
+        federation.service.administer("PUT", "/v1/columns/stage", {"type": "number"})
+        federation.write_table("people.tsv", "sample status stage", *people)
+        options = ["--samples=people.tsv", "--queryable-columns=status,stage", "--min-cohort-size=1"]
         federation.add_dataset(federation.write_vcf("lab", "A B C D E", records), *options)
         hidden = federation.write_vcf("hidden", "H", [format_snv(1901, "1/1", "chr17")])
         federation.add_dataset(hidden, "--max-detail=exists", dataset_id="hidden")
@@ -124,7 +126,9 @@ def test_page(federation, browser, expected, fields):
         expect(page.locator("#earlier-answer")).to_have_count(0)
         expect(page.locator("#records").get_by_text("Reading the sites")).to_have_count(0)
         expect(page.locator("#verdict h2 .state")).to_have_text(expected[0].capitalize())
-        finding = {0: "No carrier among", None: "^(?![0-9]|No carrier among)"}.get(expected[1], f"^{expected[1]} carrier")
+        finding = {0: "No carrier among", None: "^(?![0-9]|No carrier among)"}.get(
+            expected[1], f"^{expected[1]} carrier"
+        )
         expect(page.locator(".finding")).to_contain_text(re.compile(finding))
 
 
@@ -155,3 +159,9 @@ def test_beacon(federation, expected, fields):
     # Beacon has no totals beside an incomplete site.
     carrier_count = None if "sites" in fields else expected[1]
     assert (verdict, document.get("info", {}).get("carrierCount")) == (expected[0], carrier_count)
+
+
+def test_beacon_takes_two_numbers_of_a_column_as_alternatives(federation):
+    parameters = {"start": 100, "referenceBases": "A", "alternateBases": "G", "datasets": "lab"}
+    document = query_variants(federation.service, requestedGranularity="count", filters="stage=1,stage=3", **parameters)
+    assert document["info"]["carrierCount"] == 2

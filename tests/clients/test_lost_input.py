@@ -45,6 +45,26 @@ def test_printed_id_of_a_waiting_list_has_every_part(federation):
     assert (len(result["variants"]), result["verdict"]) == (10_001, "present")
 
 
+def test_site_that_fails_in_one_waiting_part_is_in_no_count(federation):
+    def add_dataset(name, records, site_id):
+        federation.write_table(f"{name}.tsv", "sample status", f"{name} case")
+        options = ["--samples", f"{name}.tsv", "--queryable-columns", "status", "--min-cohort-size", 1]
+        federation.add_dataset(federation.write_vcf(name, name, records), *options, dataset_id=name, site_id=site_id)
+
+    with federation.start_site("b"):
+        add_dataset("A", [format_snv(1), format_snv(1, contig="chr2")], "a")
+        add_dataset("B", [format_snv(1)], "b")
+        add_dataset("C", [format_snv(1, contig="chr2")], "b")
+        (federation.directory / "C.vcf.gz").unlink()
+        path = federation.write_table("list.txt", *(f"1-{position}-A-G" for position in range(1, 10_001)), "2-1-A-G")
+        options = ["--group-by", "status", "--wait-for-sites", "--timeout-s", 15, "--format", "json"]
+        process = federation.run_command("query", "count", "--variants-file", path, *options, check=False)
+    document = json.loads(process.stdout)
+    assert (document["incomplete_sites"], document["result"]["variants"][0]["carrier_count"]) == (["b"], 1)
+    first_id = re.search("--id ([^`]+)", process.stderr)[1]
+    assert "only some parts" in federation.run_command("query", "--id", first_id, check=False).stderr
+
+
 @pytest.mark.slow
 def test_download_is_repeated_after_a_late_second_interruption(service, tmp_path):
     query_id = service.run_query(kind="records", region="chr17")["id"]
@@ -75,11 +95,15 @@ def test_list_with_an_invalid_row_is_exported_with_site_detail(client, spreadshe
     assert result.to_pandas()["error"].dropna().str.startswith("row 10,").to_list() == [True]
 
 
-def test_partial_result_passes_to_another_process(client):
+def test_partial_result_passes_to_another_process(service, client):
     with pytest.raises(fedvar.PartialResultError) as error:
         client.count("chr17:101:A:G", assembly="degraded", timeout_s=3)
-    copy = pickle.loads(pickle.dumps(error.value))
-    assert copy.incomplete_sites == ["down"] and len(copy.result.to_pandas()) == 1
+    content = pickle.dumps(error.value)
+    copy = pickle.loads(content)
+    assert copy.incomplete_sites == ["down"] and copy.result.carrier_count == 2
+    assert service.token.encode() not in content
+    with pytest.raises(fedvar.FedvarError, match="get_result"):
+        copy.result.to_pandas()
 
 
 @pytest.mark.parametrize(

@@ -154,3 +154,10 @@ def test_restored_file_is_not_answered_on_another_assembly(page, tmp_path):
     page.get_by_label("Assembly").select_option("degraded")
     page.get_by_role("button", name="Search", exact=True).click()
     expect(page.get_by_role("alert")).to_contain_text("read for GRCh38")
+
+
+def test_protein_change_of_a_filter_ends_with_its_gene(page, service):
+    query_id = service.run_query(kind="count", gene="ABC1", filter={"protein_change": "p.Thr3Ala"})["id"]
+    page.goto(f"{service.url}/#query={query_id}")
+    expect(page.get_by_text("Filters and groups")).to_contain_text("p.Thr3Ala")
+    expect(search_target(page, "chr17:102-102").locator("h2")).to_have_text("Presentchr17:102-102 on GRCh38")

@@ -98,3 +98,15 @@ def test_sign_out_ends_the_session_of_every_tab(browser, service):
         for page in (first, second, departed):
             expect(page.get_by_label("Access token")).to_be_visible()
             assert page.evaluate("sessionStorage.length") == 0
+
+
+def test_groups_of_an_id_token_are_neither_renewed_nor_given_to_another_user(browser, tmp_path):
+    with open_page(browser, tmp_path) as (page, provider):
+        provider.access_audience, provider.id_token_claims = "fedvar", {"groups": ["cardiology"], "sub": "bob"}
+        button = page.get_by_role("button", name="Sign in with your institution")
+        button.click()
+        expect(page.get_by_role("alert")).to_contain_text("neither the access token nor the ID token")
+        del provider.id_token_claims["sub"]
+        button.click()
+        expect(page.locator("header")).to_contain_text("oidc:alice")
+        assert "renewal" not in page.evaluate("sessionStorage.credentials")

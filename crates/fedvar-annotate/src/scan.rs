@@ -60,7 +60,7 @@ fn scan_chunk(chunk: &Chunk, header: &Header, format: OutputFormat) -> Result<Sc
         let line =
             if header.is_bcf { bcf::format_site(record, header, &mut site_text)? } else { split_terminator(record).0 };
         let Some(columns) = Columns::parse(line)? else { return Ok(()) };
-        if !header.is_bcf && line.len() == record.len() && !columns.samples.is_empty() && header.sample_count > 0 {
+        if !header.is_bcf && line.len() == record.len() && header.sample_count > 0 {
             let column_count = memchr::memchr_iter(b'\t', columns.samples).count();
             ensure!(column_count > header.sample_count, "it lacks columns and a line break, so the file is truncated");
         }

@@ -82,15 +82,8 @@ impl Filter {
             }
             Self::Comparison { column, operator, value } => (column, *operator, value),
         };
-        let compare = |operator| {
-            PeopleOperators::from_comparison(operator, vec![value.clone()])
-                .ok_or_else(|| refuse_filter(self, "needs a number"))
-        };
-        let is_number = types.get(column).is_some_and(|column_type| matches!(**column_type, ColumnType::Number));
-        if is_number && operator == "=" {
-            return Ok((column.clone(), PeopleOperators { max: compare("<=")?.max, ..compare(">=")? }));
-        }
-        Ok((column.clone(), compare(operator)?))
+        let operators = PeopleOperators::from_comparison(operator, vec![value.clone()]);
+        Ok((column.clone(), operators.ok_or_else(|| refuse_filter(self, "needs a number"))?))
     }
 }
 

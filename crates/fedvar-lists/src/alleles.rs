@@ -10,12 +10,14 @@ use crate::pattern::declare_patterns;
 use crate::role::Role;
 use crate::row::{Row, is_missing};
 
+const MAX_DELETED_LENGTH: usize = 1000;
+
 declare_patterns! {
     BASES = "^[acgt]+$";
     /// `T`, `C/T`, or the GWAS Catalog's `rs12-T`.
     ALLELE_CELL = "^(?:([acgt]+) ?[/>] ?|rs[0-9]+-)?([acgt]+)$";
     /// As VEP writes the bases that a variant replaces, or those around an insertion.
-    LOCATION_RANGE = "^[^ :]+:([0-9]+)-([0-9]+)$";
+    LOCATION_RANGE = "^[^ :]+:([0-9]+)(?:-([0-9]+))?$";
     SPELLED_ALLELES = "[0-9](?: (?:[.]|rs[0-9]+) )?{separator}*([acgt]+){separator}+([acgt]+)(?:$| [(])";
 }
 
@@ -30,7 +32,7 @@ pub(crate) struct StatedAlleles {
     has_empty_reference: bool,
     /// Another allele is `-`.
     has_empty_alternate: bool,
-    /// The length of the range in a column titled `Location`.
+    /// The length of the range in VEP's `Location`.
     location_length: Option<usize>,
     /// ALT is text that selects no allele of an rsID, such as `C,G`.
     has_other_alternate: bool,
@@ -59,9 +61,9 @@ impl StatedAlleles {
         }
         let measure_range = |cell| {
             let [start, end] = LOCATION_RANGE.capture_groups(cell)?.map(|text| text.parse::<usize>().ok());
-            end?.checked_sub(start?)?.checked_add(1)
+            end.or(start)?.checked_sub(start?)?.checked_add(1)
         };
-        let mut locations = layout.list_cells(row).filter(|(column, _)| column.normalized_title == "location");
+        let mut locations = layout.list_cells(row).filter(|(column, _)| column.normalized_title == "location" && column.role == Some(Role::Ignore));
         alleles.location_length = locations.find_map(|(_, cell)| measure_range(cell));
         Ok(alleles)
     }
@@ -76,13 +78,16 @@ impl StatedAlleles {
         if self.has_other_alternate || (self.has_empty_reference || self.has_empty_alternate) && !self.is_empty() {
             return Err(RowError::InvalidAlternate);
         }
-        if self.has_empty_alternate && !self.has_empty_reference {
-            return Ok(format!("{identifier}:-"));
-        }
-        if let ([allele], None, Some(length)) = (&self.unordered[..], &self.reference, self.location_length)
-            && length != allele.len()
-        {
-            return if length == 2 { Ok(format!("{identifier}:-:{allele}")) } else { Err(RowError::InvalidAlternate) };
+        // VEP trims an indel, and only its location shows how long it is.
+        match (self.location_length, &self.unordered[..]) {
+            (Some(length @ ..=MAX_DELETED_LENGTH), []) if self.has_empty_alternate => {
+                return Ok(format!("{identifier}:{}:-", "N".repeat(length)));
+            }
+            (Some(_), []) if self.has_empty_alternate => return Err(RowError::InvalidAlternate),
+            (Some(length), [allele]) if self.reference.is_none() && length != allele.len() => {
+                return Err(RowError::InvalidAlternate);
+            }
+            _ => {}
         }
         // MAF has both alleles of the genotype.
         let unordered = self.unordered.iter().filter(|&allele| Some(allele) != self.reference.as_ref());

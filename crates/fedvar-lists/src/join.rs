@@ -13,8 +13,12 @@ use serde_json::{Value, json};
 const PART_FIELDS: [&str; 4] = ["variants", "skipped_sites", "timeout_s", "limit"];
 
 #[derive(Debug, thiserror::Error)]
-#[error("queries {0} are not parts of one list")]
-pub struct JoinError(String);
+pub enum JoinError {
+    #[error("queries {0} are not parts of one list")]
+    OtherLists(String),
+    #[error("site {0} has answered only some parts of the list, so their counts differ in scope; submit the list again")]
+    PartlyCountedSite(String),
+}
 
 /// The contig, the position, REF, ALT and the end of a record.
 pub type RecordKey = (String, u64, String, String, u64);
@@ -38,7 +42,7 @@ pub fn join_documents(parts: &[Value]) -> Result<Value, JoinError> {
     let names_datasets = |part: &Value| part["result"].is_object() && part["site_count"].is_null();
     let has_answers = !parts.is_empty() && parts.iter().all(|part| is_list(part) && names_datasets(part));
     if !has_answers || !parts.iter().map(list_question_fields).all_equal() {
-        return Err(JoinError(id));
+        return Err(JoinError::OtherLists(id));
     }
     let covered = parts.iter().map(list_covered_datasets).collect_vec();
     let count_covering_parts = |dataset: &str| covered.iter().filter(|datasets| datasets.contains(dataset)).count();
@@ -46,6 +50,9 @@ pub fn join_documents(parts: &[Value]) -> Result<Value, JoinError> {
     // Only the part that did not skip a site has the cause of its failure.
     let ordered_parts = parts.iter().sorted_by_key(|part| get_items(&part["query"]["skipped_sites"]).len());
     let site_groups = group_by_id(ordered_parts.map(|part| &part["sites"]));
+    if let Some(group) = site_groups.iter().find(|group| !group.iter().map(|site| &site["state"]).all_equal()) {
+        return Err(JoinError::PartlyCountedSite(get_text(&group[0]["id"]).into()));
+    }
     let sites = site_groups.iter().map(|group| join_sites(group, is_partly_covered)).collect_vec();
 
     let mut result = join_results(&parts.iter().map(|part| &part["result"]).collect_vec());

@@ -49,7 +49,7 @@ pub use self::parts::{PartLimits, PartSchedule, split_list};
 pub use self::role::{ColumnRoles, Role};
 pub use self::search_text::is_table_row;
 pub use self::text::{ListReader, ListText};
-pub use self::titles::is_context_title;
+pub use self::titles::is_context_column;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ListLimits {

@@ -3,12 +3,11 @@
 use crate::ListError;
 use crate::assembly::AssemblySet;
 use crate::pattern::declare_patterns;
+use crate::row::{METADATA, clean_cell};
 
 const MAX_PATH_DEPTH: usize = 64;
 
 declare_patterns! {
-    /// Such a line of a VCF header says nothing about the positions.
-    pub(crate) FIELD_DEFINITION = "^##(?:info|format|filter|alt)=";
     DECLARATION = "^#* ?(?:{assembly_key}|reference|contig)(?: ?[=:]| version)";
     TRACK_DATABASE = "(?:^| )db=([^ ]+)";
     HG19_NAME = "hg[ _-]?19";
@@ -34,6 +33,12 @@ pub(crate) struct Notes {
 
 impl Notes {
     pub fn add_note(&mut self, text: &str) {
+        // An annotation's other lines name datasets, whose IDs can name any assembly.
+        let text = match text.strip_prefix("##fedvar_annotate_") {
+            Some(entry) if entry.starts_with("assembly=") => entry,
+            Some(_) => return,
+            None => text,
+        };
         self.add_to_block(Priority::Coordinate, AssemblySet::from_contig_header(text));
         let database = TRACK_DATABASE.capture_group(text).unwrap_or_default();
         self.add_to_block(Priority::Declaration, AssemblySet::from_text(database));
@@ -86,14 +91,15 @@ pub struct StatedAssembly {
     pub is_hg19: bool,
 }
 
-/// Returns the assembly that the header `lines` of a VCF or BED file state, as the list parser reads them.
+/// Returns the assembly that the header `lines` of a VCF or BED file state, in a declaration or a free comment.
 ///
 /// The only error is [`ListError::AmbiguousAssembly`].
 pub fn identify_header_assembly(lines: impl IntoIterator<Item = impl AsRef<str>>) -> Result<StatedAssembly, ListError> {
     let (mut notes, mut content) = (Notes::default(), String::new());
     for line in lines {
-        let line = crate::row::clean_cell(line.as_ref());
-        if !FIELD_DEFINITION.is_match(&line) {
+        let line = clean_cell(line.as_ref());
+        // A command line or a sample's name can mention any assembly.
+        if !METADATA.is_match(&line) || DECLARATION.is_match(&line) || line.starts_with("##fedvar_annotate_") {
             notes.add_note(&line);
         }
         content.extend([&line, "\n"]);

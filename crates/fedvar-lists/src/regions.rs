@@ -23,7 +23,10 @@ declare_patterns! {
 pub(crate) fn parse_regions(parser: &ListParser, text: &ListText) -> Result<TargetList, ListError> {
     let (mut statements, names) = (Statements::new(parser, text), NameLookup::new(parser.names.as_ref()));
     let has_feature_names = text.content.lines().any(has_feature_name);
-    let (mut assembly_indexes, mut previous_field_count) = (BTreeSet::new(), 0);
+    let mut assembly_indexes = BTreeSet::new();
+    let region_lines = text.content.lines().filter(|line| matches!(parse_bed_line(line), Ok(Some(_))));
+    let first_field_counts = region_lines.take(2).map(|line| split_bed_fields(line).count());
+    let mut previous_field_count = first_field_counts.min().unwrap_or(0);
     for (line, line_number) in text.content.lines().zip(1..) {
         let create_error = |cause: &str| ListError::InvalidBed { line_number, cause: cause.into() };
         let mut cells = split_bed_fields(line).map(clean_cell);

@@ -117,7 +117,7 @@ declare_patterns! {
     NOTATION_NAME = "^(?:[cp][.]?|cdna|dna|coding|protein)[)]$";
     /// Such a title can also be that of a frequency or of a sample.
     GENOME_TITLE = "^genome(?:id|name)?$";
-    VAGUE_ASSEMBLY_TITLE = "build|assembl|grch|^hg$|^coord|(?:genome|ref|reference|hg)(?:version|used)";
+    VAGUE_ASSEMBLY_TITLE = "(?:build|assembly|grch)(?:number|no|nr|version|used)?$|^hg$|^(?:genome|reference|hg)(?:version|used)$|^refversion$";
     pub(crate) ASSEMBLY_VALUE = "^(?:{assemblies}|1[89]|3[678](?:[.](?:0|p[0-9]+))?|hg ?[0-9]{2}|mm[0-9]{1,2}|grc.*)$";
     START_TITLE = "^(?:chrom)?start(?:pos|position)?$";
     pub(crate) ONE_BASED = "{before}(?:1|one)[ _-]?(?:based?|index(?:ed)?){after}";
@@ -139,16 +139,17 @@ pub(crate) fn can_title_assemblies(title: &str) -> bool {
     let name = normalize_title(title);
     match find_title_role(title, &name) {
         Some(role) => role == Role::Assembly,
-        None => VAGUE_ASSEMBLY_TITLE.is_match(&name),
+        None => VAGUE_ASSEMBLY_TITLE.is_match(&name) && !name.contains("lift"),
     }
 }
 
-/// Returns whether a column with `title` can state the assembly or the end of a row's coordinates.
-pub fn is_context_title(title: &str) -> bool {
+/// Returns whether a column with `title` and the first `cells` states the assembly or the end of spelled alleles.
+pub fn is_context_column(title: &str, cells: &[String]) -> bool {
     let role = find_title_role(title, &normalize_title(title));
     matches!(role, Some(Role::End | Role::Length | Role::Svlen))
         || can_title_assemblies(title)
-        || is_genome_title(title)
+        || is_genome_title(title) && cells.iter().any(|cell| ASSEMBLY_VALUE.is_match(cell))
+        || cells.iter().any(|cell| crate::statements::ASSEMBLY_CELL.is_match(cell))
 }
 
 fn find_title_role(title: &str, name: &str) -> Option<Role> {

@@ -10,7 +10,6 @@ use crate::entry::{EntryBuilder, RowEntries};
 use crate::layout::Layout;
 use crate::names::NameLookup;
 use crate::notation::{MENTION, NotationKind, parse_position};
-use crate::notes::FIELD_DEFINITION;
 use crate::pattern::declare_patterns;
 use crate::role::Role;
 use crate::row::{METADATA, Row, read_rows};
@@ -20,6 +19,8 @@ use crate::transcript::ListTranscripts;
 use crate::{ListError, ListParser, ListText, TargetList};
 
 declare_patterns! {
+    /// Such a line of a VCF header says nothing about the positions.
+    FIELD_DEFINITION = "^##(?:info|format|filter|alt)=";
     COMMAND_LINE = "^##[a-z0-9_.-]*(?:command|cmd)";
     VARIANT_COMMENT = "^#+ ?(?:(?:was|formerly|previously|excluded):? )?([^ ]+)(?: (?:in |on )?[(]?{assembly}[)]?)?$";
 }

@@ -62,6 +62,7 @@ function FilterFields(props: FieldProps) {
     pass_only: false,
     calls: undefined,
   });
+  if (form.filter?.protein_change) conditions.push(`protein change: ${form.filter.protein_change}`);
   if (form.transcript) conditions.push(`transcript: ${form.transcript}`);
   const resetFilters = () =>
     onChange({
@@ -217,7 +218,12 @@ export function SearchForm(
             (hasRestoredList ? formatTarget(form) : "A variant, HGVS, an rsID, a protein change, a region or a gene")
           }
           value={form.target ?? ""}
-          onInput={(event) => onChange({ target: event.currentTarget.value })}
+          onInput={(event) =>
+            onChange({
+              target: event.currentTarget.value,
+              filter: omitEmptyFields({ ...form.filter, protein_change: undefined }),
+            })
+          }
           onPaste={pasteLines}
         />
         <button type="submit" class="primary">

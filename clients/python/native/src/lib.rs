@@ -94,8 +94,8 @@ mod _native {
     }
 
     #[pyfunction]
-    fn is_context_title(title: &str) -> bool {
-        fedvar_lists::is_context_title(title)
+    fn is_context_column(title: &str, cells: Vec<String>) -> bool {
+        fedvar_lists::is_context_column(title, &cells)
     }
 
     #[pyfunction]

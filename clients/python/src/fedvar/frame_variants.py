@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from fedvar._native import is_context_title
+from fedvar._native import is_context_column
 from fedvar.list_files import parse_list
 from fedvar.transport import Transport
 
 MAX_VARIANT_LENGTH = 100_000
 # The rows that the list parser gets at a time.
 PARSED_ROW_COUNT = 500_000
+SAMPLE_ROW_COUNT = 200
 
 # The names that a column of each role can have, in lower case.
 DEFAULT_COLUMNS = {
@@ -21,7 +22,7 @@ DEFAULT_COLUMNS = {
     "ref": ("ref", "reference"),
     "alt": ("alt", "alternate"),
 }
-CONTEXT_ROLES = ("end", "length", "svlen", "info", "assembly")
+CONTEXT_ROLES = ("end", "length", "svlen", "assembly")
 # Only such rows are sent, because any other can hold a name.
 VARIANT_PATTERN = re.compile(
     r"[!-~]+-\d+-[ACGTNRYSWKMBDHV]+-(?!N(?:A|AN)?$)"
@@ -39,7 +40,7 @@ class FrameVariant(NamedTuple):
 
 def find_field_columns(names: Sequence[Any], columns: Mapping[str, str]) -> dict[Any, str]:
     """Returns the columns of the contig, the position, REF and ALT with their roles, in that order."""
-    known_roles = [*DEFAULT_COLUMNS, *CONTEXT_ROLES, "ignore"]
+    known_roles = [*DEFAULT_COLUMNS, *CONTEXT_ROLES, "info", "ignore"]
     if unknown_roles := sorted(set(columns.values()) - set(known_roles)):
         raise ValueError(f"columns has the roles {unknown_roles}; expected one of {', '.join(known_roles)}")
     if unknown_names := [name for name in columns if name not in names]:
@@ -72,18 +73,22 @@ def apply_context(
     cells: Mapping[Any, Sequence[str]],
     roles: Mapping[Any, str],
     assembly: str,
-) -> list[FrameVariant]:
-    """Returns `variants` with the ends and the assemblies that the list parser finds in the `cells` of each column."""
+) -> Iterator[FrameVariant]:
+    """Yields `variants` with the ends and the assemblies that the list parser finds in the `cells` of each column."""
 
-    def format_row(row: Sequence[object]) -> str:
+    def format_row(row: Iterable[object]) -> str:
         return "\t".join(" ".join(str(cell).replace('"', " ").split()) for cell in row) + "\n"
 
-    rows = [list(cells), *([column[variant.row_index] for column in cells.values()] for variant in variants)]
-    numbered_roles = {number: roles[name] for number, name in enumerate(cells, 1) if name in roles}
-    content = "".join(map(format_row, rows)).encode()
-    entries, row_numbers = parse_list(transport, [content], assembly, numbered_roles, is_bed=False)
-    # The titles are row 1.
-    return [variants[number - 2]._replace(text=entry) for entry, number in zip(entries, row_numbers, strict=True)]
+    # The parser finds the title row by the titles that have a role, and a number would name another column.
+    titles = [str(name) if str(name)[:1].isalpha() else f"column {name}" for name in cells]
+    titles = [format_row([title]).strip() for title in titles]
+    given_roles = {title: roles[name] for title, name in zip(titles, cells, strict=True) if name in roles}
+    for start in range(0, len(variants), PARSED_ROW_COUNT):
+        part = dict(enumerate(variants[start : start + PARSED_ROW_COUNT], 2))
+        rows = [titles, *([column[variant.row_index] for column in cells.values()] for variant in part.values())]
+        content = "".join(map(format_row, rows)).encode()
+        entries, row_numbers = parse_list(transport, [content], assembly, given_roles, is_bed=False)
+        yield from (part[number]._replace(text=entry) for entry, number in zip(entries, row_numbers, strict=True))
 
 
 def list_variants(transport: Transport, frame: Any, columns: Mapping[str, str], assembly: str) -> list[FrameVariant]:
@@ -97,14 +102,22 @@ def list_variants(transport: Transport, frame: Any, columns: Mapping[str, str], 
         if position.isdigit() and len(text) <= MAX_VARIANT_LENGTH and VARIANT_PATTERN.fullmatch(text):
             variants.append(FrameVariant(contig, int(position), text, index))
     roles |= {name: "info" for name in names if str(name).lower() == "info"} | dict(columns)
+    other_names = [name for name in names if name not in cells and not str(name).startswith("fedvar_")]
     context_names = [
         name
-        for name in names
-        if roles.get(name) in CONTEXT_ROLES or (name not in roles and is_context_title(str(name)))
+        for name in other_names
+        if roles.get(name) in CONTEXT_ROLES
+        or (name not in roles and is_context_column(str(name), read_cells(frame[name][:SAMPLE_ROW_COUNT])))
     ]
+    cells |= {name: read_cells(frame[name]) for name in context_names}
+    spelled = [variant for variant in variants if not variant.text.endswith(">")]
+    symbolic = [variant for variant in variants if variant.text.endswith(">")]
     # The title of a column that the user names can state an assembly too.
     if context_names or columns:
-        cells |= {name: read_cells(frame[name]) for name in context_names}
-        parts = [variants[start : start + PARSED_ROW_COUNT] for start in range(0, len(variants), PARSED_ROW_COUNT)]
-        variants = [variant for part in parts for variant in apply_context(transport, part, cells, roles, assembly)]
-    return sorted(variants)
+        spelled = list(apply_context(transport, spelled, cells, roles, assembly))
+    if symbolic:
+        # An ignored column that can hold the end makes a row without one invalid.
+        ignored_roles = {name: "ignore" for name in other_names if name not in cells}
+        cells |= {name: read_cells(frame[name]) for name in ignored_roles}
+        symbolic = list(apply_context(transport, symbolic, cells, ignored_roles | roles, assembly))
+    return sorted(spelled + symbolic)

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Generic, Literal, TypedDict, TypeVar, cast
 from urllib.parse import quote, urlencode
 
-from fedvar.errors import UnknownAnswerError
+from fedvar.errors import FedvarError, UnknownAnswerError
 from fedvar.transport import Transport
 
 if TYPE_CHECKING:
@@ -211,7 +211,7 @@ class Result(Answer):
             status["stale_sites"] = document["stale_sites"]
         self.scope: dict[str, Any] = {name: value for name, value in document["query"].items() if name in SCOPE_FIELDS}
         super().__init__(status | document["result"] | {"scope": self.scope})
-        self._transport = transport
+        self._optional_transport: Transport | None = transport
         self.document = document
         self.id: str = document["id"]
         self.state: Literal["complete", "partial"] = document["state"]
@@ -223,6 +223,16 @@ class Result(Answer):
         self.stale_sites: list[dict[str, Any]] = document.get("stale_sites", [])
         self.duration_ms: int | None = document.get("duration_ms")
         self.slowest_sites: list[dict[str, Any]] = document.get("slowest_sites", [])
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A saved result must not hold the token."""
+        return self.__dict__ | {"_optional_transport": None}
+
+    @property
+    def _transport(self) -> Transport:
+        if self._optional_transport is None:
+            raise FedvarError(f"a pickled result has no token; call client.get_result({self.id!r}) to download more")
+        return self._optional_transport
 
     def __bool__(self) -> bool:
         if self.variants and "combine" not in self.query:

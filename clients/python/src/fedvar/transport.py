@@ -51,7 +51,7 @@ class Transport:
         self._pools_by_process_id: dict[int, urllib3.PoolManager] = {}
 
     def __getstate__(self) -> dict[str, Any]:
-        """A result or its error can pass to another process, which opens its own connections."""
+        """A client can pass to another process, which opens its own connections."""
         return self.__dict__ | {"_pools_by_process_id": {}}
 
     def _get_pool(self) -> urllib3.PoolManager:

@@ -1,12 +1,6 @@
-//! rsIDs: `rs12`, and `rs12:T` or `rs12:C:T` for one of their variants. `rs12:-` is a deletion, and `rs12:-:T` an insertion.
+//! rsIDs: `rs12`, and `rs12:T` or `rs12:C:T` for one of their variants. `rs12:NN:-` is its deletion of two bases.
 
 use super::{TargetError, is_number, parse_position, strip_prefix_ignoring_case};
-
-const EMPTY_ALLELE: &str = "-";
-
-fn remove_anchor(allele: &str) -> &str {
-    allele.get(1..).filter(|bases| !bases.is_empty()).unwrap_or(EMPTY_ALLELE)
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IdentifierText<'a> {
@@ -18,10 +12,11 @@ pub struct IdentifierText<'a> {
 impl IdentifierText<'_> {
     /// Returns whether the stated alleles, if any, are `reference` and `alternate`.
     pub fn matches_alleles(&self, reference: &str, alternate: &str) -> bool {
-        let (reference, alternate) = match [self.reference, self.alternate].contains(&Some(EMPTY_ALLELE)) {
-            true if reference.get(..1) == alternate.get(..1) => (remove_anchor(reference), remove_anchor(alternate)),
-            _ => (reference, alternate),
-        };
+        if let (Some(deleted), Some("-")) = (self.reference, self.alternate)
+            && deleted.bytes().all(|base| base.eq_ignore_ascii_case(&b'N'))
+        {
+            return reference.len() == alternate.len() + deleted.len();
+        }
         self.reference.is_none_or(|stated| stated.eq_ignore_ascii_case(reference))
             && self.alternate.is_none_or(|stated| stated.eq_ignore_ascii_case(alternate))
     }

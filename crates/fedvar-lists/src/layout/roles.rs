@@ -121,6 +121,7 @@ impl Layout {
             let mut numbers =
                 self.sample.iter().map(|row| row.get_cell(index)).filter(|cell| is_number(cell)).peekable();
             if column.role.is_none()
+                && stated.iter().all(|assemblies| assemblies.is_empty())
                 && can_title_assemblies(&column.title)
                 && numbers.peek().is_some()
                 && numbers.all(|cell| ASSEMBLY_VALUE.is_match(cell))

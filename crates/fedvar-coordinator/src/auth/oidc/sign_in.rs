@@ -5,7 +5,7 @@
 
 use anyhow::Context;
 use axum::http::StatusCode;
-use fedvar_protocol::catalog::{Role, Token};
+use fedvar_protocol::catalog::{Principal, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use url::Url;
@@ -18,6 +18,9 @@ use crate::error::{ApiError, ApiResult};
 
 /// Anybody can send a grant, so this bounds the requests that the provider gets from one coordinator.
 pub const MAX_CONCURRENT_GRANT_COUNT: usize = 32;
+
+const DIVIDED_CLAIMS_MESSAGE: &str = "the sign-in failed: neither the access token nor the ID token has the user's name, \
+    groups and role together; the provider's admin must put these claims into the access token";
 
 /// The endpoints of a provider's discovery document.
 pub struct Endpoints {
@@ -48,6 +51,17 @@ fn report_outage(error: anyhow::Error) -> ApiError {
 
 fn refuse_grant(message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::BAD_REQUEST, "invalid_grant", message)
+}
+
+/// Returns the index of the first principal that has the first one's user, and the groups and the role of all.
+fn select_principal(principals: &[&Principal]) -> Option<usize> {
+    principals.iter().position(|own| {
+        let has_rights = |other: &&Principal| {
+            other.groups.iter().all(|group| own.groups.contains(group))
+                && (other.role == own.role || other.role == Role::Researcher)
+        };
+        own.user == principals[0].user && principals.iter().all(has_rights)
+    })
 }
 
 impl OidcVerifier {
@@ -116,26 +130,27 @@ impl OidcVerifier {
         let response = self.send_grant(grant).await.map_err(report_outage)?;
         let mut cause = response["error_description"].as_str().or(response["error"].as_str()).map(str::to_owned);
         let (mut accepted_tokens, mut omission) = (Vec::new(), None);
-        for token in ["id_token", "access_token"].iter().filter_map(|name| response[name].as_str()) {
+        for token in ["access_token", "id_token"].iter().filter_map(|name| response[name].as_str()) {
             match self.verify_token(token, hash_token(token), now_s).await {
                 Ok(verified) => accepted_tokens.push((token, verified)),
-                // The other token would sign the user in without their groups.
-                Err(error) if error.code == "too_many_groups" => omission = Some(error),
-                Err(error) => _ = cause.get_or_insert(error.to_string()),
+                Err(error) if error.code == "too_many_groups" => omission = Some(error.to_string()),
+                Err(error) => cause = Some(error.to_string()),
             }
         }
+        // If one token says that groups were left out, another without groups has left them out too.
         accepted_tokens.retain(|(_, verified)| omission.is_none() || !verified.principal.groups.is_empty());
-        let count_claims = |token: &Token| (token.principal.groups.len(), token.principal.role != Role::Researcher);
-        // Of two equal tokens, this is the last.
-        if let Some((token, verified)) = accepted_tokens.into_iter().max_by_key(|(_, verified)| count_claims(verified))
-        {
+        let principals = Vec::from_iter(accepted_tokens.iter().map(|(_, verified)| &verified.principal));
+        if !principals.is_empty() {
+            let index = select_principal(&principals).ok_or_else(|| refuse_grant(DIVIDED_CLAIMS_MESSAGE))?;
+            let (token, verified) = &accepted_tokens[index];
             return Ok(SignInTokens {
-                token: token.to_owned(),
+                token: (*token).to_owned(),
                 expires_in_s: verified.expires_at_unix_s.saturating_sub(now_s),
-                refresh_token: response["refresh_token"].as_str().map(str::to_owned),
+                // A renewal can lack the ID token (OpenID Connect Core, section 12.2), and would then drop its claims.
+                refresh_token: response["refresh_token"].as_str().filter(|_| index == 0).map(str::to_owned),
             });
         }
-        let cause = omission.map(|error| error.to_string()).or(cause);
+        let cause = omission.or(cause);
         Err(refuse_grant(format!("the sign-in failed: {}", cause.as_deref().unwrap_or("the provider sent no token"))))
     }
 }

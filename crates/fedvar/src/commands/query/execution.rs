@@ -21,24 +21,25 @@ pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<Q
     let entry_sizes = request.variants.iter().flatten().map(String::len);
     let ranges = split_list(entry_sizes, PartLimits::new(request.group_by.is_some()));
     let Some(variants) = request.variants.take_if(|_| request.combine.is_none() && ranges.len() > 1) else {
-        return if request.wait_for_sites {
-            run_waiting_queries(client, [request]).await
-        } else {
-            run_query(client, &request).await
-        };
+        if request.wait_for_sites {
+            return Ok(run_waiting_queries(client, [request]).await?.remove(&0).expect("each request has a document"));
+        }
+        return run_query(client, &request).await;
     };
     // The parts are joined by the IDs of their sites and datasets.
     request.site_detail = None;
-    if request.wait_for_sites {
-        let build_part =
-            |range: Range<usize>| QueryRequest { variants: Some(Vec::from(&variants[range])), ..request.clone() };
-        return run_waiting_queries(client, ranges.into_iter().map(build_part)).await;
-    }
+    let build_part = |range: &Range<usize>| QueryRequest { variants: Some(variants[range.clone()].to_vec()), ..request.clone() };
+    let waiting_ranges = if request.wait_for_sites { &ranges[..] } else { &[] };
+    let mut awaited_parts = run_waiting_queries(client, waiting_ranges.iter().map(build_part)).await?;
     let (mut schedule, mut parts) = (PartSchedule::new(ranges.len()), BTreeMap::new());
     while let Some((index, skipped_sites)) = schedule.get_next_part() {
-        request.variants = Some(variants[ranges[index].clone()].to_vec());
-        request.skipped_sites = Some(skipped_sites).filter(|sites| !sites.is_empty());
-        let document = run_query(client, &request).await?;
+        let document = match awaited_parts.remove(&index) {
+            Some(part) if skipped_sites.iter().all(|site| part.incomplete_sites.contains(site)) => part,
+            _ => {
+                let skipped_sites = Some(skipped_sites).filter(|sites| !sites.is_empty());
+                run_query(client, &QueryRequest { skipped_sites, ..build_part(&ranges[index]) }).await?
+            }
+        };
         eprintln!("Answered {} of {} variants.", ranges[index].end, variants.len());
         schedule.finish_part(&document.incomplete_sites);
         parts.insert(index, document);
@@ -63,11 +64,11 @@ async fn run_query(client: &Client, request: &QueryRequest) -> Result<QueryDocum
     wait_with_progress(client, submit_query(client, request, &generate_idempotency_key()).await?).await
 }
 
-/// Submits all parts of a list before it waits, so that the printed ID covers each of them.
+/// Submits all parts of a list before it waits, so that the printed ID covers each of them. Returns them by index.
 async fn run_waiting_queries(
     client: &Client,
     requests: impl IntoIterator<Item = QueryRequest>,
-) -> Result<QueryDocument> {
+) -> Result<BTreeMap<usize, QueryDocument>> {
     let is_running = |document: &QueryDocument| document.state == QueryState::Running;
     let mut documents = Vec::new();
     for request in requests {
@@ -87,11 +88,11 @@ async fn run_waiting_queries(
         let id = Vec::from_iter(documents.iter().map(|document| document.id.as_str())).join(",");
         eprintln!("The query goes on if you stop this command; `fedvar query --id {id}` gets its answer.");
     }
-    let mut parts = Vec::new();
-    for document in documents {
-        parts.push(wait_with_progress(client, document).await?);
+    let mut parts = BTreeMap::new();
+    for (index, document) in documents.into_iter().enumerate() {
+        parts.insert(index, wait_with_progress(client, document).await?);
     }
-    join_documents(parts)
+    Ok(parts)
 }
 
 /// Returns a complete or partial document.
