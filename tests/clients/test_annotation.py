@@ -245,8 +245,8 @@ def test_unsorted_file_of_several_batches_survives_a_coordinator(tmp_path):
                 federation.clear_fault()
                 assert process.wait(300) == 0
     expected = [str(0 if position % 7 else 1 + position % 2) for position in positions]
-    # The dataset covers nothing outside its records.
-    expected = [count if 7 <= position <= 49_994 else "." for position, count in zip(positions, expected, strict=True)]
+    # The dataset covers nothing after its last record.
+    expected = [count if position <= 49_994 else "." for position, count in zip(positions, expected, strict=True)]
     assert read_field(tmp_path / "out.bcf", "FEDVAR_AC") == expected
 
 

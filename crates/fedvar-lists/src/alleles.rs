@@ -63,7 +63,9 @@ impl StatedAlleles {
             let [start, end] = LOCATION_RANGE.capture_groups(cell)?.map(|text| text.parse::<usize>().ok());
             end.or(start)?.checked_sub(start?)?.checked_add(1)
         };
-        let mut locations = layout.list_cells(row).filter(|(column, _)| column.normalized_title == "location" && column.role == Some(Role::Ignore));
+        let mut locations = layout
+            .list_cells(row)
+            .filter(|(column, _)| column.normalized_title == "location" && column.role == Some(Role::Ignore));
         alleles.location_length = locations.find_map(|(_, cell)| measure_range(cell));
         Ok(alleles)
     }

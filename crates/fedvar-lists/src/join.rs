@@ -16,7 +16,9 @@ const PART_FIELDS: [&str; 4] = ["variants", "skipped_sites", "timeout_s", "limit
 pub enum JoinError {
     #[error("queries {0} are not parts of one list")]
     OtherLists(String),
-    #[error("site {0} has answered only some parts of the list, so their counts differ in scope; submit the list again")]
+    #[error(
+        "site {0} has answered only some parts of the list, so their counts differ in scope; submit the list again"
+    )]
     PartlyCountedSite(String),
 }
 

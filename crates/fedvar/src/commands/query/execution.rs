@@ -28,7 +28,8 @@ pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<Q
     };
     // The parts are joined by the IDs of their sites and datasets.
     request.site_detail = None;
-    let build_part = |range: &Range<usize>| QueryRequest { variants: Some(variants[range.clone()].to_vec()), ..request.clone() };
+    let build_part =
+        |range: &Range<usize>| QueryRequest { variants: Some(variants[range.clone()].to_vec()), ..request.clone() };
     let waiting_ranges = if request.wait_for_sites { &ranges[..] } else { &[] };
     let mut awaited_parts = run_waiting_queries(client, waiting_ranges.iter().map(build_part)).await?;
     let (mut schedule, mut parts) = (PartSchedule::new(ranges.len()), BTreeMap::new());
