@@ -51,7 +51,11 @@ export function WatchForm({ answer }: { answer: QueryDocument }) {
   const [{ isRunning, error }, startTask] = useTask();
   const storeWatch = async (signal: AbortSignal) => {
     const query = { ...restoreForm(answer, await fetchSummary(answer.id, signal)), kind: "count", group_by: undefined };
-    const body = new Blob([JSON.stringify({ query, label: label.trim() || undefined })]);
+    // A carrier whom this answer lacks is new.
+    const { catalog_version, incomplete_sites } = answer;
+    const body = new Blob([
+      JSON.stringify({ query, label: label.trim() || undefined, catalog_version, incomplete_sites }),
+    ]);
     // One answer has one watch, whatever its label.
     const headers = { "Idempotency-Key": `watch-${answer.id}` };
     await sendRequest("/v1/watches", { method: "POST", body, headers, signal }).catch((cause: ApiError) => {
@@ -114,6 +118,11 @@ function listContacts(site: SiteDocument, datasets: Catalog["datasets"]): string
   return [...new Set(datasets.flatMap((dataset) => (dataset.site === site.id && dataset.contact) || []))];
 }
 
+const EVENT_LABELS: Record<string, string> = {
+  uncounted_hit: "new hit, not counted",
+  possible_hit: "possible new carrier",
+};
+
 const EVENT_COLUMNS: Column<EventItem>[] = [
   {
     title: "Time",
@@ -135,7 +144,9 @@ const EVENT_COLUMNS: Column<EventItem>[] = [
   {
     title: "Carriers",
     getValue: ({ event }) => event.carrier_count,
-    render: ({ event }) => `${formatCount(event.previous_carrier_count)} → ${formatCount(event.carrier_count)}`,
+    render: ({ event }) =>
+      EVENT_LABELS[event.kind ?? ""] ??
+      `${formatCount(event.previous_carrier_count)} → ${formatCount(event.carrier_count)}`,
   },
   {
     title: "Contact",

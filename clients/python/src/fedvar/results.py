@@ -67,7 +67,7 @@ class Row(Consequence):
     alt: str
     carrier_count: int | None
     allele_count: int | None
-    homozygous_count: int
+    homozygous_count: int | None
     hemizygous_count: int
     filtered_carrier_count: int
     called_sample_count: int
