@@ -26,8 +26,8 @@ def site(tmp_path, request):
         yield server
 
 
-def register_files(site, **fields):
-    files = [{"path": f"{number}.vcf.gz", "person": f"00{number}"} for number in (1, 2, 3)]
+def register_files(site, person=None, **fields):
+    files = [{"path": f"{number}.vcf.gz", "person": person or f"00{number}"} for number in (1, 2, 3)]
     site.service.register_resource("datasets/d", {"site": "a", "assembly": "test", "files": files, **fields})
 
 
@@ -78,10 +78,11 @@ def test_recheck_skips_no_file_that_queries_read(site):
             super().do_GET()
 
     site.RequestHandlerClass = RecordingHandler
-    register_files(site, whole_genome=True)
+    # Of one person's shards, a query of the first does not confirm the third.
+    register_files(site, person="001", whole_genome=True)
     assert query_file(site, 1) == "complete"
     checked_paths.clear()
-    while checked_paths.count("/2.vcf.gz") < 3:
+    while checked_paths.count("/3.vcf.gz") < 3:
         assert query_file(site, 1) == "complete"
     assert "/1.vcf.gz" in checked_paths
 
@@ -131,3 +132,10 @@ def test_summary_has_the_group_of_its_file(tmp_path):
     (tmp_path / "summary").chmod(0o2755)
     assert run_summarize(tmp_path, "--rebuild") == 0
     assert (tmp_path / "summary/00000002.fvs").stat().st_gid == os.getegid()
+
+
+def test_file_is_confirmed_beyond_its_last_record(site):
+    register_files(site, whole_genome=True)
+    assert query_state(site, variant="chr17:3000000:A:T") == "complete"
+    site.etags = {"/1.vcf.gz": '"2"'}
+    assert query_state(site, variant="chr17:3000000:A:T") == "partial"

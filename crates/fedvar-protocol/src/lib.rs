@@ -22,6 +22,7 @@ pub mod person_directory;
 pub mod placement;
 pub mod probe;
 pub mod protocol;
+pub mod redaction;
 pub mod request_order;
 pub mod resident;
 pub mod site_access;

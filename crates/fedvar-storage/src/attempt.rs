@@ -15,6 +15,7 @@ use crate::endpoint::{Endpoint, Target};
 use crate::lease::{Epoch, Lease, LeasedSocket, WriteLock};
 use crate::permits::Permit;
 use crate::probe::ABSENT_PATH;
+use crate::response_reader::ResponseError;
 use crate::schedule::{Observation, Outcome, RequestFailure};
 use crate::validation::{has_site_finished, validate_status};
 use crate::{Connector, ReadError};
@@ -56,6 +57,27 @@ fn report_outdated_endpoint() -> Failure {
     Failure::Retryable(FailureKind::Transient, "the site's access settings changed while the read waited".into())
 }
 
+/// Returns whether `error` is a TLS alert with which the server has rejected this client (RFC 8446, section 6.2).
+fn is_tls_denial(error: &io::Error) -> bool {
+    use rustls::AlertDescription::*;
+    matches!(
+        error.get_ref().and_then(|error| error.downcast_ref()),
+        Some(rustls::Error::AlertReceived(
+            HandshakeFailure
+                | BadCertificate
+                | UnsupportedCertificate
+                | CertificateRevoked
+                | CertificateExpired
+                | CertificateUnknown
+                | CertificateRequired
+                | UnknownCA
+                | AccessDenied
+                | DecryptError
+                | UnrecognisedName
+        ))
+    )
+}
+
 /// `has_finished` tells whether the site has stopped working on the request.
 fn observe_response(response: &Response, has_finished: bool, target: &Target) -> Observation {
     let (kind, cause) = match validate_status(response, "") {
@@ -72,6 +94,7 @@ fn observe_response(response: &Response, has_finished: bool, target: &Target) ->
     Observation::ErrorResponse(RequestFailure {
         cause,
         is_refusal,
+        is_denial: is_refusal,
         status: Some(response.head.status),
         retry_after: kind.get_retry_after(),
     })
@@ -125,7 +148,9 @@ impl Dialer {
         }
         let mut connection = connection.map_err(|error| {
             let (cause, is_refusal) = (format!("cannot connect: {error}"), error.kind() != io::ErrorKind::TimedOut);
-            permit.observation = Observation::NoResponse(RequestFailure { is_refusal, ..RequestFailure::new(&cause) });
+            let is_denial = is_tls_denial(&error);
+            permit.observation =
+                Observation::NoResponse(RequestFailure { is_refusal, is_denial, ..RequestFailure::new(&cause) });
             Failure::Retryable(FailureKind::Unreachable, cause)
         })?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
@@ -170,10 +195,16 @@ impl Dialer {
                 }
                 Err(Failure::Retryable(FailureKind::Transient, cause.into()))
             }
-            Err(ExchangeError::Interrupted(cause)) => {
+            Err(ExchangeError::Interrupted(error)) => {
+                // TLS 1.3 rejects a client's certificate only after the client's handshake has ended.
+                let is_denial = matches!(&error, ResponseError::Io(error) if is_tls_denial(error));
+                let cause = error.to_string();
                 // The socket refuses the first write if the grant or the lease has ended since the checks above.
                 match connection.has_written_request() {
-                    true => permit.observation = Observation::NoResponse(RequestFailure::new(&cause)),
+                    true => {
+                        permit.observation =
+                            Observation::NoResponse(RequestFailure { is_denial, ..RequestFailure::new(&cause) })
+                    }
                     false => permit.outcome = Outcome::NotSent,
                 }
                 Err(Failure::Retryable(FailureKind::Transient, cause))

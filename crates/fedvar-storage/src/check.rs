@@ -77,7 +77,8 @@ impl Storage {
     async fn create_check(&self, site: Arc<Site>, is_reserved: bool) -> Result<SiteCheck, ReadError> {
         let state = self.get_reader(&site.id)?.0;
         let reserved_pool = is_reserved.then(|| self.create_reserved_pool(&site));
-        let mut endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
+        let mut endpoint =
+            Endpoint::load(site, &self.secrets).await.map_err(|error| ReadError::SiteUnavailable(error.message))?;
         endpoint.is_trial = true;
         Ok(SiteCheck {
             state,

@@ -79,7 +79,7 @@ pub(crate) enum ExchangeError {
     /// The site closed the connection in order, without a response. It may or may not have read the request.
     Closed(Box<dyn Socket>),
     /// The site may still be working on the request.
-    Interrupted(String),
+    Interrupted(ResponseError),
 }
 
 impl Connection {
@@ -112,24 +112,23 @@ impl Connection {
         let mut socket = self.check_open().then(|| self.socket.take()).flatten().ok_or(ExchangeError::NotSent)?;
         self.idle_waker.is_waiting.store(false, SeqCst);
         let (bytes, mut timer) = (encode_request(request), pin!(sleep(INACTIVITY_TIMEOUT)));
-        let describe_error = |error: ResponseError| ExchangeError::Interrupted(error.to_string());
         let write_request = async {
             socket.write_all(&bytes).await?;
             socket.flush().await
         };
         tokio::select! {
             biased;
-            result = write_request => result.map_err(|error| describe_error(ResponseError::Io(error)))?,
-            () = &mut timer => return Err(describe_error(ResponseError::Timeout)),
+            result = write_request => result.map_err(|error| ExchangeError::Interrupted(ResponseError::Io(error)))?,
+            () = &mut timer => return Err(ExchangeError::Interrupted(ResponseError::Timeout)),
         }
         let mut reader = ResponseReader::new(&mut socket, timer, max_body_size);
         let head = match reader.read_head().await {
             Ok(head) => head,
             // A shutdown would cause the reset that `free_if_undelivered` looks for.
             Err(ResponseError::Closed) => return Err(ExchangeError::Closed(socket)),
-            Err(error) => return Err(describe_error(error)),
+            Err(error) => return Err(ExchangeError::Interrupted(error)),
         };
-        let (response, is_reusable) = reader.read_body(head, progress).await.map_err(describe_error)?;
+        let (response, is_reusable) = reader.read_body(head, progress).await.map_err(ExchangeError::Interrupted)?;
         self.socket = is_reusable.then_some(socket);
         Ok(response)
     }

@@ -83,6 +83,20 @@ impl SiteReader {
         self.0.permits.lock_schedule().can_keep_stale_data(age, Instant::now())
     }
 
+    /// Returns whether the site has denied any worker access, or shown a changed object, within `age`.
+    pub fn has_denial_within(&self, age: Duration) -> bool {
+        self.0.permits.lock_schedule().health.has_denial_within(age, Instant::now())
+    }
+
+    /// Records that the content of `object` differs from its registered checksum, and returns the error for that.
+    pub fn record_changed_content(&self, object: &PinnedObject) -> ReadError {
+        let error = ReadError::Changed { path: object.path.clone(), difference: "its checksum differs".into() };
+        if self.1 == Purpose::RegisteredObjects {
+            self.record_object_result(object, Some(&error));
+        }
+        error
+    }
+
     /// Returns whether the site, or its object at `path`, is unreachable, times out, or answers 429 or 5xx.
     pub fn is_in_outage(&self, path: &str) -> bool {
         self.0.permits.lock_schedule().is_in_outage(path, Instant::now())
@@ -324,7 +338,13 @@ impl SiteReader {
     }
 
     pub(crate) async fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
-        self.0.endpoints.get_endpoint(self.get_site()).await.map_err(ReadError::SiteUnavailable)
+        self.0.endpoints.get_endpoint(self.get_site()).await.map_err(|error| {
+            // Without an endpoint, no probe could bring the site's own denial.
+            if !error.is_outage {
+                self.0.permits.lock_schedule().health.own_denial_time = Some(Instant::now());
+            }
+            ReadError::SiteUnavailable(error.message)
+        })
     }
 }
 

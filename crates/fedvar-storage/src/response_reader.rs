@@ -18,7 +18,6 @@ const MAX_DISCARDED_SIZE: usize = 16 << 20;
 const MAX_ERROR_BODY_SIZE: usize = 4 << 10;
 /// It also bounds all chunk extensions and trailers of a response together.
 const MAX_HEAD_SIZE: usize = 128 << 10;
-const MAX_HEADER_COUNT: usize = 100;
 const TYPICAL_HEAD_SIZE: usize = 1 << 10;
 /// A larger body gets its memory once its head has arrived.
 const MAX_FIRST_BODY_SIZE: usize = 64 << 10;
@@ -58,7 +57,7 @@ enum Framing {
 }
 
 /// Returns the comma-separated elements of all headers with `name`.
-fn list_elements(head: &Parts, name: HeaderName) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn list_elements(head: &Parts, name: HeaderName) -> impl Iterator<Item = &[u8]> {
     let values = head.headers.get_all(name).into_iter();
     values.flat_map(|value| value.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
 }
@@ -96,20 +95,26 @@ fn is_persistent(head: &Parts) -> bool {
 
 /// Returns the head at the start of `bytes` and its size, or `None` if it is incomplete.
 fn parse_head(bytes: &[u8]) -> Result<Option<(Parts, usize)>, ResponseError> {
-    let (mut parsed, mut headers) = (httparse::Response::new(&mut []), [MaybeUninit::uninit(); MAX_HEADER_COUNT]);
-    let status = httparse::ParserConfig::default().parse_response_with_uninit_headers(&mut parsed, bytes, &mut headers);
+    let lines = bytes.split(|&byte| byte == b'\n').skip_while(|line| line.trim_ascii().is_empty());
+    let line_count = lines.take_while(|line| !matches!(*line, b"" | b"\r")).count();
+    let (mut parsed, mut headers) = (httparse::Response::new(&mut []), vec![MaybeUninit::uninit(); line_count]);
+    let status = httparse::ParserConfig::default()
+        .allow_obsolete_multiline_headers_in_responses(true)
+        .parse_response_with_uninit_headers(&mut parsed, bytes, &mut headers);
     let httparse::Status::Complete(size) = status.map_err(describe_invalid_response)? else { return Ok(None) };
     let (mut head, ()) = http::Response::new(()).into_parts();
     head.status = StatusCode::from_u16(parsed.code.unwrap_or(0)).map_err(describe_invalid_response)?;
     head.version = if parsed.version == Some(1) { Version::HTTP_11 } else { Version::HTTP_10 };
-    head.headers = HeaderMap::with_capacity(parsed.headers.len());
+    head.headers = HeaderMap::try_with_capacity(parsed.headers.len()).map_err(describe_invalid_response)?;
     // The values share one copy, so that they do not hold the memory of the body.
-    let text = Bytes::copy_from_slice(&bytes[..size]);
+    // A line break within a value is a fold, which counts as a space (RFC 9112, section 5.2).
+    let text: Bytes =
+        bytes[..size].iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte }).collect();
     for header in parsed.headers {
         let start = header.value.as_ptr().addr() - bytes.as_ptr().addr();
         let value = HeaderValue::from_maybe_shared(text.slice(start..start + header.value.len()));
         let name = HeaderName::from_bytes(header.name.as_bytes()).map_err(describe_invalid_response)?;
-        head.headers.append(name, value.map_err(describe_invalid_response)?);
+        head.headers.try_append(name, value.map_err(describe_invalid_response)?).map_err(describe_invalid_response)?;
     }
     Ok(Some((head, size)))
 }
@@ -348,6 +353,9 @@ mod tests {
         let cases = [
             (format_response(length, "hello"), "206 hello reusable"),
             (format_response(&format!("X: {}\r\nY:\r\n{length}", &long_text[..5000]), "hello"), "206 hello reusable"),
+            (format_response(&format!("X: a;\r\n b\r\n{length}"), "hello"), "206 hello reusable"),
+            (format_response(&format!("{}{length}", "X: a\r\n".repeat(300)), "hello"), "206 hello reusable"),
+            (format_response(&"X:\n".repeat(40_000), "hello"), "invalid"),
             (format_response(&format!("{length}content-length: 5, 5\r\n"), "hello"), "206 hello reusable"),
             (format!("HTTP/1.1 103 Hints\r\nA: b\r\n\r\n{}", format_response(length, "hello")), "206 hello reusable"),
             (format_response(&format!("{length}Connection: a, Close\r\n"), "hello"), "206 hello complete"),

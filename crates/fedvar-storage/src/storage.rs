@@ -106,7 +106,7 @@ impl Storage {
         reader.is_some_and(|reader| reader.0.permits.lock_schedule().is_reader() && reader.can_keep_stale_data(age))
     }
 
-    /// Takes the time since any worker last got a 401, 403, 404 or another version from each site.
+    /// Takes the time since any worker was last denied access by each site, or got another version.
     pub fn record_denials(&self, ages: &BTreeMap<PoolKey, std::time::Duration>) {
         let (readers, now) = (self.readers.read(), Instant::now());
         for (reader, &age) in ages.iter().filter_map(|(key, age)| readers.all.get(key).zip(Some(age))) {

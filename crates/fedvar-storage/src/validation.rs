@@ -14,9 +14,12 @@ use http::header::{
 use crate::ReadError;
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
+use crate::response_reader::list_elements;
 use crate::service_error::{explain_error, is_archived};
 
 const MAX_VALIDATOR_SIZE: usize = 256;
+/// Apache and object stores label stored bytes so. An encoding in transit fails the check of the length.
+const STORED_CODINGS: [&str; 5] = ["", "identity", "gzip", "x-gzip", "aws-chunked"];
 
 fn is_strong_etag(etag: &str) -> bool {
     !etag.starts_with("W/")
@@ -87,12 +90,14 @@ pub(crate) fn validate_probe(response: Response, path: &str) -> Result<ObjectVer
 pub(crate) fn validate_status(response: &Response, path: &str) -> Result<(), Failure> {
     let status = response.head.status;
     let kind = match status.as_u16() {
-        // Apache and object stores label stored gzip files so. Compression in transit fails the check of the length.
         200 | 206 => {
-            return match get_header(response, CONTENT_ENCODING) {
-                None | Some("identity" | "gzip" | "x-gzip") => Ok(()),
-                Some(_) => Err(reject_response("it has a Content-Encoding".into())),
-            };
+            let is_label =
+                |coding: &[u8]| STORED_CODINGS.iter().any(|name| coding.eq_ignore_ascii_case(name.as_bytes()));
+            if list_elements(&response.head, CONTENT_ENCODING).all(is_label) {
+                return Ok(());
+            }
+            let cause = "it has a Content-Encoding other than gzip; turn compression off at the server";
+            return Err(reject_response(cause.into()));
         }
         404 | 410 => return Err(Failure::Final(ReadError::NotFound { path: path.into() })),
         403 | 409 if is_archived(response) => return Err(Failure::Final(ReadError::Archived { path: path.into() })),
@@ -136,7 +141,8 @@ fn parse_extent(response: &Response) -> Result<(Range<u64>, u64), Failure> {
             .ok_or_else(|| reject_response("it has status 200 and no length".into()));
     }
     let extent = get_header(response, CONTENT_RANGE).and_then(|value| {
-        let (range, size) = value.strip_prefix("bytes ")?.split_once('/')?;
+        let (range, size) =
+            value.split_once(' ').filter(|(unit, _)| unit.eq_ignore_ascii_case("bytes"))?.1.split_once('/')?;
         let (first, last) = range.split_once('-')?;
         Some((first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?, size.parse().ok()?))
     });

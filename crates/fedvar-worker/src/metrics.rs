@@ -29,6 +29,7 @@ pub(crate) struct WorkerMetrics {
     pub row_hits: Counter,
     pub short_reads: Counter,
     pub index_loads: Counter,
+    pub sheet_loads: Counter,
     pub cache_bytes: Gauge,
     pub key_hits: Counter,
     pub key_bytes: Gauge,
@@ -81,6 +82,8 @@ impl WorkerMetrics {
         );
         registry.register("row_hits", "Parts of tasks answered from the cached rows of a shard", row_hits.clone());
         registry.register("index_loads", "Indexes and summary heads fetched for queries", index_loads.clone());
+        let sheet_loads = Counter::default();
+        registry.register("sheet_loads", "Sample sheets parsed for queries", sheet_loads.clone());
         registry.register("cache_bytes", "Memory that the cache holds", cache_bytes.clone());
         let (key_hits, key_bytes) = (Counter::default(), Gauge::default());
         registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
@@ -123,6 +126,7 @@ impl WorkerMetrics {
             row_hits,
             short_reads,
             index_loads,
+            sheet_loads,
             cache_bytes,
             key_hits,
             key_bytes,

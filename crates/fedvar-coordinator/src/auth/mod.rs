@@ -1,5 +1,6 @@
 //! Authentication of bearer tokens, and the rules of the roles.
 
+mod matching;
 mod oidc;
 mod provisional;
 mod revocation;
@@ -16,7 +17,9 @@ use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::request_order::RequestArrival;
+use futures::future::join_all;
 
+pub use self::matching::MatchCaller;
 pub use self::oidc::{OidcConfig, OidcVerifier, SignInGrant, SignInTokens};
 pub use self::provisional::ProvisionalCaller;
 pub use self::revocation::{check_request_token, track_request_token};
@@ -44,6 +47,11 @@ fn report_unknown_token() -> ApiError {
 
 fn report_expiry() -> ApiError {
     refuse_token("expired_token", "the bearer token has expired")
+}
+
+fn check_no_recovery(catalog: &Catalog) -> ApiResult<()> {
+    let message = "only the configured admin token works until `fedvar admin confirm-recovery` has run";
+    if catalog.is_recovery_pending { Err(refuse_token("recovery_pending", message)) } else { Ok(()) }
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
@@ -77,6 +85,8 @@ pub struct Authenticator {
     first_admin_digest: Reloadable<Option<Digest>>,
     monitor_digest: Reloadable<Option<Digest>>,
     provider: Option<OidcVerifier>,
+    /// See [`MatchCaller`].
+    match_provider: Option<OidcVerifier>,
 }
 
 impl Authenticator {
@@ -88,7 +98,8 @@ impl Authenticator {
             load_digest("admin_token_file", config.admin_token_file.clone(), ADMIN_TOKEN_VARIABLE)?;
         let monitor_digest =
             load_digest("monitor_token_file", config.monitor_token_file.clone(), MONITOR_TOKEN_VARIABLE)?;
-        Ok(Self { first_admin_digest, monitor_digest, provider: OidcVerifier::new(&config.oidc)? })
+        let (provider, match_provider) = (OidcVerifier::new(&config.oidc)?, OidcVerifier::for_matching(&config.oidc)?);
+        Ok(Self { first_admin_digest, monitor_digest, provider, match_provider })
     }
 
     pub fn get_provider(&self) -> Option<&OidcVerifier> {
@@ -96,9 +107,8 @@ impl Authenticator {
     }
 
     pub async fn refresh_provider_keys(&self) {
-        if let Some(provider) = &self.provider {
-            provider.refresh_keys_periodically().await;
-        }
+        let providers = self.provider.iter().chain(&self.match_provider);
+        join_all(providers.map(OidcVerifier::refresh_keys_periodically)).await;
     }
 
     /// Returns the first admin if `digest` is that of the configured token.
@@ -123,10 +133,7 @@ impl Authenticator {
         if *self.monitor_digest.borrow() == Some(digest) {
             return Ok(Principal { user: MONITOR_USER.into(), role: Role::Monitor, groups: Vec::new() });
         }
-        if catalog.is_recovery_pending {
-            let message = "only the configured admin token works until `fedvar admin confirm-recovery` has run";
-            return Err(refuse_token("recovery_pending", message));
-        }
+        check_no_recovery(catalog)?;
         let token = match (catalog.tokens.get(&digest), &self.provider) {
             (Some(token), _) => {
                 revocation::set_request_token(digest);

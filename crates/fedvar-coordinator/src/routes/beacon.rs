@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::ApiRouter;
-use crate::auth::Caller;
+use crate::auth::{Caller, MatchCaller};
 use crate::error::{ApiError, ApiResult};
 use crate::http::RawBody;
 use crate::state::SharedState;
@@ -123,12 +123,12 @@ async fn list_filtering_terms(State(state): State<SharedState>, uri: Uri) -> Res
 
 async fn match_variant(
     State(state): State<SharedState>,
-    caller: ApiResult<Caller>,
+    caller: ApiResult<MatchCaller>,
     uri: Uri,
     headers: HeaderMap,
 ) -> Response {
     let answer_request = async {
-        let (caller, query) = (caller?, translate_match_request(uri.query().unwrap_or_default())?);
+        let (caller, query) = (caller?.0, translate_match_request(uri.query().unwrap_or_default())?);
         Ok(state
             .beacon
             .build_match_response(&run_query(&state, &caller, query).await?, &get_origin(&state, &headers))?)

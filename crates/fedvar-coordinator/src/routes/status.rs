@@ -11,6 +11,7 @@ use fedvar_ledger::{MemberRole, MemberStatus, Settings};
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::{GrantTable, Reader};
 use fedvar_protocol::monitoring::{FetchWorkerReport, SiteReport, WorkerReport};
+use fedvar_protocol::redaction::redact_reason;
 use fedvar_protocol::resident::ResidentReport;
 use fedvar_rpc::{Lane, Method};
 use futures::future::join_all;
@@ -166,7 +167,9 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
     for site in caller.catalog.sites.values().filter(|site| caller.monitors_cluster() || caller.manages_site(&site.id))
     {
         let readers = grants.list_readers(&site.id);
-        status.sites.push(describe_site(site, &grants, &readers, &reports));
+        let mut site_status = describe_site(site, &grants, &readers, &reports);
+        site_status.error.iter_mut().for_each(|error| redact_reason(&site.id, error, &caller.principal.role));
+        status.sites.push(site_status);
         all_readers.extend(readers);
     }
     if caller.monitors_cluster() {

@@ -22,6 +22,10 @@ pub struct Sheet {
     pub columns: Vec<Name>,
     /// Their samples are distinct.
     pub rows: Vec<SheetRow>,
+    /// The first fault. Only [`Self::parse_despite_faults`] returns a sheet that has one.
+    pub fault: Option<TableError>,
+    /// The lines that are not in `rows`, because they lack a sample or a valid `withdrawn`.
+    pub skipped_line_numbers: Vec<u64>,
     /// The duplicates whose `withdrawn` is empty, by index in `rows`, `ends_early` and `has_swallowed_withdrawal`.
     duplicate_rows: BTreeMap<(usize, bool, bool), SheetRow>,
     has_withdrawn_column: bool,
@@ -116,54 +120,105 @@ pub fn check_misplaced_withdrawals(sheet: &Sheet) -> Result<(), TableError> {
 
 /// Parses a TSV or CSV file with the column `sample`, an optional column `withdrawn`, and any others.
 pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
-    let text = decode_table(bytes)?;
-    let missing_column = || TableError::Line { line_number: 1, cause: "does not name the column \"sample\"".into() };
-    let mut rows = read_rows(&text, find_delimiter(&text, "sample").ok_or_else(missing_column)?);
-    let titles = rows.find(|row| has_title(row, "sample")).ok_or_else(missing_column)?;
-    check_titles(&titles)?;
-    let [sample_index, withdrawn_index] =
-        ["sample", "withdrawn"].map(|title| titles.cells.iter().position(|cell| is_title(cell, title)));
-    let list_values = |row: &Row| {
-        let is_attribute = |&(index, _): &(usize, &String)| ![sample_index, withdrawn_index].contains(&Some(index));
-        row.cells.iter().enumerate().filter(is_attribute).map(|(_, cell)| Name::new(cell)).collect()
-    };
-    let mut sheet = Sheet {
-        columns: list_values(&titles),
-        rows: Vec::new(),
-        duplicate_rows: BTreeMap::new(),
-        has_withdrawn_column: withdrawn_index.is_some(),
-        title_line_number: titles.line_number,
-    };
-    let mut row_indexes = HashMap::new();
-    for row in rows {
-        require_single_line(&row)?;
-        if sheet.rows.len() == MAX_ROW_COUNT {
+    let mut sheet = Sheet::parse_despite_faults(bytes)?;
+    sheet.fault.take().map_or(Ok(sheet), Err)
+}
+
+impl Sheet {
+    /// As [`parse_sheet`], but a faulty row only sets [`Self::fault`], so that the withdrawals can still be applied.
+    pub fn parse_despite_faults(bytes: &[u8]) -> Result<Self, TableError> {
+        let text = decode_table(bytes)?;
+        let missing_column =
+            || TableError::Line { line_number: 1, cause: "does not name the column \"sample\"".into() };
+        let delimiter = find_delimiter(&text, "sample").ok_or_else(missing_column)?;
+        let mut rows = read_rows(&text, delimiter);
+        let titles = rows.find(|row| has_title(row, "sample")).ok_or_else(missing_column)?;
+        let mut parser = SheetParser::new(&titles)?;
+        for row in rows {
+            let Err(error) = require_single_line(&row) else {
+                parser.add_row(&row)?;
+                continue;
+            };
+            parser.sheet.fault.get_or_insert(error);
+            // The quote can have swallowed later rows, so each remaining line is a row.
+            for (line_number, line) in (1..).zip(text.lines()).skip(row.line_number as usize - 1) {
+                read_rows(line, delimiter).try_for_each(|row| parser.add_row(&Row { line_number, ..row }))?;
+            }
+            break;
+        }
+        Ok(parser.sheet)
+    }
+}
+
+struct SheetParser {
+    sheet: Sheet,
+    title_count: usize,
+    sample_index: Option<usize>,
+    withdrawn_index: Option<usize>,
+    /// By sample, the index in [`Sheet::rows`].
+    row_indexes: HashMap<String, usize>,
+}
+
+impl SheetParser {
+    fn new(titles: &Row) -> Result<Self, TableError> {
+        require_single_line(titles)?;
+        if titles.cells.len() > MAX_COLUMN_COUNT {
+            return Err(titles.describe_error(format!("has more than {MAX_COLUMN_COUNT} columns")));
+        }
+        let [sample_index, withdrawn_index] =
+            ["sample", "withdrawn"].map(|title| titles.cells.iter().position(|cell| is_title(cell, title)));
+        let sheet = Sheet {
+            columns: list_values(titles, [sample_index, withdrawn_index]),
+            rows: Vec::new(),
+            fault: check_titles(titles).err(),
+            skipped_line_numbers: Vec::new(),
+            duplicate_rows: BTreeMap::new(),
+            has_withdrawn_column: withdrawn_index.is_some(),
+            title_line_number: titles.line_number,
+        };
+        Ok(Self { sheet, title_count: titles.cells.len(), sample_index, withdrawn_index, row_indexes: HashMap::new() })
+    }
+
+    fn record_fault(&mut self, row: &Row, cause: impl Into<String>) {
+        self.sheet.fault.get_or_insert_with(|| row.describe_error(cause));
+    }
+
+    fn skip_row(&mut self, row: &Row, cause: &str) {
+        self.record_fault(row, cause);
+        self.sheet.skipped_line_numbers.push(row.line_number);
+    }
+
+    fn add_row(&mut self, row: &Row) -> Result<(), TableError> {
+        let Self { title_count, sample_index, withdrawn_index, .. } = *self;
+        if self.sheet.rows.len() + self.sheet.skipped_line_numbers.len() == MAX_ROW_COUNT {
             return Err(row.describe_error(format!("exceeds the limit of {MAX_ROW_COUNT} samples")));
         }
-        if row.cells.len() > titles.cells.len() {
-            let cause = format!("has {} cells, and the sheet has {} columns", row.cells.len(), titles.cells.len());
-            return Err(row.describe_error(cause));
+        if row.cells.len() > title_count {
+            self.record_fault(row, format!("has {} cells, and the sheet has {title_count} columns", row.cells.len()));
         }
         let get_cell = |index: Option<usize>| index.and_then(|index| row.cells.get(index)).map_or("", String::as_str);
-        let (sample, values) = (get_cell(sample_index).to_owned(), list_values(&row));
         let consent = match get_cell(withdrawn_index).to_ascii_lowercase().as_str() {
             "" => Consent::Unstated,
             "false" | "no" | "0" => Consent::Given,
             "erased" => Consent::Erased,
             value if is_true(value) => Consent::Withdrawn,
             _ => {
-                let cause = "has a value of withdrawn that is not true, false, yes, no, 1, 0 or erased";
-                return Err(row.describe_error(cause));
+                self.skip_row(row, "has a value of withdrawn that is not true, false, yes, no, 1, 0 or erased");
+                return Ok(());
             }
         };
+        let sample = get_cell(sample_index).to_owned();
         if sample.is_empty() {
-            return Err(row.describe_error("has no sample"));
+            self.skip_row(row, "has no sample");
+            return Ok(());
         }
+        let mut values = list_values(row, [sample_index, withdrawn_index]);
+        values.truncate(self.sheet.columns.len());
         let has_withdrawn_cell = !get_cell(withdrawn_index).is_empty();
-        let may_be_withdrawal = !has_withdrawn_cell && may_hold_withdrawal(&sample, &row, titles.cells.len());
+        let may_be_withdrawal = !has_withdrawn_cell && may_hold_withdrawal(&sample, row, title_count);
         let ends_early = withdrawn_index >= Some(row.written_cell_count);
-        let has_swallowed_withdrawal = ends_early && has_swallowed_withdrawal(&row, sample_index);
-        let row_index = *row_indexes.entry(sample.clone()).or_insert(sheet.rows.len());
+        let has_swallowed_withdrawal = ends_early && has_swallowed_withdrawal(row, sample_index);
+        let row_index = *self.row_indexes.entry(sample.clone()).or_insert(self.sheet.rows.len());
         let new_row = SheetRow {
             line_number: row.line_number,
             sample,
@@ -172,36 +227,35 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
             has_withdrawn_cell,
             has_swallowed_withdrawal,
             ends_early,
-            is_title_row: is_title_row(&row),
+            is_title_row: is_title_row(row),
             values,
         };
-        match sheet.rows.get_mut(row_index) {
-            None => sheet.rows.push(new_row),
-            Some(earlier)
-                if (earlier.consent.is_withdrawn(), &earlier.values) == (consent.is_withdrawn(), &new_row.values) =>
-            {
-                earlier.consent = earlier.consent.max(consent);
-                if !has_withdrawn_cell {
-                    sheet.duplicate_rows.entry((row_index, ends_early, has_swallowed_withdrawal)).or_insert(new_row);
-                }
-            }
-            Some(earlier) => {
-                let cause = format!("repeats the sample of line {} with other values", earlier.line_number);
-                return Err(row.describe_error(cause));
-            }
+        let Some(earlier) = self.sheet.rows.get_mut(row_index) else {
+            self.sheet.rows.push(new_row);
+            return Ok(());
+        };
+        let is_equal = (earlier.consent.is_withdrawn(), &earlier.values) == (consent.is_withdrawn(), &new_row.values);
+        earlier.consent = earlier.consent.max(consent);
+        if !is_equal {
+            let cause = format!("repeats the sample of line {} with other values", earlier.line_number);
+            self.record_fault(row, cause);
+        } else if !has_withdrawn_cell {
+            self.sheet.duplicate_rows.entry((row_index, ends_early, has_swallowed_withdrawal)).or_insert(new_row);
         }
+        Ok(())
     }
-    Ok(sheet)
+}
+
+fn list_values(row: &Row, omitted_indexes: [Option<usize>; 2]) -> Vec<Name> {
+    let is_attribute = |&(index, _): &(usize, &String)| !omitted_indexes.contains(&Some(index));
+    row.cells.iter().enumerate().filter(is_attribute).map(|(_, cell)| Name::new(cell)).collect()
 }
 
 fn check_titles(titles: &Row) -> Result<(), TableError> {
-    require_single_line(titles)?;
-    if titles.cells.len() > MAX_COLUMN_COUNT {
-        return Err(titles.describe_error(format!("has more than {MAX_COLUMN_COUNT} columns")));
-    }
     for (index, title) in titles.cells.iter().enumerate() {
+        // The titles of a transposed sheet are sample names.
         if !title.is_empty() && titles.cells[..index].iter().any(|earlier| is_title(earlier, title)) {
-            return Err(titles.describe_error(format!("repeats the column {title:?}")));
+            return Err(titles.describe_error(format!("repeats the column of an earlier cell in cell {}", index + 1)));
         }
         // Its people would silently stay in every count.
         if title.to_ascii_lowercase().contains("withdr") && !has_title(titles, "withdrawn") {
@@ -226,6 +280,17 @@ mod tests {
                 sheet.rows.iter().map(|row| (&*row.sample, row.consent.is_withdrawn(), row.get_value(0))).collect();
             assert_eq!(sheet.columns, ["sex"]);
             assert_eq!(rows, [("#1", true, Some("f")), ("Zo\u{eb}", false, None)]);
+        }
+    }
+
+    #[test]
+    fn fault_of_one_row_hides_no_withdrawal() {
+        for row in ["b,pending", "b,no,x,y", ",yes", "b,no\nb,no,x", "b,no,\"x", "\"b,no", "c,no", "a,yes,x,y"] {
+            let text = format!("sample,withdrawn,note\na,yes\n{row}\nc,yes\n");
+            let sheet = Sheet::parse_despite_faults(text.as_bytes()).unwrap();
+            let withdrawn_rows = sheet.rows.iter().filter(|row| row.consent.is_withdrawn());
+            assert_eq!(Vec::from_iter(withdrawn_rows.map(|row| &*row.sample)), ["a", "c"], "{row}");
+            assert!(sheet.fault.is_some(), "{row}");
         }
     }
 

@@ -13,6 +13,7 @@ use http::header::HOST;
 use jiff::Timestamp;
 use serde::Deserialize;
 
+use super::LoadError;
 use super::secrets::LOAD_TIMEOUT;
 use crate::service_error::find_element;
 
@@ -58,7 +59,7 @@ pub(super) async fn assume_role(
     role_arn: &str,
     token: &str,
     builder: reqwest::ClientBuilder,
-) -> Result<Keys, String> {
+) -> Result<Keys, LoadError> {
     let form = [
         ("Action", "AssumeRoleWithWebIdentity"),
         ("Version", "2011-06-15"),
@@ -67,12 +68,16 @@ pub(super) async fn assume_role(
         ("WebIdentityToken", token),
     ];
     let builder = builder.redirect(reqwest::redirect::Policy::none());
-    let exchange =
-        async { builder.timeout(LOAD_TIMEOUT).build()?.post(sts_url).form(&form).send().await?.bytes().await };
-    let body = exchange.await.map_err(|error| format!("cannot reach the site's sts_url: {}", error.without_url()))?;
+    let exchange = async {
+        let response = builder.timeout(LOAD_TIMEOUT).build()?.post(sts_url).form(&form).send().await?;
+        Ok((response.status(), response.bytes().await?))
+    };
+    let (status, body) = exchange.await.map_err(|error: reqwest::Error| {
+        LoadError::from_issuer(format!("cannot reach the site's sts_url: {}", error.without_url()), None)
+    })?;
     let response = quick_xml::de::from_reader::<_, AssumeRoleResponse>(&body[..]).map_err(|_| {
         let code = find_element(&body, "Code").unwrap_or_else(|| "no error code".into());
-        format!("STS returned no keys for the site's web identity token ({code})")
+        LoadError::from_issuer(format!("STS returned no keys for the site's web identity token ({code})"), Some(status))
     })?;
     Ok(response.assume_role_with_web_identity_result.credentials.into())
 }

@@ -7,33 +7,40 @@ use fedvar_protocol::site_access::AwsRole;
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Client, RequestBuilder};
 
+use super::LoadError;
 use super::aws::parse_process_output;
 
 const INSTANCE_ENDPOINT: &str = "http://169.254.169.254";
 const CONTAINER_ENDPOINT: &str = "http://169.254.170.2";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) async fn fetch_role_keys(role: AwsRole) -> Result<Keys, String> {
+pub(super) async fn fetch_role_keys(role: AwsRole) -> Result<Keys, LoadError> {
     let builder = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).timeout(REQUEST_TIMEOUT);
     let client = builder.build().map_err(|error| error.to_string())?;
     let request = match role {
         AwsRole::Instance => build_instance_request(&client).await?,
         AwsRole::Container => build_container_request(&client)?,
     };
-    parse_process_output(&fetch_text(request).await?)
+    Ok(parse_process_output(&fetch_text(request).await?)?)
 }
 
 fn get_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
-async fn fetch_text(request: RequestBuilder) -> Result<String, String> {
+async fn fetch_text(request: RequestBuilder) -> Result<String, LoadError> {
     let exchange = async { request.send().await?.error_for_status()?.text().await };
-    exchange.await.map_err(|error| format!("the worker cannot get the keys of its AWS role: {}", error.without_url()))
+    exchange.await.map_err(|error| {
+        let status = error.status();
+        LoadError::from_issuer(
+            format!("the worker cannot get the keys of its AWS role: {}", error.without_url()),
+            status,
+        )
+    })
 }
 
 /// Uses version 2 of the instance metadata service.
-async fn build_instance_request(client: &Client) -> Result<RequestBuilder, String> {
+async fn build_instance_request(client: &Client) -> Result<RequestBuilder, LoadError> {
     let endpoint = get_variable("AWS_EC2_METADATA_SERVICE_ENDPOINT");
     let endpoint = endpoint.as_deref().unwrap_or(INSTANCE_ENDPOINT).trim_end_matches('/');
     let token_request = client.put(format!("{endpoint}/latest/api/token"));

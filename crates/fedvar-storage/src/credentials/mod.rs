@@ -12,12 +12,33 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use fedvar_protocol::site_access::SiteCredentials;
 use futures::FutureExt;
 use http::header::AUTHORIZATION;
-use http::{HeaderValue, Request};
+use http::{HeaderValue, Request, StatusCode};
 use reqsign_azure_storage::{Credential as AzureCredential, RequestSigner};
 use reqsign_core::SignRequest;
 use reqsign_crypto_rustcrypto::RustCryptoProvider;
 
 pub(crate) use secrets::SecretReader;
+
+/// Why a site's secrets or other access settings cannot be loaded.
+#[derive(Clone, Debug)]
+pub(crate) struct LoadError {
+    pub message: String,
+    /// The issuer of the keys is unreachable, or answers 408, 429 or 5xx. Any other failure can be a member's denial.
+    pub is_outage: bool,
+}
+
+impl LoadError {
+    /// `status` is that of the issuer's response, if there was one.
+    fn from_issuer(message: String, status: Option<StatusCode>) -> Self {
+        Self { message, is_outage: status.is_none_or(|status| matches!(status.as_u16(), 408 | 429 | 500..)) }
+    }
+}
+
+impl<T: Into<String>> From<T> for LoadError {
+    fn from(message: T) -> Self {
+        Self { message: message.into(), is_outage: false }
+    }
+}
 
 /// Implements no `Debug`, so that it cannot be logged.
 pub(crate) enum Credentials {
@@ -32,7 +53,7 @@ impl Credentials {
         reference: &SiteCredentials,
         secrets: &SecretReader,
         key_client: reqwest::ClientBuilder,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, LoadError> {
         Ok(match reference {
             SiteCredentials::Bearer { token } => {
                 Self::Header(build_secret_header(format!("Bearer {}", secrets.read_line(token, "token").await?))?)

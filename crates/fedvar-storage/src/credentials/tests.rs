@@ -13,7 +13,9 @@ fn refer_to_package_name() -> SecretReference {
 async fn build_headers(reference: &SiteCredentials) -> Result<http::HeaderMap, String> {
     let request = Request::get("https://127.0.0.1/bucket/a%20b").header("host", "127.0.0.1");
     let request = request.header("x-amz-request-payer", "requester").body(()).unwrap();
-    let credentials = Credentials::load(reference, &SecretReader::default(), Default::default()).await?;
+    let credentials = Credentials::load(reference, &SecretReader::default(), Default::default())
+        .await
+        .map_err(|error| error.message)?;
     Ok(credentials.authorize_request(request).unwrap().headers().clone())
 }
 

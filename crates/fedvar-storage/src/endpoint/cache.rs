@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::{Endpoint, has_equal_access};
-use crate::credentials::SecretReader;
+use crate::credentials::{LoadError, SecretReader};
 
 /// How often secrets that state no expiry are read.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
@@ -24,7 +24,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const LOAD_DURATION_FACTOR: u32 = 10;
 
 type LoadGuard = OwnedMutexGuard<()>;
-type Outcome = Result<Arc<Endpoint>, String>;
+type Outcome = Result<Arc<Endpoint>, LoadError>;
 
 struct Entry {
     site: Arc<Site>,
@@ -115,7 +115,7 @@ impl EndpointCache {
         record_load_outcome(&site, is_successful);
         let outcome = outcome.or_else(|error| {
             let Some(previous) = self.find_fallback(&site) else { return Err(error) };
-            tracing::warn!(site = %site.id, error, "cannot refresh the site's secrets; the old ones stay in use");
+            tracing::warn!(site = %site.id, error = error.message, "cannot refresh the site's secrets; the old ones stay in use");
             Ok(previous)
         });
         let lifetime = match outcome.as_ref().map(|endpoint| endpoint.get_expiry()) {

@@ -20,7 +20,7 @@ use tokio_rustls::TlsConnector;
 use url::{Position, Url};
 
 use crate::SiteAddress;
-use crate::credentials::{Credentials, SecretReader};
+use crate::credentials::{Credentials, LoadError, SecretReader};
 use crate::listing::MAX_PAGE_SIZE;
 use crate::path::PATH_ESCAPES;
 pub(crate) use cache::{EndpointCache, record_load_outcome};
@@ -92,7 +92,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub async fn load(site: Arc<Site>, secrets: &SecretReader) -> Result<Self, String> {
+    pub async fn load(site: Arc<Site>, secrets: &SecretReader) -> Result<Self, LoadError> {
         let mut url = Url::parse(&site.url).map_err(|error| format!("the site's url is invalid: {error}"))?;
         let proxy = match &site.access.proxy {
             Some(proxy) => Some(ProxyEndpoint::load(proxy, secrets).await?),

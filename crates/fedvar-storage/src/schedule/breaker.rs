@@ -51,6 +51,8 @@ pub(crate) struct RequestFailure {
     pub cause: String,
     /// The site refuses connections or requests, so a retry soon is pointless.
     pub is_refusal: bool,
+    /// The site's server is up and has rejected this client, which ends the use of stale data.
+    pub is_denial: bool,
     /// The status of the response, if there was one.
     pub status: Option<StatusCode>,
     pub retry_after: Option<Duration>,
@@ -58,7 +60,7 @@ pub(crate) struct RequestFailure {
 
 impl RequestFailure {
     pub fn new(cause: &str) -> Self {
-        Self { cause: cause.into(), is_refusal: false, status: None, retry_after: None }
+        Self { cause: cause.into(), is_refusal: false, is_denial: false, status: None, retry_after: None }
     }
 }
 

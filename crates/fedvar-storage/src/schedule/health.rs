@@ -32,7 +32,7 @@ pub(crate) struct SiteHealth {
     pub response_time: Option<Instant>,
     /// No response has arrived since the latest failure without one.
     pub is_unresponsive: bool,
-    /// The latest 401, 403, 404 or changed version that this worker has received.
+    /// The latest rejection of a request, a certificate or credentials, or missing or changed object, at this worker.
     pub own_denial_time: Option<Instant>,
     /// The latest one that any worker has received.
     pub reported_denial_time: Option<Instant>,
@@ -102,6 +102,10 @@ impl SiteHealth {
 
     pub fn get_denial_time(&self) -> Option<Instant> {
         self.own_denial_time.max(self.reported_denial_time)
+    }
+
+    pub fn has_denial_within(&self, age: Duration, now: Instant) -> bool {
+        self.get_denial_time().is_some_and(|time| now - time <= age)
     }
 
     pub fn record_failed_object(&mut self, object: &PinnedObject) {

@@ -19,7 +19,6 @@ use fedvar_protocol::fair_queue::FairQueue;
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_protocol::tuning::StorageTuning;
-use http::StatusCode;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -291,8 +290,7 @@ impl Schedule {
 
     /// Returns whether `stale_if_error_s` covers data that the site confirmed `age` ago, and has not denied since.
     pub fn can_keep_stale_data(&self, age: Duration, now: Instant) -> bool {
-        age < Duration::from_millis(self.site.stale_if_error_ms)
-            && self.health.get_denial_time().is_none_or(|time| now - time > age)
+        age < Duration::from_millis(self.site.stale_if_error_ms) && !self.health.has_denial_within(age, now)
     }
 
     pub fn is_in_outage(&mut self, path: &str, now: Instant) -> bool {
@@ -574,7 +572,7 @@ impl Schedule {
             Observation::ErrorResponse(mut failure) | Observation::NoResponse(mut failure) => {
                 let max_delay = if self.site.stale_if_error_ms > 0 { MAX_STALE_RETRY_AFTER } else { MAX_RETRY_AFTER };
                 failure.retry_after = failure.retry_after.map(|delay| delay.min(max_delay));
-                if matches!(failure.status, Some(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)) {
+                if failure.is_denial {
                     self.health.own_denial_time = Some(now);
                 }
                 self.breakers.record_failure(path, start, failure, loss_end, state);

@@ -7,10 +7,10 @@ use std::sync::{Arc, LazyLock, mpsc};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
-use object_store::azure::MicrosoftAzureBuilder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use super::{ObjectVersion, RequestLimit, read_range};
@@ -19,6 +19,8 @@ const MIN_UPLOAD_PART_SIZE: u64 = 16 << 20;
 /// The limit of S3.
 const MAX_UPLOAD_PART_COUNT: u64 = 10_000;
 const MAX_PENDING_PART_COUNT: usize = 4;
+/// The client times out a request as a whole. In this time, the pending parts of 16 MiB need 0.4 Mbit/s.
+const UPLOAD_TIMEOUT: &str = "30m";
 
 /// Each entry names variables that are needed together. Without one entry, the library would ask the machine's metadata service for credentials that nobody selected.
 const AWS_CREDENTIAL_VARIABLES: &[&str] = &[
@@ -63,15 +65,20 @@ fn is_http_endpoint(names: &[&str]) -> bool {
     names.iter().filter_map(|name| read_variable(name)).any(|url| url.starts_with("http://"))
 }
 
-fn connect_s3(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+/// Returns one client for uploads, and one with the default timeout for all other requests.
+fn connect_s3(bucket: &str) -> Result<[Arc<dyn ObjectStore>; 2]> {
     if read_variable("AWS_SKIP_SIGNATURE").as_deref() != Some("true") {
         require_credentials("s3", AWS_CREDENTIAL_VARIABLES)?;
     }
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    Ok(Arc::new(builder.with_allow_http(is_http_endpoint(&["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])).build()?))
+    let builder = builder.with_allow_http(is_http_endpoint(&["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]));
+    let timeout = read_variable("AWS_TIMEOUT").unwrap_or(UPLOAD_TIMEOUT.into());
+    let upload_builder = builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
+    Ok([Arc::new(upload_builder.build()?), Arc::new(builder.build()?)])
 }
 
-fn connect_azure(container: &str) -> Result<Arc<dyn ObjectStore>> {
+/// As [`connect_s3`].
+fn connect_azure(container: &str) -> Result<[Arc<dyn ObjectStore>; 2]> {
     require_credentials("az", AZURE_CREDENTIAL_VARIABLES)?;
     let mut builder = MicrosoftAzureBuilder::from_env().with_container_name(container);
     // These are the names that Azure's command line reads.
@@ -81,12 +88,16 @@ fn connect_azure(container: &str) -> Result<Arc<dyn ObjectStore>> {
     if let Some(key) = read_variable("AZURE_STORAGE_KEY") {
         builder = builder.with_access_key(key);
     }
-    Ok(Arc::new(builder.with_allow_http(is_http_endpoint(&["AZURE_STORAGE_ENDPOINT"])).build()?))
+    let builder = builder.with_allow_http(is_http_endpoint(&["AZURE_STORAGE_ENDPOINT"]));
+    let timeout = read_variable("AZURE_TIMEOUT").unwrap_or(UPLOAD_TIMEOUT.into());
+    let upload_builder = builder.clone().with_config(AzureConfigKey::Client(ClientConfigKey::Timeout), timeout);
+    Ok([Arc::new(upload_builder.build()?), Arc::new(builder.build()?)])
 }
 
 #[derive(Clone)]
 pub struct BucketPath {
     store: Arc<dyn ObjectStore>,
+    upload_store: Arc<dyn ObjectStore>,
     limit: RequestLimit,
     bucket_url: Arc<str>,
     key: String,
@@ -107,9 +118,9 @@ impl BucketPath {
             !bucket.is_empty() && !bucket.contains(['@', ':']) && !remainder.contains('?'),
             "a URL must have the form {scheme}://BUCKET/PREFIX; credentials come from the environment"
         );
-        let store = if scheme == "s3" { connect_s3(bucket)? } else { connect_azure(bucket)? };
+        let [upload_store, store] = if scheme == "s3" { connect_s3(bucket)? } else { connect_azure(bucket)? };
         let (bucket_url, key) = (format!("{scheme}://{bucket}").into(), key.trim_matches('/').into());
-        Ok(Self { store, limit: limit.clone(), bucket_url, key })
+        Ok(Self { store, upload_store, limit: limit.clone(), bucket_url, key })
     }
 
     pub fn join(&self, relative_path: &str) -> Self {
@@ -166,7 +177,8 @@ impl BucketPath {
     }
 
     pub fn write_content(&self, content: Bytes) -> Result<()> {
-        self.start_request(|store, path| async move { store.put(&path, content.into()).await.map(drop) }).wait()
+        let store = self.upload_store.clone();
+        self.start_request(|_, path| async move { store.put(&path, content.into()).await.map(drop) }).wait()
     }
 
     pub fn list_names(&self) -> Result<Vec<String>> {
@@ -182,7 +194,8 @@ impl BucketPath {
             return check().and_then(|()| self.write_content(read_range(&file, 0..size)?));
         }
         let part_size = MIN_UPLOAD_PART_SIZE.max(size.div_ceil(MAX_UPLOAD_PART_COUNT));
-        let mut upload = self.start_request(|store, path| async move { store.put_multipart(&path).await }).wait()?;
+        let store = self.upload_store.clone();
+        let mut upload = self.start_request(|_, path| async move { store.put_multipart(&path).await }).wait()?;
         let send_parts = || {
             let mut requests = std::collections::VecDeque::new();
             for start in (0..size).step_by(part_size as usize) {
@@ -236,7 +249,13 @@ mod tests {
     #[test]
     fn large_object_appears_whole_and_is_read_in_chunks() {
         let (store, limit) = (Arc::new(object_store::memory::InMemory::new()), RequestLimit::new(1));
-        let path = BucketPath { store, limit, bucket_url: "s3://test".into(), key: "object".into() };
+        let path = BucketPath {
+            upload_store: store.clone(),
+            store,
+            limit,
+            bucket_url: "s3://test".into(),
+            key: "object".into(),
+        };
         let content = Vec::from_iter((0..2 * MIN_UPLOAD_PART_SIZE + 9).map(|index| (index % 251) as u8));
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&content).unwrap();

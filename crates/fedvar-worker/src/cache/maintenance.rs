@@ -20,7 +20,6 @@ use crate::cache::loading::{LoadCause, LoadGuard};
 use crate::dataset::LoadedDataset;
 use crate::resident::inherit_head;
 use crate::resident::maintenance::maintain_resident_data;
-use crate::source::sheet::SheetColumns;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::worker::Worker;
@@ -215,10 +214,8 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
         |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
-        CacheKey::Sheet { .. } => worker
-            .cache
-            .get_value::<SheetColumns>(dataset, key)
-            .is_some_and(|sheet| is_too_old(sheet.read_time.elapsed())),
+        // A change of the sheet clears its confirmation.
+        CacheKey::Sheet { .. } => dataset.versions.get_age(ObjectKind::Sheet.identify(0)) == Duration::MAX,
         CacheKey::CommonSums { .. } => {
             worker.cache.get_value::<CommonSums>(dataset, key).is_some_and(|sums| Instant::now() >= sums.expiry_time)
         }

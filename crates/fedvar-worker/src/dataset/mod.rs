@@ -4,6 +4,7 @@ pub(crate) mod compiled;
 pub(crate) mod footprint;
 pub(crate) mod handover;
 mod interval_tree;
+mod neighbors;
 pub(crate) mod people;
 pub(crate) mod store;
 
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use crate::cache::CacheKey;
 use crate::dataset::footprint::ContigFootprint;
 use crate::dataset::interval_tree::IntervalTree;
+use crate::dataset::neighbors::extend_to_neighbors;
 use crate::dataset::people::ContigPeople;
 use crate::resident::ResidentData;
 use crate::source::file::recent_misses::RecentMisses;
@@ -66,7 +68,7 @@ pub(crate) struct LoadedContig {
 }
 
 impl LoadedContig {
-    /// Returns the files that overlap `interval`, or else the nearest one, whose version stands for the dataset's.
+    /// Returns the files that can cover a base of `interval`, or else the nearest one.
     pub fn find_parts(&self, interval: Interval) -> Vec<FilePart> {
         let mut parts = self.parts.find_overlapping(interval);
         if parts.is_empty() {
@@ -142,9 +144,14 @@ impl LoadedDataset {
                     && entries.binary_search_by_key(&number, |(.., part)| part.file_number).is_err()
             };
             let unlisted_files = (0..files.files.len() as u32).filter(is_unlisted).collect();
-            // Such a file also covers the targets outside its extent, so a query there must confirm its version.
-            let get_interval =
-                |file, contig: &FileContig| if covers_targets(file) { Interval::WHOLE_CONTIG } else { contig.extent };
+            // A file also covers bases outside its extent, so a query there must confirm its version.
+            let identify_series = |&(file, contig, part): &(&FileEntry, &FileContig, FilePart)| {
+                let has_unnamed_owner = file.is_one_person && file.sample_count == 0;
+                let own_number = (covers_targets(file) || has_unnamed_owner).then_some(part.file_number);
+                let series = (file.sample_list_digest, file.call_set, own_number);
+                (contig.moved_region.is_none().then_some(series), contig.extent)
+            };
+            let intervals = extend_to_neighbors(&Vec::from_iter(entries.iter().map(identify_series)));
             LoadedContig {
                 key: key.clone(),
                 shards: Grid { extent, shift },
@@ -161,9 +168,7 @@ impl LoadedDataset {
                 footprint: OnceLock::new(),
                 interval_links: IntervalTree::new(links_by_contig.remove(key).unwrap_or_default()),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
-                parts: IntervalTree::new(
-                    entries.iter().map(|&(file, contig, part)| (get_interval(file, contig), part)),
-                ),
+                parts: IntervalTree::new(intervals.into_iter().zip(entries.iter().map(|&(.., part)| part))),
             }
         });
         Self {

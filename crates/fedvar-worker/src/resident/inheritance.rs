@@ -21,7 +21,9 @@ pub(crate) async fn send_head(worker: Arc<Worker>, FetchHead { version }: FetchH
     let summary = worker.cache.get_value::<PagedSummary>(&dataset, CacheKey::SummaryHead { file_number: 0 })?;
     let head = tokio::task::spawn_blocking(move || summary.encode().into()).await.ok()?;
     let confirmation_age = dataset.versions.get_age(ObjectKind::Summary.identify(0));
-    let is_confirmed = confirmation_age < Duration::MAX && !dataset.versions.has_changed_object();
+    // The new reader may never learn of a denial, so it gets no confirmation from before one.
+    let is_denied = worker.storage.get_reader(&dataset.definition.site).ok()?.has_denial_within(confirmation_age);
+    let is_confirmed = confirmation_age < Duration::MAX && !is_denied && !dataset.versions.has_changed_object();
     (is_confirmed && !dataset.is_unloaded()).then_some(ConfirmedHead { head, confirmation_age })
 }
 

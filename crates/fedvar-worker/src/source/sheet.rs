@@ -9,33 +9,32 @@ use fedvar_formats::tables::{QueryableColumns, parse_sheet};
 use fedvar_people::{ColumnTypes, PeopleTable};
 use fedvar_protocol::catalog::{ColumnDeclaration, ColumnDeclarations};
 use fedvar_protocol::dataset::SEXES;
-use fedvar_protocol::task::{PeopleQuery, TaskError};
+use fedvar_protocol::task::{DataFailure, PeopleQuery, TaskError, WorkClass};
 use fedvar_protocol::{Name, codec};
 
 use crate::cache::CacheKey;
 use crate::error::FileError;
-use crate::source::indexes::parse_range;
-use crate::source::versions::DatasetAccess;
+use crate::source::versions::{DatasetAccess, ObjectKind, detect_changed_content};
 
 /// A class with at least this part of the people also has a bitmap.
 const MAX_BITMAP_COUNT: usize = 64;
+/// A larger sheet can take seconds to generalize, so it is kept off the interactive threads.
+const MAX_INTERACTIVE_SHEET_SIZE: usize = 256 << 10;
 
 /// The queryable columns of a sheet, as the users with one `min_cohort_size` see them.
 pub(crate) struct SheetColumns {
     pub table: PeopleTable,
     /// By class.
     bitmaps: Vec<Option<SampleSet>>,
-    /// The start of the read from which they derive.
-    pub read_time: Instant,
 }
 
 impl SheetColumns {
-    fn new(table: PeopleTable, number_count: u32, read_time: Instant) -> Self {
+    fn new(table: PeopleTable, number_count: u32) -> Self {
         let create_bitmap = |class_index| {
             let people = table.iter_people(class_index);
             (people.len() * MAX_BITMAP_COUNT >= number_count as usize).then(|| people.collect())
         };
-        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), table, read_time }
+        Self { bitmaps: (0..table.count_classes()).map(create_bitmap).collect(), table }
     }
 
     fn memory_size(&self) -> usize {
@@ -62,6 +61,20 @@ struct SheetView {
     min_cohort_size: u32,
 }
 
+impl SheetView {
+    fn compute_key(&self) -> CacheKey {
+        let digest = blake3::hash(&codec::encode(&(&self.columns, &self.declarations)));
+        let columns_hash = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"));
+        CacheKey::Sheet { min_cohort_size: self.min_cohort_size, columns_hash }
+    }
+
+    /// A backup omits the digest of a sheet without queryable columns.
+    fn reads_sheet(&self, access: &DatasetAccess) -> bool {
+        access.dataset.files.sheet.is_some() && !self.columns.is_empty()
+    }
+}
+
+/// A cached view outlives `cache_ttl_s`, and is used once the site has confirmed its sheet.
 pub(crate) async fn get_sheet(
     access: &DatasetAccess,
     query: &PeopleQuery,
@@ -70,57 +83,72 @@ pub(crate) async fn get_sheet(
     let (dataset, mut declarations) = (&access.dataset.definition, query.declarations.clone());
     declarations.retain(|name, _| dataset.queryable_columns.contains(name));
     let min_cohort_size = dataset.get_min_cohort_size(&query.user_groups);
-    get_view(
-        access,
-        SheetView { columns: dataset.queryable_columns.clone(), declarations, min_cohort_size },
-        max_age_ms,
-    )
-    .await
+    let view = SheetView { columns: dataset.queryable_columns.clone(), declarations, min_cohort_size };
+    let Some(sheet) = access.site.worker.cache.get_value(&access.dataset, view.compute_key()) else {
+        return load_view(access, view).await;
+    };
+    if view.reads_sheet(access)
+        && let Some(check) = access.confirm_version(ObjectKind::Sheet.identify(0), max_age_ms)
+    {
+        check.await?;
+    }
+    Ok(sheet)
 }
 
 /// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
 /// give a ploidy, and never select people.
+///
+/// If the sheet was edited before this worker has read it, both sets are empty, so every ploidy is unknown.
 pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
     let Some(column) = &access.dataset.definition.sex_column else { return Ok(None) };
     let declaration = ColumnDeclaration::Category { values: SEXES.map(String::from).into() };
     let declarations = [(column.clone(), declaration.into())].into();
-    let sheet = get_view(
-        access,
-        SheetView { columns: vec![column.clone()], declarations, min_cohort_size: 1 },
-        &AtomicU64::default(),
-    )
-    .await?;
+    let view = SheetView { columns: vec![column.clone()], declarations, min_cohort_size: 1 };
+    // An edit is then no failure of the site.
+    let mut access = access.clone();
+    access.site.reader = access.site.reader.for_registration();
+    let sheet = match access.site.worker.cache.get_value(&access.dataset, view.compute_key()) {
+        Some(sheet) => sheet,
+        None => match load_view(&access, view).await {
+            Err(TaskError::InvalidData(DataFailure::FileChanged { path, .. } | DataFailure::FileNotFound { path }))
+                if path == access.get_object(ObjectKind::Sheet.identify(0)).path =>
+            {
+                return Ok(Some(Default::default()));
+            }
+            outcome => outcome?,
+        },
+    };
     let groups = sheet.table.group_classes(&Vec::from_iter(0..sheet.table.count_classes()), &[column.to_string()]);
     let list_classes = |sex: &str| groups.get(&vec![Some(sex.to_owned())]).map_or(&[][..], Vec::as_slice);
     Ok(Some(SEXES.map(|sex| sheet.collect_people(list_classes(sex)))))
 }
 
-async fn get_view(
-    access: &DatasetAccess,
-    view: SheetView,
-    max_age_ms: &AtomicU64,
-) -> Result<Arc<SheetColumns>, TaskError> {
-    let (worker, dataset) = (&access.site.worker, &access.dataset);
-    let digest = blake3::hash(&codec::encode(&(&view.columns, &view.declarations)));
-    let columns_hash = u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"));
-    let key = CacheKey::Sheet { min_cohort_size: view.min_cohort_size, columns_hash };
-    let sheet = worker.cache.get_value::<SheetColumns>(dataset, key);
-    if let Some(sheet) = sheet.as_ref().filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {
-        return Ok(sheet.clone());
-    }
+async fn load_view(access: &DatasetAccess, view: SheetView) -> Result<Arc<SheetColumns>, TaskError> {
+    let key = view.compute_key();
     let load_sheet = |access: DatasetAccess| async move {
-        let (DatasetAccess { site, dataset }, read_time) = (&access, Instant::now());
-        let table = read_table(&access, view).await?;
-        let sheet = Arc::new(SheetColumns::new(table, dataset.definition.sample_count, read_time));
+        let DatasetAccess { site, dataset } = &access;
+        let sheet = Arc::new(SheetColumns::new(read_table(&access, view).await?, dataset.definition.sample_count));
         if !access.get_cache_ttl().is_zero() {
-            site.worker.cache.insert_value(dataset, key, site.context.class, sheet.clone(), sheet.memory_size());
+            site.worker.cache.insert_value(dataset, key, WorkClass::Batch, sheet.clone(), sheet.memory_size());
         }
         Ok(sheet)
     };
-    let load = async { access.join_load(key, load_sheet).await };
-    let (Some(sheet), Some(pin)) = (sheet, &dataset.files.sheet) else { return load.await };
-    let use_stale_data = || access.site.use_stale_data(&pin.object.path, sheet.read_time.elapsed(), max_age_ms);
-    Ok(access.site.refresh_unless_stale(load, use_stale_data).await?.unwrap_or(sheet))
+    access.join_load(key, load_sheet).await
+}
+
+/// Returns the content of the dataset's sheet, and records whether it is still the registered one.
+pub(super) async fn read_sheet(access: &DatasetAccess) -> Result<Vec<u8>, TaskError> {
+    let (DatasetAccess { site, dataset }, start_time) = (access, Instant::now());
+    let pin = dataset.files.sheet.as_ref().expect("the caller found a sheet");
+    let read_content = || async {
+        let (bytes, digest) = (site.read_range(&pin.object, 0..pin.object.version.size).await?, pin.digest);
+        // The copy frees the memory for reads while the sheet waits to be parsed.
+        site.run_job(move || (blake3::hash(&bytes) == digest).then(|| bytes.to_vec()).ok_or(FileError::DigestMismatch))
+            .await
+    };
+    let outcome = detect_changed_content(site, &pin.object, read_content).await;
+    dataset.versions.record_outcome(ObjectKind::Sheet.identify(0), start_time, &outcome);
+    outcome.map_err(|error| error.into_task_error(&pin.object.path))
 }
 
 /// Returns the people who are in answers. A number that a summary has retired must not fill a class.
@@ -138,24 +166,25 @@ async fn list_counted_people(access: &DatasetAccess) -> Result<SampleSet, TaskEr
 }
 
 async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<PeopleTable, TaskError> {
-    let (site, dataset) = (&access.site, access.dataset.clone());
-    // A backup omits the digest of a sheet without queryable columns.
-    let pin = access.dataset.files.sheet.as_ref().filter(|_| !view.columns.is_empty());
-    let Some(pin) = pin else {
+    let dataset = access.dataset.clone();
+    if !view.reads_sheet(access) {
         let mut table = PeopleTable::new([], &ColumnTypes::new());
         dataset.list_remaining_people().as_members().for_each(|person| _ = table.add_person(person, []));
         return Ok(table);
-    };
-    let parse = |bytes: &bytes::Bytes| parse_sheet(bytes).map_err(|error| FileError::Invalid(error.to_string()));
-    let ((sheet, _), types, counted_people) = tokio::try_join!(
-        parse_range(site, &pin.object, 0..pin.object.version.size, Some(pin.digest), parse),
-        site.worker.datasets.open_columns(&view.declarations),
+    }
+    let (content, types, counted_people) = tokio::try_join!(
+        read_sheet(access),
+        access.site.worker.datasets.open_columns(&view.declarations),
         list_counted_people(access),
     )?;
+    access.site.worker.metrics.sheet_loads.inc();
+    let class = if content.len() > MAX_INTERACTIVE_SHEET_SIZE { WorkClass::Batch } else { access.site.context.class };
     let generalize_sheet = move || {
+        let sheet = parse_sheet(&content).map_err(|error| FileError::Invalid(error.to_string()))?;
         let person_numbers = dataset.files.sheet.as_ref().map_or(&[][..], |pin| &pin.person_numbers);
         let columns = QueryableColumns::new(&sheet, &view.columns, &types);
-        Ok::<_, FileError>(columns.generalize(person_numbers, counted_people, view.min_cohort_size).0)
+        Ok(columns.generalize(person_numbers, counted_people, view.min_cohort_size).0)
     };
-    site.run_job(generalize_sheet).await.map_err(|error| error.into_task_error(&pin.object.path))
+    let table = access.with_class(class).site.run_job(generalize_sheet).await;
+    table.map_err(|error| error.into_task_error(&access.get_object(ObjectKind::Sheet.identify(0)).path))
 }

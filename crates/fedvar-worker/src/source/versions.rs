@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fedvar_formats::summary::TRAILER_SIZE;
 use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::redaction::redact_quoted_values;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
 use futures::future::BoxFuture;
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::{FileError, retry_corruption};
+use crate::source::sheet::read_sheet;
 use crate::source::site_access::SiteAccess;
 use crate::task::context::MAX_CONCURRENT_FILE_COUNT;
 
@@ -26,6 +28,8 @@ use crate::task::context::MAX_CONCURRENT_FILE_COUNT;
 pub(crate) enum ObjectKind {
     Data,
     Summary,
+    /// The dataset's sample sheet, with the file number 0.
+    Sheet,
 }
 
 impl ObjectKind {
@@ -34,7 +38,7 @@ impl ObjectKind {
     }
 }
 
-/// A data file or a summary of a dataset.
+/// A data file, a summary or the sample sheet of a dataset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ObjectId {
     pub file_number: u32,
@@ -98,7 +102,7 @@ impl Default for AtomicTime {
 
 pub(crate) struct FileVersions {
     /// By file and kind, the start of the last request that the site answered with the registered version.
-    confirmation_times: SmallVec<[[AtomicTime; 2]; 1]>,
+    confirmation_times: SmallVec<[[AtomicTime; 3]; 1]>,
     /// The kind of object that every file has.
     pub main_kind: ObjectKind,
     pub changed_objects: Arc<ChangedObjects>,
@@ -144,10 +148,15 @@ impl FileVersions {
             Ok(_) => time.raise_to(start_time),
             Err(FileError::Read(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
                 time.clear();
+                // Answers without the sheet's columns do not depend on it.
+                if id.kind == ObjectKind::Sheet {
+                    return;
+                }
                 self.changed_objects.update_objects(|objects| {
                     if objects.is_empty() {
                         let file_numbers = 0..self.confirmation_times.len() as u32;
                         objects.extend(file_numbers.map(|number| (self.main_kind.identify(number), false)));
+                        let error = redact_quoted_values(&error.to_string());
                         tracing::warn!(%error, "a registered file is no longer available");
                     }
                     objects.insert(id, true);
@@ -185,6 +194,7 @@ impl DatasetAccess {
         match id.kind {
             ObjectKind::Data => &self.dataset.get_file(id.file_number).data,
             ObjectKind::Summary => &self.dataset.get_summary(id.file_number).object,
+            ObjectKind::Sheet => &self.dataset.files.sheet.as_ref().expect("the caller found a sheet").object,
         }
     }
 
@@ -264,6 +274,9 @@ impl DatasetAccess {
         let create_check = || {
             let access = self.clone();
             async move {
+                if id.kind == ObjectKind::Sheet {
+                    return Box::pin(read_sheet(&access)).await.map(drop);
+                }
                 let (trailer, object) = (Box::pin(access.load_summary_trailer()).await?, access.get_object(id));
                 let (start_time, versions) = (Instant::now(), &access.dataset.versions);
                 let outcome = match trailer {
@@ -302,10 +315,17 @@ async fn verify_trailer(
         let bytes = site.read_range(object, object.version.size - TRAILER_SIZE as u64..object.version.size).await?;
         if *bytes == trailer { Ok(()) } else { Err(FileError::DigestMismatch) }
     };
-    retry_corruption(compare_trailer).await.map_err(|error| match error {
-        FileError::DigestMismatch => {
-            ReadError::Changed { path: object.path.clone(), difference: "its checksum differs".into() }.into()
-        }
+    detect_changed_content(site, object, compare_trailer).await
+}
+
+/// Returns the result of `attempt`, which reads `object` and compares a checksum. A lasting mismatch is a change.
+pub(super) async fn detect_changed_content<T, F: Future<Output = Result<T, FileError>>>(
+    site: &SiteAccess,
+    object: &PinnedObject,
+    attempt: impl Fn() -> F,
+) -> Result<T, FileError> {
+    retry_corruption(attempt).await.map_err(|error| match error {
+        FileError::DigestMismatch => site.reader.record_changed_content(object).into(),
         error => error,
     })
 }

@@ -49,6 +49,10 @@ impl<'a> UnverifiedJwt<'a> {
             )?
         };
         ensure!(is_valid, "its signature does not match");
+        self.decode_claims()
+    }
+
+    pub fn decode_claims(&self) -> anyhow::Result<Value> {
         Ok(serde_json::from_slice(&URL_SAFE_NO_PAD.decode(self.payload)?)?)
     }
 }

@@ -69,6 +69,12 @@ pub struct OidcConfig {
     /// The claim whose value `admin` or `steward:SITE` grants that role [default: every user is a researcher].
     #[arg(long, value_name = "CLAIM", requires = "oidc_issuer")]
     pub oidc_role_claim: Option<String>,
+    /// The URL of the provider of another network, such as seqr's. Only `/vlm/match` accepts its JWTs.
+    #[arg(long, value_name = "URL", requires = "vlm_audience")]
+    pub vlm_issuer: Option<String>,
+    /// The `aud` claim that those JWTs must have.
+    #[arg(long, value_name = "TEXT", requires = "vlm_issuer")]
+    pub vlm_audience: Option<String>,
 }
 
 struct KeySet {
@@ -148,6 +154,8 @@ fn list_strings(claim: &Value) -> impl Iterator<Item = &str> {
 pub struct OidcVerifier {
     config: OidcConfig,
     issuer: String,
+    /// The label of the metric that tells whether the keys were loaded.
+    reload_name: &'static str,
     keys: RwLock<Option<Arc<KeySet>>>,
     last_load_at: Mutex<Option<Instant>>,
     endpoints: OnceCell<Endpoints>,
@@ -162,11 +170,40 @@ impl OidcVerifier {
         Ok(Some(Self {
             config: config.clone(),
             issuer,
+            reload_name: "oidc_keys",
             keys: RwLock::default(),
             last_load_at: Mutex::default(),
             endpoints: OnceCell::new(),
             grant_permits: Semaphore::new(MAX_CONCURRENT_GRANT_COUNT),
         }))
+    }
+
+    /// Returns `None` if `config` names no provider for `/vlm/match`.
+    pub fn for_matching(config: &OidcConfig) -> anyhow::Result<Option<Self>> {
+        ensure!(
+            config.vlm_issuer.is_none()
+                || (&config.vlm_issuer, &config.vlm_audience) != (&config.oidc_issuer, &config.oidc_audience),
+            "--oidc-issuer and --oidc-audience would accept the JWTs of --vlm-issuer on every route; remove them"
+        );
+        config
+            .vlm_issuer
+            .iter()
+            .try_for_each(|url| parse_provider_url(url).map(drop))
+            .context("invalid --vlm-issuer")?;
+        let verifier = Self::new(&OidcConfig {
+            oidc_issuer: config.vlm_issuer.clone(),
+            oidc_audience: config.vlm_audience.clone(),
+            oidc_jwks_file: None,
+            oidc_user_claim: "sub".into(),
+            ..config.clone()
+        })?;
+        Ok(verifier.map(|verifier| Self { reload_name: "vlm_keys", ..verifier }))
+    }
+
+    /// Returns whether `jwt` states this provider and its audience. It verifies nothing.
+    pub fn is_addressee(&self, jwt: &str) -> bool {
+        let claims = UnverifiedJwt::parse(jwt).and_then(|jwt| jwt.decode_claims().ok());
+        claims.is_some_and(|claims| self.check_addressee(&claims).is_ok())
     }
 
     async fn fetch_discovery_document(&self) -> anyhow::Result<Value> {
@@ -192,7 +229,7 @@ impl OidcVerifier {
             // Set before the load as well, because a client that disconnects cancels it.
             *last_load_at = Some(Instant::now());
             let outcome = self.load_keys().await;
-            fedvar_process::record_reload_outcome("oidc_keys", outcome.is_ok());
+            fedvar_process::record_reload_outcome(self.reload_name, outcome.is_ok());
             match outcome {
                 Ok(keys) => *self.keys.write() = Some(Arc::new(keys)),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot load the OIDC provider's keys"),
@@ -240,11 +277,18 @@ impl OidcVerifier {
         Ok(token)
     }
 
-    fn validate_claims(&self, claims: &Value, now_s: u64) -> anyhow::Result<()> {
+    fn check_addressee(&self, claims: &Value) -> anyhow::Result<()> {
         let audience = self.config.oidc_audience.as_deref();
         ensure!(claims["iss"] == self.issuer, "its iss is not {}", self.issuer);
         ensure!(list_strings(&claims["aud"]).any(|name| Some(name) == audience), "its aud is not this service");
+        Ok(())
+    }
+
+    fn validate_claims(&self, claims: &Value, now_s: u64) -> anyhow::Result<()> {
+        self.check_addressee(claims)?;
         ensure!(claims["exp"].is_number(), "it has no exp");
+        // Every logout token and security event token has such an object, with or without a `typ` (RFC 8417).
+        ensure!(!claims["events"].is_object(), "it is a logout token or another security event");
         let has_started =
             |start: &Value| start.as_f64().is_some_and(|start_s| start_s <= (now_s + CLOCK_TOLERANCE_S) as f64);
         ensure!(claims.get("nbf").is_none_or(has_started), "its nbf is not a time in the past");

@@ -1,0 +1,70 @@
+"""Sample sheets between an edit and the next accepted registration, and past `cache_ttl_s`."""
+
+import time
+
+import urllib3
+from support.federation import format_snv
+from support.polling import wait_until
+
+PEOPLE = [f"P{index}" for index in range(6)]
+
+
+def write_sheet(federation, withdrawn_cell):
+    rows = [f"{person} {withdrawn_cell if person == 'P0' else 0} female" for person in PEOPLE]
+    federation.write_table("samples.tsv", "sample withdrawn sex", *rows)
+
+
+def register_cohort(federation, *options, **settings):
+    federation.service.administer("PATCH", "/v1/sites/a", {"max_read_duration_s": 1} | settings)
+    calls = "0/1 0/1 0/0 0/0 0/0 0/0"
+    records = [format_snv(100, calls), format_snv(5_000_000, calls, "chrX")]
+    records.append(format_snv(5_000_000, " ".join(["0/0"] * 6), "chrY"))
+    path = federation.write_vcf("lab", " ".join(PEOPLE), records)
+    write_sheet(federation, 0)
+    federation.add_dataset(path, "--samples", "samples.tsv", *options)
+    return path
+
+
+def count_females(federation):
+    return federation.run_query(variant="chr1:100:A:G", people={"sex": ["female"]})
+
+
+def test_edited_sheet_gives_unknown_ploidies(federation):
+    path = register_cohort(federation, "--sex-column", "sex")
+    write_sheet(federation, "yes")
+    assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 2
+    assert federation.is_refused(path, "missing.vcf.gz")
+    assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 1
+    assert federation.get_result(variant="chrY:5000000:A:G")["verdict"] == "inconclusive"
+    assert federation.get_status()["sites"][0]["health"] == "healthy"
+    federation.add_dataset(path)
+    assert federation.get_result(variant="chrX:5000000:A:G")["allele_frequency"] == 0.1
+
+
+def test_outage_restores_no_sheet_that_changed_without_changing_its_size(federation):
+    register_cohort(federation, "--queryable-columns", "sex", cache_ttl_s=2, stale_if_error_s=3600)
+    assert count_females(federation)["result"]["carrier_count"] == 2
+    write_sheet(federation, 1)
+    time.sleep(2)
+    assert count_females(federation)["state"] == "partial"
+    assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+    federation.inject_fault("unavailable")
+    wait_until(lambda: federation.run_query(variant="chr1:100:A:G")["stale_sites"])
+    assert count_females(federation)["state"] == "partial"
+
+
+def test_unchanged_sheet_is_confirmed_and_not_parsed_again(federation):
+    def count_parsed_sheets():
+        headers = {"Authorization": f"Bearer {federation.service.admin_token}"}
+        text = urllib3.request("GET", f"{federation.service.url}/metrics/workers", headers=headers).data.decode()
+        return sum(int(line.split()[-1]) for line in text.splitlines() if "sheet_loads_total{" in line)
+
+    register_cohort(federation, "--queryable-columns", "sex", cache_ttl_s=1)
+    # The second delay spans a removal of expired data.
+    for delay_s in (0, 1, 7):
+        time.sleep(delay_s)
+        assert count_females(federation)["result"]["carrier_count"] == 2
+        assert count_parsed_sheets() == 1
+    write_sheet(federation, 1)
+    time.sleep(1)
+    assert count_females(federation)["state"] == "partial"
