@@ -8,6 +8,7 @@ mod budget;
 mod catalog;
 mod catalog_metrics;
 mod config;
+mod erasure;
 mod error;
 mod http;
 mod node;

@@ -158,6 +158,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_dire
         state.shutdown.run_until_cancelled(shutdown_records.close_attempts(state)),
         state.shutdown.run_until_cancelled(run_watches(state)),
         state.shutdown.run_until_cancelled(registration::read_outdated_datasets(state)),
+        state.shutdown.run_until_cancelled(state.finish_erasures()),
         state.shutdown.run_until_cancelled(state.expire_url_reservations()),
         state.shutdown.run_until_cancelled(state.authenticator.refresh_provider_keys()),
     );

@@ -37,6 +37,12 @@ async fn erase_site_results(
     Admin(caller): Admin,
     PathId(id): PathId,
 ) -> ApiResult<StatusCode> {
+    // A backup without its audit log has the events of removed sites, but not their numbers.
+    let (mut stored_sites, numbers) = (state.watches.list_stored_sites().await?, state.ledger.list_site_numbers());
+    stored_sites.retain(|site| site.0 == id && !numbers.contains_key(site));
+    if !stored_sites.is_empty() {
+        state.ledger.assign_site_numbers(stored_sites.into_iter().collect()).await?;
+    }
     let Some(sites) = number_removed_sites(&state, &id) else {
         super::sites::find_site(&caller.catalog, &id)?;
         return Err(ApiError::conflict("site_in_use", format!("remove site {id:?} before erasing its results")));
@@ -48,7 +54,8 @@ async fn erase_site_results(
 
 pub fn describe_storage(state: &Coordinator) -> StorageStatus {
     let (status, mut site_numbers) = (state.results.get_status(), state.ledger.list_site_numbers());
-    site_numbers.retain(|_, number| status.erasing_sites.contains(*number));
+    let unfinished_sites = state.ledger.list_unfinished_erasures();
+    site_numbers.retain(|_, number| status.erasing_sites.contains(*number) || unfinished_sites.contains(*number));
     let erasing_sites = BTreeSet::from_iter(site_numbers.into_keys().map(|(id, _)| id.to_string()));
     StorageStatus {
         query_count: status.query_count,
