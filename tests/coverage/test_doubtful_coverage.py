@@ -113,3 +113,45 @@ def test_targets_that_state_another_assembly_are_refused(federation):
         (federation.directory / "capture.bed").write_text(f"{header}\n{interval}\n")
         process = federation.add_dataset(name, "--targets", "capture.bed", check=False)
         assert ("states assembly GRCh37" in process.stderr, process.returncode != 0) == (is_refused,) * 2, header
+
+
+def register_reference(federation, sequences):
+    path, offset, index_lines = federation.directory / "reference.fa", 0, []
+    with path.open("w") as file:
+        for name, sequence in sequences.items():
+            offset += file.write(f">{name}\n")
+            index_lines.append(f"{name} {len(sequence)} {offset} {len(sequence)} {len(sequence) + 1}")
+            offset += file.write(f"{sequence}\n")
+    federation.write_table("reference.fa.fai", *index_lines)
+    federation.service.register_resource("assemblies/GRCh38", {"reference_url": path.as_uri()})
+
+
+def list_sources(federation, names):
+    federation.write_table("files.tsv", *names)
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary", "--reference", "reference.fa")
+    return [names, ["--summary", "summary"]]
+
+
+def test_line_without_an_alternate_is_no_witness_of_another_base(federation):
+    register_reference(federation, {"chr1": "ACGT" * 100})
+    lines = ["3 . A . . . . GT 0/0", "7 . A A . . . GT 0/0", "11 . G . . . . GT 1/1", "15 . G . . . . GT 0/0"]
+    records = [*(f"chr1 {line}" for line in lines), *(format_snv(position) for position in range(101, 400, 4))]
+    for source in list_sources(federation, [federation.write_vcf("P1", "P1", records)]):
+        assert register_source(federation, source).returncode == 0
+        results = [federation.get_result(variant=f"chr1:{position}:G:A") for position in (3, 7, 11, 15)]
+        assert [result["verdict"] for result in results] == ["inconclusive"] * 3 + ["absent"], source
+        assert [results[index]["called_sample_count"] for index in (0, 2, 3)] == [0, 0, 1], source
+
+
+def test_call_on_x_counts_beside_an_uncalled_block_on_y(federation):
+    register_reference(federation, {"chrX": "A" * 156_040_895, "chrY": "A" * 100_000})
+    records = [
+        "chrX 10001 . A <NON_REF> . . END=100000 GT:DP 0/0:30",
+        "chrY 10001 . A <NON_REF> . . END=89999 GT:DP 0/0:0",
+        "chrY 90000 . A G,<NON_REF> . PASS . GT:DP 0/1:30",
+    ]
+    for source in list_sources(federation, [federation.write_vcf("P1", "P1", records)]):
+        assert register_source(federation, source).returncode == 0
+        result = federation.get_result(variant="chrX:50000:A:G")
+        assert (result["verdict"], result["called_sample_count"]) == ("absent", 1), source
+    (federation.directory / "reference.fa").unlink()

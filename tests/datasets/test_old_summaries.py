@@ -103,9 +103,12 @@ def test_summary_is_in_no_frequency(federation):
     result = federation.get_result(variant="chr1:100:A:G")
     assert (result["carrier_count"], result["carrier_frequency"], result["allele_frequency"]) == (1, None, None)
     name = federation.write_vcf("other", "A B C D", ["chr1 100 . A G . PASS . GT 0/1 0/0 0/0 0/0"])
-    federation.add_dataset(name, dataset_id="other")
-    row = federation.get_result(kind="records", region="chr1:1-200")["records"][0]
-    for result in (row, federation.get_result(variant="chr1:100:A:G")):
+    assert "summary of fedvar 0.2" in federation.add_dataset(name, dataset_id="other", check=False).stderr
+    with federation.start_site("b"):
+        federation.add_dataset(name, dataset_id="other", site_id="b")
+        row = federation.get_result(kind="records", region="chr1:1-200")["records"][0]
+        results = (row, federation.get_result(variant="chr1:100:A:G"))
+    for result in results:
         assert (result["carrier_count"], result["carrier_frequency"], result["allele_frequency"]) == (2, 1 / 4, 1 / 8)
     federation.run_command("dataset", "remove", "other")
 
@@ -127,3 +130,12 @@ def test_summary_of_0_3_has_an_indel_throughout_its_repeat(tmp_path):
             counts = [(row["carrier_count"], row["allele_count"], row["sample_count"]) for row in rows]
             assert counts == [(*expected, 4)] * (expected[0] > 0), region
         assert federation.get_result(kind="exists", region="chr1:7900-8100", datasets=["lab"])["exists"]
+
+
+def test_contig_with_two_spellings_in_a_summary_of_0_3_is_not_answered_from_one(federation):
+    """`fedvar summarize` of 0.3 made it from one file with `chr2 100 A G`, and one with `chr02 200 A G`."""
+    federation.run_command("dataset", "remove", "lab", check=False)
+    shutil.copytree(FIXTURE_DIRECTORY / "padded-summary-0.3", federation.directory / "padded")
+    federation.add_dataset("--summary", "padded")
+    document = federation.run_query(variants=["2:100:A:G", "2:200:A:G"])
+    assert document["state"] == "partial" and "leading zeros" in str(document), document

@@ -144,6 +144,9 @@ pub struct Dataset {
     pub contact: Option<String>,
     #[serde(default)]
     pub changes: DatasetChanges,
+    /// By another dataset of the site, how many of the people whom this registration added have a name in it.
+    #[serde(default)]
+    pub shared_person_counts: BTreeMap<Name, u32>,
 }
 
 impl Dataset {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::storage::ObjectReader;
 
 /// A range contributes the units that start in it.
-const UNIT_SIZE: u64 = 1 << 20;
+pub const UNIT_SIZE: u64 = 1 << 20;
 
 /// The exclusive or of the hashes of the file's units, each with its offset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

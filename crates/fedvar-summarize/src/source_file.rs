@@ -13,7 +13,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use itertools::Itertools;
 
-use crate::content_digest::{ContentDigest, ContentHasher};
+use crate::content_digest::{ContentDigest, ContentHasher, UNIT_SIZE};
 use crate::storage::{Location, ObjectReader, ObjectVersion};
 
 /// It holds about 10 records of 75,000 samples with five FORMAT fields.
@@ -132,6 +132,19 @@ impl SourceFile {
         let output = read()?;
         let hasher = self.hasher.lock().expect("no holder panics").take().expect("it was just set");
         Ok((output, hasher.finish(&self.reader)?))
+    }
+
+    /// Hashes the bytes that a read of the slice `range` decodes, and that only other slices add to the file's digest.
+    pub(crate) fn hash_slice_bounds(&self, range: VirtualRange) -> Result<Digest> {
+        let (start, end) = (range.start.block_offset(), range.end.block_offset());
+        let mut hasher = blake3::Hasher::new();
+        for range in
+            [0..self.header.compressed_size, start..start.next_multiple_of(UNIT_SIZE), end..end + MAX_BLOCK_SIZE as u64]
+        {
+            let [start, end] = [range.start, range.end].map(|offset| offset.min(self.get_size()));
+            self.reader.visit_content(start..end, |bytes| Ok(_ = hasher.update(bytes)))?;
+        }
+        Ok(hasher.finalize().into())
     }
 
     pub(crate) fn get_size(&self) -> u64 {

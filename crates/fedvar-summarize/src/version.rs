@@ -205,7 +205,7 @@ impl VersionDirectory {
         };
         let location = self.locate_version(number);
         location.publish_file(file, source, require_unchanged)?;
-        self.write_pointer(number)?;
+        self.update_pointer()?;
         Ok(location)
     }
 
@@ -236,9 +236,15 @@ impl VersionDirectory {
         Ok(())
     }
 
-    pub fn write_pointer(&self, number: u64) -> Result<()> {
-        let content = format!("{}\n", format_version_name(number));
-        self.0.join(POINTER_NAME).publish_content(content.as_bytes(), &self.locate_version(number))
+    /// Makes `latest` name the newest version. A bucket has no lock, so that can be another writer's by now.
+    pub fn update_pointer(&self) -> Result<()> {
+        let mut named_number = self.read_pointer()?;
+        while let Some(number) = self.list_numbers()?.pop().filter(|&number| Some(number) != named_number) {
+            named_number = Some(number);
+            let content = format!("{}\n", format_version_name(number));
+            self.0.join(POINTER_NAME).publish_content(content.as_bytes(), &self.locate_version(number))?;
+        }
+        Ok(())
     }
 }
 
@@ -288,4 +294,20 @@ pub fn prune_versions(directory: &Path, registered: &[RegisteredVersion]) -> Res
     versions.truncate(versions.len().saturating_sub(KEPT_VERSION_COUNT));
     versions.iter().filter(|(_, dataset)| dataset.is_none()).try_for_each(|(location, _)| location.delete_file())?;
     Ok(versions.into_iter().map(|(location, dataset)| (location.to_path(), dataset)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pointer_names_a_version_that_another_writer_has_added() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = VersionDirectory(Location::Local(path.path().into()));
+        for number in [1, 2] {
+            std::fs::write(path.path().join(format_version_name(number)), "").unwrap();
+        }
+        directory.update_pointer().unwrap();
+        assert_eq!(directory.read_pointer().unwrap(), Some(2));
+    }
 }

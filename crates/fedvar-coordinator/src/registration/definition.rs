@@ -42,6 +42,7 @@ pub struct Definition {
     pub options: InspectionOptions,
     pub is_whole_genome: bool,
     pub limits_removals: bool,
+    pub allows_shared_names: bool,
     /// The JSON text from which another coordinator can start again. It is empty if it would name a person.
     pub stored_request: String,
     pub request_size: usize,
@@ -280,6 +281,7 @@ impl Definition {
             },
             is_whole_genome: request.whole_genome,
             limits_removals: request.limit_removals,
+            allows_shared_names: request.allow_shared_names,
             request_size: body.len(),
             stored_request: if names_person { String::new() } else { String::from_utf8_lossy(&body).into() },
         };

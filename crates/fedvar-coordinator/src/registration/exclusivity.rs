@@ -1,6 +1,7 @@
 //! Refuses files that another dataset of the same site and assembly has, directly or in its summary.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fedvar_formats::description::{hash_path, identify_file, is_targeted_identity, list_matching_identities};
@@ -21,6 +22,10 @@ use crate::error::ApiResult;
 const MAX_CACHED_PSEUDONYM_COUNT: u64 = 16 << 20;
 /// With few items the cache has one shard, so that an entry can take any part of its capacity.
 const TYPICAL_DATASET_COUNT: usize = 32;
+/// Fewer equal names can be the default names of callers, and give only a warning.
+const MIN_SHARED_PERSON_COUNT: u32 = 10;
+/// Their hashes take under a second.
+const MAX_COMPARED_NAME_COUNT: usize = 4 << 20;
 
 /// Identifies the files and the people of a dataset. The catalog holds paths and people only under each dataset's key.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub struct SourceHashes {
     pub header_hashes: Vec<NameHash>,
     /// The replaced dataset had every file, so each was compared with the other datasets before.
     pub adds_no_file: bool,
+    /// The request states that equal names of people and of files show no duplicate.
+    pub allows_shared_names: bool,
     /// Those of `people` whom the replaced dataset lacks.
     added_people: Vec<NameHash>,
     /// Those of `paths` that the replaced dataset lacks, and their suffixes if the dataset has no summary.
@@ -101,11 +108,12 @@ pub fn iter_comparable_datasets<'a>(
         .filter(|other| (&other.site, &other.assembly) == (&dataset.site, &dataset.assembly) && other.id != dataset.id)
 }
 
-/// The files in a dataset's record. Decoding the whole record takes milliseconds, and a site can have hundreds.
+/// The files and the people in a dataset's record. Decoding the whole record takes milliseconds, and a site can have hundreds.
 struct FilePseudonyms {
     /// It has only its key.
     record: RegistrationRecord,
     paths: HashSet<Pseudonym>,
+    people: HashSet<Pseudonym>,
     identities: Option<HashSet<Pseudonym>>,
     has_unkeyed_identities: bool,
 }
@@ -115,7 +123,7 @@ struct PseudonymWeighter;
 
 impl Weighter<SummaryKey, Arc<FilePseudonyms>> for PseudonymWeighter {
     fn weight(&self, _: &SummaryKey, files: &Arc<FilePseudonyms>) -> u64 {
-        (1 + files.paths.len() + files.identities.as_ref().map_or(0, HashSet::len)) as u64
+        (1 + files.paths.len() + files.people.len() + files.identities.as_ref().map_or(0, HashSet::len)) as u64
     }
 }
 
@@ -152,6 +160,39 @@ impl SourceComparer {
         others.map(|other| (other.id.clone(), other.version)).collect()
     }
 
+    /// Returns [`Dataset::shared_person_counts`], over all assemblies, because a lifted query counts them together.
+    ///
+    /// Fails if most people of `dataset` or of another one are shared, unless [`SourceHashes::allows_shared_names`].
+    pub fn count_shared_people(
+        &self,
+        catalog: &Catalog,
+        dataset: &Dataset,
+        sources: &SourceHashes,
+    ) -> ApiResult<BTreeMap<Name, u32>> {
+        let others = catalog.datasets.values().filter(|other| other.site == dataset.site && other.id != dataset.id);
+        let (people, mut counts) = (&sources.added_people, BTreeMap::new());
+        // A site with many large datasets compares a sample.
+        let step = (people.len() * others.clone().count()).div_ceil(MAX_COMPARED_NAME_COUNT);
+        for other in others.take_while(|_| !people.is_empty()) {
+            let Some(pseudonyms) = self.get_file_pseudonyms(other, &catalog.dataset_files[&other.id]) else { continue };
+            let is_shared =
+                |person: &&NameHash| pseudonyms.people.contains(&pseudonyms.record.create_pseudonym(*person));
+            let count = (step * people.iter().step_by(step).filter(is_shared).count()).min(people.len()) as u32;
+            let is_same_cohort =
+                count >= MIN_SHARED_PERSON_COUNT && 2 * count >= dataset.count_people().min(other.count_people());
+            if is_same_cohort && !sources.allows_shared_names {
+                return Err(reject_dataset(format!(
+                    "{count} of the added people have a name that is in dataset {:?}\n{DOUBLE_COUNT_REMEDY}. If the \
+                     names are those of other people, or no query counts both datasets, set allow_shared_names \
+                     (--allow-shared-names)",
+                    other.id
+                )));
+            }
+            counts.extend((count > 0).then(|| (other.id.clone(), count)));
+        }
+        Ok(counts)
+    }
+
     /// Fails if a dataset of `catalog` that is not among `disjoint_datasets` shares a file with `dataset`.
     pub fn check_exclusive_sources(
         &self,
@@ -173,6 +214,7 @@ impl SourceComparer {
             Ok::<_, ()>(Arc::new(FilePseudonyms {
                 record: RegistrationRecord::new(Some(&record), ""),
                 paths: record.paths.into_iter().collect(),
+                people: record.people.into_iter().collect(),
                 identities: record.file_identities.map(HashSet::from_iter),
                 has_unkeyed_identities: record.has_unkeyed_identities,
             }))
@@ -213,7 +255,7 @@ impl<'a> Comparison<'a> {
                 && hash_files(files, self.identities.is_some()).any(|hash| self.own_hashes.contains(&hash));
         }
         let Some(other_files) = self.comparer.get_file_pseudonyms(other, files) else { return true };
-        let FilePseudonyms { record, paths, identities, has_unkeyed_identities } = &*other_files;
+        let FilePseudonyms { record, paths, identities, has_unkeyed_identities, .. } = &*other_files;
         if *has_unkeyed_identities && let Some((left, right)) = identities.as_ref().zip(self.short_identities.as_ref())
         {
             // It iterates over the smaller set.
@@ -224,24 +266,31 @@ impl<'a> Comparison<'a> {
         hashes.iter().any(|hash| pseudonyms.contains(&record.create_pseudonym(hash)))
     }
 
-    /// A summary of version 3 has no size, index or header of a file. If either dataset has one, an added path or
-    /// person that `other` has can therefore not be told from a shared file.
-    fn may_add_shared_file(&self, other: &Dataset, files: &DatasetFiles) -> bool {
-        let other_files = files.summary.as_ref().and_then(|_| self.comparer.get_file_pseudonyms(other, files));
-        let has_identities = self.identities.is_some() && other_files.is_none_or(|files| files.identities.is_some());
-        if has_identities || self.sources.adds_no_file {
+    /// Returns whether an added path and an added person are both in `other`. A new index changes a file's identity, and
+    /// a summary keeps the one that it has read.
+    fn adds_shared_path(&self, other: &Dataset, files: &DatasetFiles) -> bool {
+        let SourceHashes { added_paths, added_people, .. } = self.sources;
+        if added_paths.is_empty() || (files.summary.is_none() && self.dataset.summary_path.is_none()) {
             return false;
         }
-        let Some(record) = RegistrationRecord::decode(&files.registration_record) else { return false };
-        let SourceHashes { added_paths, added_people, .. } = self.sources;
-        let shares_path = match files.summary {
-            Some(_) => contains_any(&record, &record.paths, added_paths),
+        let Some(other_files) = self.comparer.get_file_pseudonyms(other, files) else { return false };
+        let contains_any = |pseudonyms: &HashSet<Pseudonym>, hashes: &[NameHash]| {
+            hashes.iter().any(|hash| pseudonyms.contains(&other_files.record.create_pseudonym(hash)))
+        };
+        let shares_path = || match files.summary {
+            Some(_) => contains_any(&other_files.paths, added_paths),
             None => {
                 let added_paths: HashSet<_> = added_paths.iter().collect();
                 iter_paths(files).flat_map(hash_suffixes).any(|hash| added_paths.contains(&hash))
             }
         };
-        shares_path || contains_any(&record, &record.people, added_people)
+        shares_path() && contains_any(&other_files.people, added_people)
+    }
+
+    /// A summary of version 3 has no size, index or header of a file, so no added file can be told from one of its own.
+    fn has_summary_without_identities(&self, other: &Dataset, files: &DatasetFiles) -> bool {
+        let other_files = files.summary.as_ref().and_then(|_| self.comparer.get_file_pseudonyms(other, files));
+        self.identities.is_none() || other_files.is_some_and(|files| files.identities.is_none())
     }
 
     fn check_dataset(&self, other: &Dataset) -> ApiResult<()> {
@@ -249,11 +298,18 @@ impl<'a> Comparison<'a> {
         if self.shares_file(other, files) {
             self.check_people(other, files)?;
         }
-        if self.may_add_shared_file(other, files) {
+        if !self.sources.adds_no_file && self.has_summary_without_identities(other, files) {
             return Err(reject_dataset(format!(
-                "an added file name or person is already in dataset {:?}, and a summary of fedvar 0.2 does not show \
-                 whether the files differ\n{DOUBLE_COUNT_REMEDY}. If they differ, first run `fedvar summarize` again for \
-                 that summary, and register its new version",
+                "an added file can already be in dataset {:?}, because a summary of fedvar 0.2 does not show whether \
+                 two files differ\n{DOUBLE_COUNT_REMEDY}. If they differ, first run `fedvar summarize` again for that \
+                 summary, and register its new version",
+                other.id
+            )));
+        }
+        if !self.sources.allows_shared_names && self.adds_shared_path(other, files) {
+            return Err(reject_dataset(format!(
+                "one of the files is already in dataset {:?}, by its path and its people\n{DOUBLE_COUNT_REMEDY}. If \
+                 only their names are equal, set allow_shared_names (--allow-shared-names)",
                 other.id
             )));
         }

@@ -28,6 +28,7 @@ mod sources;
 mod summary;
 mod takeover;
 mod validation;
+mod warnings;
 mod withdrawal;
 
 use std::collections::BTreeSet;
@@ -48,7 +49,7 @@ use tokio::time::{sleep, timeout};
 
 use self::attempts::Attempt;
 pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
-pub use self::call_sets::{describe_call_set, suggest_declaration};
+pub use self::call_sets::describe_call_set;
 pub use self::definition::Definition;
 use self::definition::extract_settings;
 pub use self::dry_run::estimate_registration;
@@ -63,6 +64,7 @@ pub use self::redaction::redact_sample_names;
 use self::sheet::SampleSheet;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
+pub use self::warnings::list_warnings;
 use self::withdrawal::{WithdrawalOutcome, commit_withdrawals};
 use crate::audit_events::{record_registration_outcome, record_withdrawal};
 use crate::auth::Caller;
@@ -215,13 +217,17 @@ async fn validate_dataset(
         error.message += withdrawals.get_refusal_note();
         error
     })?;
-    let (dataset, files) = (Arc::new(dataset), Arc::new(DatasetFiles { arrival, ..files }));
-    let compared_dataset = dataset.clone();
+    if let Some(version) = withdrawals.version {
+        state.watches.wait_for_evaluations(version).await;
+    }
+    let files = Arc::new(DatasetFiles { arrival, ..files });
     let compare_sources = move || {
-        let catalog = state.ledger.get_local_catalog();
-        (state.source_comparer.list_disjoint_datasets(&catalog, &compared_dataset, &sources), sources)
+        let (catalog, comparer) = (state.ledger.get_local_catalog(), &state.source_comparer);
+        let dataset =
+            Dataset { shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources)?, ..dataset };
+        ApiResult::Ok((comparer.list_disjoint_datasets(&catalog, &dataset, &sources), Arc::new(dataset), sources))
     };
-    let (disjoint_datasets, sources) = tokio::task::spawn_blocking(compare_sources).await?;
+    let (disjoint_datasets, dataset, sources) = tokio::task::spawn_blocking(compare_sources).await??;
     Ok(ValidatedDataset {
         dataset,
         files,
@@ -267,7 +273,8 @@ impl ValidatedDataset {
         let has_same_people = |record: RegistrationRecord| {
             self.sources.people.iter().map(|person| record.create_pseudonym(person)).eq(record.people.iter().copied())
         };
-        **active == Dataset { version, changes, scanned_size, ..Dataset::clone(&self.dataset) }
+        let shared_person_counts = active.shared_person_counts.clone();
+        **active == Dataset { version, changes, scanned_size, shared_person_counts, ..Dataset::clone(&self.dataset) }
             && have_same_content(files, &self.files)
             && collect_withdrawals(Some(files)).len() == collect_withdrawals(Some(&self.files)).len()
             && RegistrationRecord::decode(&files.registration_record).is_some_and(has_same_people)

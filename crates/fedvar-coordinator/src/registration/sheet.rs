@@ -123,7 +123,7 @@ impl SampleSheet {
 }
 
 fn check_sex_column(sheet: &Sheet, name: &Name) -> Result<(), String> {
-    let index = sheet.columns.iter().position(|title| title == name);
+    let index = sheet.find_column(name);
     let index = index.ok_or_else(|| format!("it lacks the column {name:?} of sex_column"))?;
     let is_sex = |value: &str| SEXES.iter().any(|sex| value.eq_ignore_ascii_case(sex));
     match sheet.rows.iter().find(|row| !row.consent.is_withdrawn() && !row.get_value(index).is_none_or(is_sex)) {
@@ -139,7 +139,7 @@ fn parse_queryable_columns(sheet: &Sheet, names: &[Name], types: &ColumnTypes) -
         if ["sample", "withdrawn"].iter().any(|title| name.eq_ignore_ascii_case(title)) {
             return Err(format!("the column {name:?} cannot be in queryable_columns"));
         }
-        if !sheet.columns.contains(name) {
+        if sheet.find_column(name).is_none() {
             return Err(format!("it lacks the column {name:?} of queryable_columns"));
         }
         let column_type = types.get(name.as_str()).cloned().unwrap_or_default();

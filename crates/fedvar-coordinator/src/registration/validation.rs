@@ -47,7 +47,7 @@ impl Validator<'_> {
         definition: Definition,
         sheet: Option<Arc<SampleSheet>>,
     ) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
-        let Definition { mut dataset, source, is_whole_genome, limits_removals, .. } = definition;
+        let Definition { mut dataset, source, is_whole_genome, limits_removals, allows_shared_names, .. } = definition;
         if let Some(path) = &dataset.targets_path {
             let format = dataset.targets_format.clone();
             dataset.targets = Some(sources::read_targets(&self.readers, &self.assembly, path, format).await?);
@@ -84,6 +84,7 @@ impl Validator<'_> {
         }
         let (dataset, files, mut sources) = spawn_blocking(move || draft.finish(limits_removals)).await??;
         sources.adds_no_file &= !has_unknown_source;
+        sources.allows_shared_names = allows_shared_names;
         Ok((dataset, files, sources))
     }
 

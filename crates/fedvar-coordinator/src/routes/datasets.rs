@@ -14,7 +14,7 @@ use fedvar_api::error::ErrorDetail;
 use fedvar_api::query::QueryKind;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
-use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, DatasetFiles, Registration, RegistrationState, Targets};
+use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, Registration, RegistrationState};
 use fedvar_protocol::request_order::RequestArrival;
 use futures::future::join_all;
 use serde_json::json;
@@ -83,32 +83,6 @@ fn describe_changes(changes: dataset::DatasetChanges) -> DatasetChanges {
     DatasetChanges { added_person_count, removed_person_count, added_file_count, removed_file_count }
 }
 
-/// Version 0.3 could register empty targets. The catalog lacks the paths of the files' own targets, so their warning
-/// names the first such data file.
-fn describe_empty_targets(dataset: &Dataset, files: Option<&DatasetFiles>) -> Vec<String> {
-    let mut subjects = Vec::new();
-    if dataset.targets.as_ref().is_some_and(Targets::is_empty) {
-        subjects.extend(dataset.targets_path.iter().map(|path| format!("targets_path {path:?}")));
-    }
-    if let Some(files) = files.filter(|files| files.targets.values().any(Targets::is_empty)) {
-        let is_empty = |digest| files.targets.get(&digest).is_some_and(Targets::is_empty);
-        let mut entries = files.files.iter().filter(|file| file.targets.is_some_and(is_empty));
-        if let Some(file) = entries.next() {
-            subjects.push(match entries.count() {
-                0 => format!("the targets_path of {:?}", file.data.path),
-                other_count => format!("the targets_path of {:?} and of {other_count} more", file.data.path),
-            });
-        }
-    }
-    let format_warning =
-        |subject| format!("{subject} includes no locus, so its files cover nothing; write the covered intervals to it");
-    subjects
-        .into_iter()
-        .map(format_warning)
-        .chain(dataset.call_sets.iter().filter_map(registration::suggest_declaration))
-        .collect()
-}
-
 fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset {
     let private_fields = Some(dataset).filter(|_| caller.manages_site(&dataset.site));
     let contigs = || dataset.contigs.values().filter(|contig| !contig.is_targets_only);
@@ -161,8 +135,9 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
         summary_version_path: private_fields.and_then(|dataset| dataset.summary_version_path.clone()),
         summary_version_digest: files.and_then(|files| Some(hex::encode(files.summary.as_ref()?.head_digest))),
         withdrawn_count: private_fields.map(|dataset| dataset.withdrawn_count),
-        warnings: private_fields
-            .map_or(Vec::new(), |dataset| describe_empty_targets(dataset, files.map(AsRef::as_ref))),
+        warnings: private_fields.map_or(Vec::new(), |dataset| {
+            registration::list_warnings(&caller.catalog, dataset, files.map(AsRef::as_ref))
+        }),
         changes: private_fields.filter(|_| is_measured).map(|dataset| describe_changes(dataset.changes)),
         cost: private_fields.zip(site).map(|(dataset, site)| describe_cost(dataset, site)),
         files: None,
@@ -251,7 +226,7 @@ async fn put_dataset(
             // The audit log does not get the path of a data file, which can identify a patient.
             let resource = AuditedResource::attach(&document);
             if let Some(active) = &mut document.active {
-                active.warnings = describe_empty_targets(&dataset, Some(&files));
+                active.warnings = registration::list_warnings(&caller.catalog, &dataset, Some(&files));
             }
             (resource, acknowledge_put(was_present, document)).into_response()
         }

@@ -9,8 +9,9 @@ use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKin
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::interval_link::IntervalLink;
 use fedvar_genome::normalize::{
-    AlleleKind, SpanFields, classify_allele, get_symbolic_id, normalize_allele, normalize_snv,
+    AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
+use fedvar_genome::possible_interval::{Placement, PossibleInterval, PossibleKey};
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, TypeSet};
@@ -68,6 +69,8 @@ struct CurrentRecord {
     /// The number of ALTs for which [`is_unspecified_allele`] holds.
     unspecified_count: usize,
     keeps_span: bool,
+    /// It is a short line in the decoder's intervals, and has no ALT but `.` or its REF.
+    lacks_alternate: bool,
 }
 
 impl CurrentRecord {
@@ -98,6 +101,7 @@ impl CurrentRecord {
             has_symbolic_allele: false,
             unspecified_count: 0,
             keeps_span: false,
+            lacks_alternate: false,
         }
     }
 
@@ -248,15 +252,17 @@ impl<'a> RecordCollector<'a> {
         }
         let span = record.outline.span;
         let is_in_intervals = overlaps_any(decoder.intervals, span);
-        let is_invariant = !has_variant
+        let is_short_line = !has_variant
             && record.unspecified_count == 0
             && decoder.has_people
             && span.base_count() < MIN_STRUCTURAL_LENGTH
             && is_in_intervals
-            && site.alternates().all(|allele| matches!(allele, b"." | b"*"))
             && parse_block_end(site).is_none()
             && site.get_info_text(FieldKey::Type).is_none()
             && !is_repeat_record(site);
+        let is_invariant = is_short_line && site.alternates().all(|allele| matches!(allele, b"." | b"*"));
+        record.lacks_alternate =
+            is_short_line && site.alternates().all(|allele| allele == b"." || allele == site.reference());
         self.key_without_variant = is_invariant.then(|| {
             let key = RowKey::from_invariant_span(span);
             if site.alternates().any(|allele| allele == b"*") { RowKey { alternate: "*", ..key } } else { key }
@@ -278,6 +284,7 @@ impl<'a> RecordCollector<'a> {
             || self.seeks_call
             || self.call_outliner.needs_genotypes(&record.outline)
             || is_invariant
+            || record.lacks_alternate
             || !self.possible_rows.is_empty()
             || is_selected && decoder.sample_count == 1
             || decoder.measures_spans && (record.is_reference_block || has_variant)
@@ -441,6 +448,9 @@ impl<'a> RecordCollector<'a> {
         {
             self.call_outliner.add_genotypes(site, self.genotypes, outline);
         }
+        if record.lacks_alternate && has_genotypes {
+            self.store_unnamed_alleles(site);
+        }
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
             self.read_other_fields(site, samples, has_genotypes)?;
         } else {
@@ -454,6 +464,33 @@ impl<'a> RecordCollector<'a> {
             self.batch.store_line_without_variant(key, self.genotypes)?;
         }
         Ok(())
+    }
+
+    /// On a line without an ALT, turns each call of another base than the reference's into a possible variant: a GT above
+    /// 0, and any call if REF contradicts the reference.
+    #[inline]
+    fn store_unnamed_alleles(&mut self, site: &impl SiteFields) {
+        let (span, genotypes) = (self.record.outline.span, &mut *self.genotypes);
+        let comparison =
+            self.decoder.sequence.and_then(|sequence| compare_first_base(span.start, site.reference(), sequence));
+        let mut columns = Vec::new();
+        if comparison == Some(false) {
+            columns.extend(
+                (0..self.decoder.sample_count).filter(|&column| genotypes.get_called_count(column as usize) > 0),
+            );
+        } else if genotypes.has_carrier() && site.alternates().all(|allele| allele == b".") {
+            genotypes.visit_carriers(1, |column, _| columns.push(column));
+            columns.extend(genotypes.carriers.iter().map(|carrier| carrier.column));
+        }
+        if !columns.is_empty() {
+            genotypes.remove_calls(&columns);
+            let possible = PossibleInterval::new(span, TypeSet::SMALL, Placement::Overlap(None));
+            self.batch.push_possible_row(
+                &PossibleKey { possible, is_passing: site.is_passing(), origin: None },
+                columns,
+                false,
+            );
+        }
     }
 
     /// Adds the possible rows of the current record after its variants, which have their calls.

@@ -99,6 +99,15 @@ impl Genotypes {
         self.bitmaps.remove(CallClass::Uncalled, column);
     }
 
+    /// Removes the calls of `columns`, which include every carrier.
+    pub fn remove_calls(&mut self, columns: &[u32]) {
+        for &column in columns {
+            CARRIER_CLASSES.into_iter().for_each(|(class, _)| self.bitmaps.remove(class, column as usize));
+        }
+        self.carriers.clear();
+        self.remove_reference_calls(columns);
+    }
+
     /// Removes the calls of `columns`, which hold no ALT.
     pub fn remove_reference_calls(&mut self, columns: &[u32]) {
         for &column in columns {

@@ -14,10 +14,18 @@ pub struct QueryableColumns {
     pub invalid_cell: Option<(u64, usize)>,
 }
 
+impl Sheet {
+    /// Returns the index of the title `name`, or else of the first one that differs only in letter case.
+    pub fn find_column(&self, name: &str) -> Option<usize> {
+        let find_other_case = || self.columns.iter().position(|title| title.eq_ignore_ascii_case(name));
+        self.columns.iter().position(|title| title == name).or_else(find_other_case)
+    }
+}
+
 impl QueryableColumns {
     /// A column that `sheet` lacks is unknown, and so is the row of a withdrawn person.
     pub fn new(sheet: &Sheet, names: &[Name], types: &ColumnTypes) -> Self {
-        let indexes: Vec<_> = names.iter().map(|name| sheet.columns.iter().position(|title| title == name)).collect();
+        let indexes: Vec<_> = names.iter().map(|name| sheet.find_column(name)).collect();
         let (mut table, mut invalid_cell) = (PeopleTable::new(names.iter().map(Name::as_str), types), None);
         for (row_index, row) in (0..).zip(&sheet.rows).filter(|(_, row)| !row.consent.is_withdrawn()) {
             let texts = indexes.iter().map(|index| index.and_then(|index| row.get_value(index)).unwrap_or_default());

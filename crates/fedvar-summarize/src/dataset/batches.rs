@@ -177,10 +177,11 @@ impl<'a> BatchReader<'a> {
             let outcome =
                 file.hash_while_reading(range, || scanner.scan_file(&file, Some(range), &mut writer, report_offset));
             let (scanned, content_digest) = outcome.with_context(|| describe_fault(source))?;
+            let bounds_digest = file.hash_slice_bounds(range)?;
             source.require_unchanged()?;
             let ScannedFile { number, keeps_spans, has_sites_only_evidence, logged_records: records, .. } = scanned;
             let source = FileIdentity { key: source.key, fingerprint: source.fingerprint, content_digest };
-            Ok(RunSlice { number, source, range, keeps_spans, has_sites_only_evidence, records })
+            Ok(RunSlice { number, source, range, bounds_digest, keeps_spans, has_sites_only_evidence, records })
         };
         let content =
             self.record_fault(bytes, add_size, read_source)?.map_or(RunContent::Files(Vec::new()), RunContent::Slice);
@@ -191,6 +192,13 @@ impl<'a> BatchReader<'a> {
     /// must be read again.
     pub fn join_slices(&self, source: &Source, identity: FileIdentity, mut runs: Vec<Run>) -> Result<Vec<Run>> {
         let file = open_source(source)?;
+        for slice in runs.iter().filter_map(|run| run.footer.slice.as_ref()) {
+            ensure!(
+                file.hash_slice_bounds(slice.range)? == slice.bounds_digest,
+                "{} has other content than its part has read; run the parts again",
+                source.location
+            );
+        }
         let scanned = self.create_scanner(&|| 1).join_slices(&file, &runs).with_context(|| describe_fault(source))?;
         let Some(scanned) = scanned else { return Ok(Vec::new()) };
         let (mut writer, mut survey) = (RunWriter::new(self.work_directory)?, DatasetSurvey::default());

@@ -250,7 +250,7 @@ fn write_version(
             && version.description.withdrawn_people == withdrawn_numbers
     });
     let location = match current_version {
-        Some(version) => directory.write_pointer(version.number).map(|()| version.location.clone()),
+        Some(version) => directory.update_pointer().map(|()| version.location.clone()),
         None => {
             let mut description = DatasetDescription {
                 reference_digest: sources.reference_digest,

@@ -80,6 +80,8 @@ pub struct RunSlice {
     /// With the slice's part of the digest.
     pub source: FileIdentity,
     pub range: VirtualRange,
+    /// See [`crate::SourceFile::hash_slice_bounds`].
+    pub bounds_digest: fedvar_protocol::Digest,
     pub keeps_spans: bool,
     pub has_sites_only_evidence: bool,
     pub records: Vec<LoggedRecords>,

@@ -122,6 +122,9 @@ struct Definition {
     /// Confirms that the files cover whole genomes or all their targets, although their records do not show it.
     #[arg(long)]
     whole_genome: bool,
+    /// Accepts many people whose names are in another dataset of the site. If they are the same people, they count twice.
+    #[arg(long)]
+    allow_shared_names: bool,
     /// Also reads each file that has a summary whole, to compare it with the summary.
     #[arg(long, conflicts_with = "trust_index")]
     full_scan: bool,
@@ -202,6 +205,7 @@ fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequ
         trust_index: definition.trust_index,
         whole_genome: definition.whole_genome,
         limit_removals: !definition.replace,
+        allow_shared_names: definition.allow_shared_names,
         full_scan: definition.full_scan,
     })
 }

@@ -1,0 +1,79 @@
+"""Registration names the people who would count twice, and the causes of a steward's dead ends."""
+
+import gzip
+import subprocess
+
+import pytest
+from support.federation import format_snv
+from support.known_bugs import check_promise
+from support.sample_data import write_reference
+
+
+def write_cohort(federation, name, people):
+    return federation.write_vcf(name, " ".join(people), [format_snv(100, " ".join(["0/1"] * len(people)))])
+
+
+def test_same_cohort_on_another_assembly_is_refused_until_it_is_allowed(federation):
+    federation.service.register_resource("assemblies/GRCh37", {"allow_missing_reference": True})
+    people = [f"P{index}" for index in range(10)]
+    federation.add_dataset(write_cohort(federation, "old", people), "--assembly=GRCh37", dataset_id="lab-old")
+    arguments = [write_cohort(federation, "new", people), "--assembly=GRCh38"]
+    process = federation.add_dataset(*arguments, check=False)
+    assert process.returncode != 0 and '"lab-old"' in process.stderr, process.stderr
+    assert "lab-old has the names of 10" in federation.add_dataset(*arguments, "--allow-shared-names").stderr
+    federation.add_dataset(*arguments)
+    process = federation.add_dataset(
+        write_cohort(federation, "few", ["P1", "Q"]), "--assembly=GRCh38", dataset_id="few"
+    )
+    assert "lab has the names of 1" in process.stderr
+
+
+def test_file_with_a_new_index_is_still_in_its_summary(federation):
+    name = write_cohort(federation, "P1", ["P1"])
+    federation.write_table("files.tsv", name)
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    federation.add_dataset("--summary", "summary")
+    (federation.directory / f"{name}.tbi").unlink()
+    subprocess.run(["tabix", "-C", "-p", "vcf", name], cwd=federation.directory, check=True)
+    assert 'already in dataset "lab"' in federation.add_dataset(name, dataset_id="other", check=False).stderr
+
+
+def test_mismatches_of_a_sheet_are_resolved_or_named(federation):
+    federation.run_command("column", "add", "status", "--type", "category", "--values", "affected,unaffected")
+    people = [f"P{index}" for index in range(5)]
+    arguments = [write_cohort(federation, "cohort", people), "--samples", "samples.tsv", "--queryable-columns"]
+    federation.write_table("samples.tsv", "Sample Status", *(f"{person} affected" for person in people))
+    federation.add_dataset(*arguments, "status")
+    assert federation.get_result(variant="chr1:100:A:G", people={"status": ["affected"]})["carrier_count"] == 5
+    assert "not the declared column status" in federation.add_dataset(*arguments, "Status").stderr
+    federation.write_table("samples.tsv", "sample status", *(f"LAB-{person} affected" for person in people))
+    assert "no row of the sample sheet" in federation.add_dataset(*arguments, "status").stderr
+
+
+def test_unusable_reference_of_a_summary_is_explained(federation):
+    federation.write_table("files.tsv", write_cohort(federation, "P1", ["P1"]))
+    url = write_reference(federation.directory / "operator.fa", "chr1", "A" * 200)
+    federation.service.register_resource("assemblies/GRCh38", {"reference_url": url})
+    write_reference(path := federation.directory / "own.fa", "chr1", "A" * 201)
+    arguments = ["summarize", "--manifest", "files.tsv", "--output", "summary", "--reference", "own.fa"]
+    federation.run_command(*arguments)
+    assert "the same 1 contigs" in federation.add_dataset("--summary", "summary", check=False).stderr
+    path.write_bytes(gzip.compress(path.read_bytes()))
+    assert "it is compressed" in federation.run_command(*arguments, check=False).stderr
+
+
+def test_dry_run_counts_a_small_summarized_file_without_reading_it(federation):
+    name = federation.write_vcf("P1", "P1", map(format_snv, range(1, 20_000)), compression_level=0)
+    federation.run_command("summarize", name)
+    size, earlier_count = (federation.directory / name).stat().st_size, federation.get_counters()["byte_count"]
+    body = {"site": "a", "assembly": "GRCh38", "files": [{"path": name, "summary_path": f"{name}.fvs"}]}
+    assert federation.service.administer("POST", "/v1/datasets/lab/estimate", body)["byte_count"] == size
+    assert federation.get_counters()["byte_count"] - earlier_count < size / 2
+
+
+@pytest.mark.known_bug("files-109", "a few people who are in two datasets of a site count twice")
+def test_few_people_in_two_datasets_count_once(federation):
+    for name in ("exomes", "genomes"):
+        federation.add_dataset(write_cohort(federation, name, ["P1", "P2"]), dataset_id=name)
+    carrier_count = federation.get_result(variant="chr1:100:A:G")["carrier_count"]
+    check_promise(carrier_count == 2, carrier_count)
