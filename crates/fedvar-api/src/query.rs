@@ -321,24 +321,30 @@ pub struct QueryResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub allele_count: Nullable<u64>,
-    /// Carriers with two or more copies and no other allele.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub homozygous_count: Option<u64>,
+    /// Carriers with two or more copies and no other allele. Each count of a kind of carriers is `null` instead of 0 if
+    /// `carrier_count` is `null`.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub homozygous_count: Nullable<u64>,
     /// Carriers with a haploid call.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub hemizygous_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub hemizygous_count: Nullable<u64>,
     /// Carriers whose other allele is missing, as in `./1`. Only if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unknown_zygosity_carrier_count: Option<u64>,
     /// Carriers in records that fail FILTER.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub filtered_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub filtered_carrier_count: Nullable<u64>,
     /// People whose every call with the variant fails the rule of `calls: high_quality`, whatever `calls` is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub low_quality_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub low_quality_carrier_count: Nullable<u64>,
     /// The other carriers who lack a field that the rule needs.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub unknown_quality_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub unknown_quality_carrier_count: Nullable<u64>,
     /// People with a called allele on a line of the variant, or a reference call at each affected base.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub called_sample_count: Option<u64>,
@@ -352,8 +358,9 @@ pub struct QueryResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub missing_sample_count: Option<u64>,
     /// Carriers whose calls all lie outside their file's coverage. They are in neither frequency.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub off_target_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub off_target_carrier_count: Nullable<u64>,
     /// With `people`: the carriers whom only unknown values keep out. They are in no other count.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unknown_value_carrier_count: Option<u64>,
@@ -670,9 +677,9 @@ pub struct Row {
     pub alternate: CompactString,
     pub carrier_count: Option<u64>,
     pub allele_count: Option<u64>,
-    pub homozygous_count: u64,
-    pub hemizygous_count: u64,
-    pub filtered_carrier_count: u64,
+    pub homozygous_count: Option<u64>,
+    pub hemizygous_count: Option<u64>,
+    pub filtered_carrier_count: Option<u64>,
     pub called_sample_count: u64,
     pub allele_number: u64,
     pub unlisted_sample_count: u64,
@@ -682,8 +689,9 @@ pub struct Row {
     pub sample_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub missing_sample_count: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub off_target_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub off_target_carrier_count: Nullable<u64>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub carrier_frequency: Nullable<f64>,

@@ -46,7 +46,8 @@ impl Beacon {
         // A hit that cannot be counted has at least one carrier.
         let carrier_count = result.carrier_count.flatten().unwrap_or(0).max(exists.into());
         // seqr displays only the first two sets, and its own node puts every carrier into one of them.
-        let homozygous_count = result.homozygous_count.into_iter().chain(result.hemizygous_count).sum::<u64>();
+        let homozygous_count =
+            result.homozygous_count.into_iter().chain(result.hemizygous_count).flatten().sum::<u64>();
         let counts = [
             ("Homozygous", homozygous_count),
             ("Heterozygous", carrier_count - homozygous_count),

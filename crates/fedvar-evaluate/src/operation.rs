@@ -4,8 +4,10 @@ use fedvar_consequence::{ConsequenceFilter, Match};
 use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
+use fedvar_genome::haplotype::list_short_changes;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
+use fedvar_genome::misreading::Misreading;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::possible_interval::{Placement, PossibleInterval};
 use fedvar_genome::variant::Variant;
@@ -103,7 +105,7 @@ impl Lookup {
         other_reading: Option<Variant>,
         search_interval: Interval,
     ) -> Self {
-        let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
+        let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_aligned_interval();
         let interval = interval.enclose(compute_affected_bases(&variant, None));
         Self {
             variant,
@@ -236,6 +238,8 @@ pub struct EvaluationOptions {
     pub excluded_variants: Vec<Variant>,
     /// Only for a region: other sorted variants that it leaves out, and that may meet `max_carrier_frequency`.
     pub possibly_rare_variants: Vec<Variant>,
+    /// A composite of `excluded_variants` meets `max_carrier_frequency` if it has at most this many carriers.
+    pub max_rare_carrier_count: u32,
     /// Variants whose certain or possible interval ends before this position are left out.
     pub min_end: u64,
     /// A region uses a possible interval with [`Placement::OpenEnd`] only if it starts at one of these positions.
@@ -276,6 +280,7 @@ impl EvaluationOptions {
             consequences,
             excluded_variants,
             possibly_rare_variants,
+            max_rare_carrier_count: _,
             min_end,
             open_allele_positions: _,
             pass_only: _,
@@ -304,10 +309,42 @@ impl EvaluationOptions {
             && self.filter.as_ref().is_none_or(|filter| filter.matches(&variant, key.attributes))
             && self.excluded_variants.binary_search(&variant).is_err()
             && self.possibly_rare_variants.binary_search(&variant).is_err()
-            && self
-                .consequences
-                .as_ref()
-                .is_none_or(|filter| filter.matches(&variant, key.attributes, sequence.expect(SEQUENCE_INVARIANT)))
+            && self.consequences.as_ref().is_none_or(|filter| {
+                let sequence = sequence.expect(SEQUENCE_INVARIANT);
+                filter.matches(&variant, key.attributes, sequence) && Misreading::find(&variant, sequence).is_none()
+            })
+    }
+
+    /// Returns whether a variant that the invalid `key` can stand for may be kept.
+    pub(crate) fn may_keep_misreading(
+        &self,
+        key: &RowKey<'_>,
+        misreading: Misreading,
+        sequence: &dyn ContigSequence,
+    ) -> bool {
+        let may_keep = |variant: &Variant| {
+            let key = RowKey::from_query(variant, Some(sequence));
+            self.keeps_variant(&key, Some(sequence)) || self.may_keep_variant(&key, Some(sequence))
+        };
+        let may_have_consequence = |variant: &Variant| {
+            let attributes = Default::default();
+            self.consequences.as_ref().is_none_or(|filter| filter.classify(variant, attributes, sequence) != Match::No)
+        };
+        let list_changes = || list_short_changes(key.span, sequence).into_iter();
+        match misreading {
+            Misreading::Exchanged(variant) => may_keep(&variant),
+            // Its other readings have the same carriers, and so its frequency.
+            _ if key.span.end < self.min_end || self.excluded_variants.binary_search(&key.to_variant()).is_ok() => {
+                false
+            }
+            Misreading::Substitution => {
+                list_changes().any(|change| change.reference.len() == change.alternate.len() && may_keep(&change))
+            }
+            Misreading::Unknown => {
+                self.get_types().overlaps(TypeSet::SMALL.union(key.classify()))
+                    && list_changes().any(|change| may_have_consequence(&change))
+            }
+        }
     }
 
     /// Returns whether `key` fails the filter, and may be another spelling of a variant that passes, or may have the

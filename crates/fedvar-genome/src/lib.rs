@@ -19,6 +19,7 @@ pub mod haplotype;
 pub mod interval;
 pub mod interval_link;
 pub mod matching;
+pub mod misreading;
 pub mod normalize;
 pub mod possible_interval;
 pub mod pseudoautosomal;

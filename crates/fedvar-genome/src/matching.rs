@@ -9,6 +9,7 @@ use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
 use crate::haplotype::{Allele, compute_neighborhood, compute_row_interval};
 use crate::interval::Interval;
+use crate::misreading::has_only_bases;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele, is_base, matches_bases};
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
@@ -16,6 +17,8 @@ use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 /// Bound the search for the start of a tandem repeat, where left-alignment puts the indels of that repeat.
 const MAX_REPEAT_PERIOD: u64 = 1000;
 const MAX_REPEAT_LENGTH: usize = 10_000;
+/// Without a reference, two spellings of an indel can be this far apart.
+const MAX_UNKNOWN_SHIFT: u64 = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Relation {
@@ -89,6 +92,17 @@ impl<'a> VariantMatcher<'a> {
     /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
     /// apart from those in [`Self::get_mate_interval`].
     pub fn get_interval(&self) -> Interval {
+        let margin = if self.has_unknown_repeat() { MAX_UNKNOWN_SHIFT } else { 0 };
+        self.get_aligned_interval().enclose(self.repeat_span.extend_left(margin).extend_right(margin))
+    }
+
+    /// Returns whether the query is a short indel, and no reference tells where else it can be written.
+    pub fn has_unknown_repeat(&self) -> bool {
+        self.sequence.is_none() && matches!(self.class, VariantClass::ShortInsertion | VariantClass::ShortDeletion)
+    }
+
+    /// Returns [`Self::get_interval`] without the margin for [`Self::has_unknown_repeat`].
+    pub fn get_aligned_interval(&self) -> Interval {
         let span = self.repeat_span.extend_left(self.sequence.map_or(0, |sequence| self.compute_left_margin(sequence)));
         let span = self.other_reading.map_or(span, |variant| span.enclose(variant.span()));
         let span = if self.event.is_some() { widen_interval(span) } else { span };
@@ -150,12 +164,32 @@ impl<'a> VariantMatcher<'a> {
             return None;
         }
         let is_same_event = self.may_be_same_event(variant, class, attributes, mate_position);
-        let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
-        let is_overlapping = variant.span().overlaps(self.query.span());
+        let is_shifted = self.has_unknown_repeat() && class == self.class && may_be_shifted(self.query, variant);
+        let is_related = is_same_event || is_shifted || self.other_reading == Some(variant);
+        let relation = is_related.then_some(Relation::Related);
+        // Alleles such as I and D cannot be left-aligned, so their record can be anywhere in the query's repeat.
+        let is_overlapping = variant.span().overlaps(self.query.span())
+            || variant.span().overlaps(self.repeat_span)
+                && class.is_spelled()
+                && !has_only_bases(variant, self.sequence);
         let invalid_relation = is_overlapping.then(|| self.relate_invalid_alleles(variant, class)).flatten();
         relation
             .max(invalid_relation)
             .or_else(|| self.is_related_composite(variant, class).then_some(Relation::Composite))
+            .or_else(|| self.is_called_part(variant, class).then_some(Relation::Related))
+    }
+
+    /// Returns whether a caller can have written only `variant` for the query. One shared SNV shows nothing in a large
+    /// cohort, so SNVs are left to the search, which needs two.
+    fn is_called_part(&self, variant: &Variant, class: VariantClass) -> bool {
+        let is_candidate = (self.class == VariantClass::Mnv || self.class.is_complex())
+            && class.is_small()
+            && class != VariantClass::Snv;
+        let query = is_candidate.then(|| self.get_query_allele()).flatten();
+        query.is_some_and(|query| {
+            let part = Allele::new(variant, self.sequence).filter(|part| part.overlaps(self.get_neighborhood()));
+            part.is_some_and(|part| query.may_be_called_as(&part, self.sequence))
+        })
     }
 
     /// Returns the query as an allele, if it can be related to a composite.
@@ -202,20 +236,27 @@ impl<'a> VariantMatcher<'a> {
                 Some(if is_exchanged { Relation::Exchanged } else { Relation::Related })
             }
             None if is_exchanged_query && class.is_substitution() => Some(Relation::Exchanged),
-            _ => (class.is_spelled() && !self.has_only_bases(variant)).then_some(Relation::Related),
+            _ => (class.is_spelled() && !has_only_bases(variant, self.sequence)).then_some(Relation::Related),
         }
     }
+}
 
-    /// Returns whether both alleles are A, C, G and T, apart from letters over ambiguous bases of the reference.
-    fn has_only_bases(&self, variant: &Variant) -> bool {
-        let is_valid = |(letter, position): (u8, u64)| {
-            let get_reference_base = || self.sequence?.get_base(position).filter(|_| position <= variant.end);
-            is_base(letter) || letter.is_ascii_alphabetic() && get_reference_base().is_some_and(|base| !is_base(base))
-        };
-        [&variant.reference, &variant.alternate]
-            .iter()
-            .all(|allele| allele.bytes().zip(variant.position..).all(is_valid))
-    }
+/// Returns whether some reference makes two trimmed insertions, or two trimmed deletions, the same variant.
+fn may_be_shifted(first: &Variant, second: &Variant) -> bool {
+    let [left, right] = if first.position < second.position { [first, second] } else { [second, first] };
+    // The longer allele is the anchor and the unit.
+    let [left_bases, right_bases] = [left, right]
+        .map(
+            |Variant { reference, alternate, .. }| {
+                if reference.len() > alternate.len() { reference } else { alternate }
+            },
+        )
+        .map(|allele| allele.as_bytes());
+    let shift = right.position - left.position;
+    // From its anchor on, the right spelling continues the repeat of the left one's unit.
+    (1..=MAX_UNKNOWN_SHIFT).contains(&shift)
+        && left_bases.len() == right_bases.len()
+        && left_bases[1..].iter().cycle().skip(shift as usize - 1).take(right_bases.len()).eq(right_bases)
 }
 
 /// Returns the union of the spans of all spellings of `variant`. That of an insertion includes the next base.

@@ -80,7 +80,7 @@ fn small_spellings_match_or_are_related() {
             ("2 C T", "1 ACG TT", "composite"),
             ("2 C G", "1 ACG TT", "unrelated"),
             ("7 AT A", "8 TGCA GCAG", "composite"),
-            ("2 CG T", "1 AC A", "unrelated"),
+            ("2 CG T", "1 AC A", "related"),
         ],
     );
 }

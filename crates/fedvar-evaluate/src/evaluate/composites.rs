@@ -1,6 +1,6 @@
 //! Finds the people whose nearby variants form a composite that is related to a variant or a region.
 
-use fedvar_genome::haplotype::{Allele, CarriedAllele, MAX_CLUSTER_GAP, RegionTarget};
+use fedvar_genome::haplotype::{Allele, CarriedAllele, MAX_CLUSTER_GAP, Owner, RegionTarget};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::variant::Variant;
@@ -23,14 +23,14 @@ const TILE_LENGTH: u64 = 512;
 struct RelatedComposites {
     /// The variants that they consist of.
     variants: Vec<RelatedVariant>,
-    /// One has a variant whose only evidence is withdrawn, so that its variants must not be listed.
-    has_withdrawn_evidence: bool,
+    /// There can be one that is not listed: it has a variant whose only evidence is withdrawn, or the search has reached a bound.
+    has_unlisted_composite: bool,
 }
 
 impl Evaluator<'_> {
     /// Adds to `related_variants` the parts of the composites of several of `rows`, which are all that a lookup has
-    /// selected, and leaves the query's own carriers out of each composite. Returns whether a related composite has
-    /// withdrawn evidence.
+    /// selected, and leaves the query's own carriers out of each composite. Returns
+    /// [`RelatedComposites::has_unlisted_composite`].
     pub(super) fn relate_composites(
         &self,
         lookup: &Lookup,
@@ -64,7 +64,7 @@ impl Evaluator<'_> {
         composites.variants.retain(|part| related_variants.iter().all(|related| related.variant != part.variant));
         related_variants.append(&mut composites.variants);
         related_variants.sort_by(|left, right| left.variant.cmp(&right.variant));
-        Ok(composites.has_withdrawn_evidence)
+        Ok(composites.has_unlisted_composite)
     }
 
     /// The result has a reason if a composite in `blocks` is related to a kept variant of `region`.
@@ -79,7 +79,7 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         let composites = self.find_composites(query, &self.select_existing_rows(&rows)?, &[])?;
-        let is_related = composites.has_withdrawn_evidence || !composites.variants.is_empty();
+        let is_related = composites.has_unlisted_composite || !composites.variants.is_empty();
         Ok(LookupResult {
             reasons: is_related.then_some(Reason::RelatedVariants).into_iter().collect(),
             ..LookupResult::default()
@@ -89,7 +89,9 @@ impl Evaluator<'_> {
     pub(super) fn create_region_query(&self, interval: Interval) -> CompositeQuery<'_> {
         let (filter, frequent_variants) = (self.options.filter.as_deref(), &self.options.excluded_variants);
         let condition = self.options.consequences.as_deref().map(|filter| filter as _);
-        CompositeQuery::from_region(RegionTarget { interval, filter, condition, frequent_variants }, self.sequence)
+        let lists_frequent_composites = self.options.max_rare_carrier_count > 0;
+        let region = RegionTarget { interval, filter, condition, frequent_variants, lists_frequent_composites };
+        CompositeQuery::from_region(region, self.sequence)
     }
 
     /// Appends the tiles in which the variants that the filter leaves out of `selection` can form a composite.
@@ -170,6 +172,28 @@ impl Evaluator<'_> {
         })
     }
 
+    /// Returns whether one of the query's people can have all `rows` on one haplotype, and few enough of all people can.
+    fn is_rare_composite(&self, rows: &[Row<'_>]) -> Result<bool, EvaluateError> {
+        let count_carriers = |people: SampleSet| {
+            let (mut partition, decoder) =
+                (CarrierPartition::new(people, self.strata.number_count()), &mut SetDecoder::default());
+            for (allele_index, row) in rows.iter().enumerate() {
+                partition.add_row(allele_index, row, self.options.pass_only, decoder)?;
+            }
+            let groups = partition.iter_groups();
+            let groups =
+                groups.filter(|(alleles, _)| alleles.len() == rows.len() && CarriedAllele::may_be_in_cis(alleles));
+            Ok::<u32, EvaluateError>(groups.map(|(_, person_count)| person_count).sum())
+        };
+        let mut all_people = SampleSet::default();
+        self.insert_carriers(&rows[0], &mut SetDecoder::default(), &mut all_people)?;
+        if let Some(withdrawn) = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref()) {
+            all_people.remove_all(&withdrawn.people);
+        }
+        Ok(count_carriers(all_people)? <= self.options.max_rare_carrier_count
+            && count_carriers(self.unite_carriers(&rows[..1])?)? > 0)
+    }
+
     /// Searches the composites of `rows` in the people who carry none of `counted_rows`.
     fn find_composites(
         &self,
@@ -209,18 +233,27 @@ impl Evaluator<'_> {
         // By allele, its people in related composites, and whether one of those has an uncounted allele.
         let mut totals = vec![(0, false); rows.len()];
         for (carried_alleles, person_count) in partition.iter_groups().chain([(Vec::new(), 0)]) {
-            let mut indexes = search.find_related_alleles(carried_alleles.clone());
+            let mut indexes = search.find_related_alleles(carried_alleles.clone(), Owner::Person);
             indexes.iter().for_each(|&index| totals[index].0 += person_count);
             // A record without genotypes can be anybody's.
             if indexes.is_empty() && !uncounted_alleles.is_empty() {
                 let other_alleles = uncounted_alleles
                     .iter()
                     .filter(|allele| carried_alleles.iter().all(|other| other.allele_index != allele.allele_index));
-                indexes = search.find_related_alleles(carried_alleles.iter().chain(other_alleles).copied().collect());
+                let alleles = carried_alleles.iter().chain(other_alleles).copied().collect();
+                indexes = search.find_related_alleles(alleles, Owner::Unknown);
                 let is_withdrawn = indexes.iter().any(|index| withdrawn_indexes.contains(index));
-                composites.has_withdrawn_evidence |= is_withdrawn;
+                composites.has_unlisted_composite |= is_withdrawn;
                 indexes.iter().for_each(|&index| totals[index].1 |= !is_withdrawn);
             }
+            if search.is_exhausted() {
+                break;
+            }
+        }
+        composites.has_unlisted_composite |= search.has_reached_bound();
+        for indexes in search.list_frequent_composites() {
+            composites.has_unlisted_composite |=
+                self.is_rare_composite(&Vec::from_iter(indexes.iter().map(|&index| rows[index])))?;
         }
         for (row, (carrier_count, has_uncounted_evidence)) in rows.iter().zip(totals) {
             if carrier_count > 0 || has_uncounted_evidence {

@@ -132,10 +132,10 @@ impl Evaluator<'_> {
                 }
             }
         }
-        has_withdrawn_evidence |=
+        let has_unlisted_composite =
             self.relate_composites(lookup, &matcher, &nearby_rows, &mut details.related_variants)?;
         details.related_variants.truncate(MAX_RELATED_VARIANT_COUNT);
-        if has_withdrawn_evidence {
+        if has_withdrawn_evidence || has_unlisted_composite {
             result.reasons |= Reason::RelatedVariants;
         }
         let mut key = lookup.create_key(last_end, self.coverage, self.sequence);

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::misreading::Misreading;
 use fedvar_genome::possible_interval::{Placement, PossibleInterval};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
@@ -134,7 +135,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Adds the possible rows of `selection`.
+    /// Adds the possible rows of `selection`, and the spans of its rows with invalid alleles.
     pub(super) fn add_possible_rows(
         &self,
         selection: Selection,
@@ -151,9 +152,22 @@ impl<'a> Evaluator<'a> {
             {
                 let is_counted = row.key.get_possible_interval(self.options.pass_only).is_some();
                 self.add_possible_interval(possible, if is_counted { carrier_count } else { 0 }, answer);
+            } else if !self.options.is_count_only && self.may_be_misread_hit(&row)? {
+                let possible = PossibleInterval::new(row.key.span, TypeSet::SMALL, Placement::Overlap(None));
+                self.add_possible_interval(possible, 0, answer);
             }
             Ok(ControlFlow::Continue(()))
         })
+    }
+
+    /// Returns whether `row` has invalid alleles, and can stand for a kept variant of one of the query's people.
+    #[inline]
+    fn may_be_misread_hit(&self, row: &Row<'_>) -> Result<bool, EvaluateError> {
+        let Some(sequence) = self.sequence.filter(|_| !row.key.is_possible()) else { return Ok(false) };
+        let Some(misreading) = Misreading::find(&row.key.to_variant(), sequence) else { return Ok(false) };
+        let counter = self.count_row(row, &mut SetDecoder::default())?;
+        let may_exist = counter.counts.exists() || counter.is_listed && matches!(misreading, Misreading::Exchanged(_));
+        Ok(may_exist && self.options.may_keep_misreading(&row.key, misreading, sequence))
     }
 
     /// Returns whether `row` of `blocks` is a possible row whose variant one of the people may have as that of `matcher`.

@@ -85,7 +85,9 @@ impl LookupBases {
         let (variant, span) = (&lookup.variant, lookup.variant.span());
         let is_snv = pack_bases(&variant.reference, &variant.alternate).is_some();
         let affected_bases = if is_snv { span } else { compute_affected_bases(variant, evaluator.sequence) };
-        let is_plain = (is_snv || split_plain_indel(&variant.reference, &variant.alternate).is_some())
+        // Without a reference, an indel is related to its possible shifts.
+        let is_plain = (is_snv
+            || evaluator.sequence.is_some() && split_plain_indel(&variant.reference, &variant.alternate).is_some())
             && lookup.other_reading.is_none()
             && lookup.breakend_contig.is_none()
             && lookup.composite_region.is_none();

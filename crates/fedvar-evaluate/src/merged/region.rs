@@ -240,7 +240,7 @@ impl<'a> MergedRegion<'a> {
 
     fn list_edges(&self) -> Vec<Edge<'a>> {
         let create_edge = |interval| {
-            let target = RegionTarget { interval, filter: None, condition: None, frequent_variants: &[] };
+            let target = RegionTarget::unfiltered(interval);
             let query = CompositeQuery::from_region(target, self.sequence);
             let index = self.blocks.iter().position(|sums| sums.block.interval.contains(query.get_row_interval()));
             Edge {

@@ -74,6 +74,11 @@ impl Allele {
         !matches!((end - start, bases.len()), (0, _) | (_, 0) | (1, 1))
     }
 
+    /// Returns whether a caller that works base by base can write only some of its edits. It finds each SNV of a codon.
+    pub fn may_be_partly_called(&self) -> bool {
+        self.is_composite() && (!self.keeps_length() || self.edit.bases.len() > 3)
+    }
+
     /// Returns whether its fully justified interval overlaps or touches `interval`.
     pub fn overlaps(&self, interval: Interval) -> bool {
         let positions = self.get_positions();
@@ -114,6 +119,12 @@ impl Allele {
         let (own, other) = (self.get_positions(), other.get_positions());
         own.start.max(other.start).saturating_sub(own.end.min(other.end))
     }
+}
+
+/// Returns the positions of all placements of `alleles`.
+pub(super) fn enclose_positions<'a>(alleles: impl Iterator<Item = &'a Allele>) -> Range<u64> {
+    let enclose = |left: Range<u64>, right: Range<u64>| left.start.min(right.start)..left.end.max(right.end);
+    alleles.map(Allele::get_positions).reduce(enclose).unwrap_or_default()
 }
 
 /// Consecutive bases of the reference.

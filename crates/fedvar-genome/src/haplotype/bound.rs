@@ -5,17 +5,24 @@ use std::collections::HashSet;
 
 use itertools::Itertools;
 
-use super::allele::{Allele, Edit, Window};
+use super::allele::{Allele, Edit, Window, enclose_positions};
 use super::distance::{COST_MODELS, Column, CostModel, WILDCARD};
 use crate::normalize::ContigSequence;
+
+/// The time grows with the square of the window's length.
+const MAX_WINDOW_LENGTH: usize = 400;
+
+/// Returns about the number of table cells that [`may_contain_allele`] computes.
+pub(super) fn count_graph_cells(alleles: &[&Allele], query: &Allele) -> usize {
+    let length = enclose_positions(alleles.iter().copied().chain([query])).count();
+    if length > MAX_WINDOW_LENGTH { length } else { length * (length + alleles.len()) * COST_MODELS.len() }
+}
 
 /// Returns false only if `query` is related to no composite of any of `alleles`.
 ///
 /// The costs of a composite's alleles add up to at least its distance from the reference. A related query is therefore
 /// nearer to the composite than that sum, by its own cost less the tolerance.
 pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: Option<&dyn ContigSequence>) -> bool {
-    /// The time grows with the square of the window's length.
-    const MAX_WINDOW_LENGTH: usize = 400;
     let window = Window::enclose_alleles(alleles.iter().copied().chain([query]), sequence);
     let Some(window) = window.filter(|window| window.bases.len() <= MAX_WINDOW_LENGTH && query.can_be_aligned()) else {
         return true;

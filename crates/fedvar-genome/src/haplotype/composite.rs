@@ -26,7 +26,12 @@ pub struct CarriedAllele {
 }
 
 impl CarriedAllele {
-    pub(super) fn is_in_trans(self, other: Self) -> bool {
+    /// Returns whether no phase puts two of `alleles` on different haplotypes.
+    pub fn may_be_in_cis(alleles: &[Self]) -> bool {
+        !alleles.iter().array_combinations().any(|[left, right]| left.is_in_trans(*right))
+    }
+
+    fn is_in_trans(self, other: Self) -> bool {
         self.phase.zip(other.phase).is_some_and(|(own, other)| own.phase_set == other.phase_set && own != other)
     }
 }
@@ -68,6 +73,13 @@ impl<'a> Composite<'a> {
             composites = composites.into_iter().unique_by(|composite| window.apply_edits(&composite.edits)).collect();
         }
         composites
+    }
+
+    /// Returns an upper bound of the length of [`Self::list_haplotypes`], which is 0 only if that is.
+    pub fn count_orders(alleles: &[&'a Allele]) -> usize {
+        let mut order_count = 0;
+        visit_orders(&mut alleles.to_vec(), &mut Vec::new(), &mut |_| order_count += 1);
+        order_count
     }
 
     /// Returns an upper bound of its distance from the reference, in the cost model at `model_index`.
@@ -128,5 +140,10 @@ impl Allele {
     pub fn contains_allele(&self, query: &Self, sequence: Option<&dyn ContigSequence>) -> bool {
         self.is_composite()
             && Composite { alleles: &[self], edits: vec![Cow::Borrowed(&self.edit)] }.contains_allele(query, sequence)
+    }
+
+    /// Returns whether a caller can have written `part` for some of its edits, and nothing for the others.
+    pub fn may_be_called_as(&self, part: &Self, sequence: Option<&dyn ContigSequence>) -> bool {
+        self.may_be_partly_called() && self.contains_allele(part, sequence)
     }
 }

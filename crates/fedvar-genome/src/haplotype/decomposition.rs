@@ -72,6 +72,20 @@ pub(super) fn decompose_composite(
     Some(Decomposition { whole, parts, unaligned_interval: None, cell_count: 2 * haplotype.len() * window.bases.len() })
 }
 
+/// Returns each SNV in `interval`, and at each of its bases an insertion and a deletion with and without a frameshift.
+pub fn list_short_changes(interval: Interval, sequence: &dyn ContigSequence) -> Vec<Variant> {
+    const CHANGES: [(usize, &[u8]); 8] =
+        [(1, b"A"), (1, b"C"), (1, b"G"), (1, b"T"), (1, b""), (3, b""), (0, b"A"), (0, b"GCC")];
+    let start = interval.start.saturating_sub(1).max(1);
+    let window = Window::read_sequence(start..interval.end + 3, sequence);
+    let changes = (1..window.bases.len() - 2).flat_map(|offset| CHANGES.map(|change| (offset, change)));
+    let create_change = |(offset, (length, bases)): (usize, (usize, &[u8]))| {
+        (window.bases[offset..offset + length] != *bases)
+            .then(|| create_variant(&window, offset, offset + length, bases, Some(sequence)))?
+    };
+    changes.filter_map(create_change).collect()
+}
+
 /// Moves an insertion or a deletion, given as offsets in `reference` and new bases, to its leftmost equivalent there.
 fn shift_edit_left(reference: &[u8], (offsets, bases): &mut (Range<usize>, Vec<u8>)) {
     let is_deletion = bases.is_empty();

@@ -15,12 +15,14 @@ pub(super) struct CostModel {
 }
 
 /// In units of a mismatch, aligners open a gap for 2/3 to 3/2, and extend it for 3/10 to 1/2. Their differences add up
-/// over the edits of a haplotype, so no tolerance makes one model enough. These are at the corners of that range.
-pub(super) const COST_MODELS: [CostModel; 4] = [
+/// over the edits of a haplotype, so no tolerance makes one model enough. These are at the corners of that range,
+/// and in the middle of its side with the dearest extension.
+pub(super) const COST_MODELS: [CostModel; 5] = [
     CostModel { mismatch: 3, gap_opening: 3, gap_extension: 1, tolerance: 2 },
     CostModel { mismatch: 3, gap_opening: 2, gap_extension: 1, tolerance: 1 },
     CostModel { mismatch: 6, gap_opening: 4, gap_extension: 3, tolerance: 3 },
     CostModel { mismatch: 2, gap_opening: 3, gap_extension: 1, tolerance: 1 },
+    CostModel { mismatch: 5, gap_opening: 5, gap_extension: 3, tolerance: 2 },
 ];
 
 impl CostModel {

@@ -15,7 +15,8 @@ mod tests;
 
 pub use self::allele::Allele;
 pub use self::composite::{CarriedAllele, Phase};
-pub use self::search::{CompositeSearch, RegionTarget, Target, VariantCondition};
+pub use self::decomposition::list_short_changes;
+pub use self::search::{CompositeSearch, Owner, RegionTarget, Target, VariantCondition};
 use crate::interval::Interval;
 use crate::normalize::{ContigSequence, is_base};
 use crate::variant::Variant;

@@ -29,7 +29,7 @@ fn find_related_alleles(target: Target<'_>, texts: &[&str], phases: &[(u32, u8)]
     let get_phase =
         |index: usize| phases.get(index).map(|&(phase_set, haplotype_index)| Phase { phase_set, haplotype_index });
     let members = (0..alleles.len()).map(|allele_index| CarriedAllele { allele_index, phase: get_phase(allele_index) });
-    CompositeSearch::new(target, &alleles, Some(&sequence)).find_related_alleles(members.collect())
+    CompositeSearch::new(target, &alleles, Some(&sequence)).find_related_alleles(members.collect(), Owner::Person)
 }
 
 fn relate_variant(query: &str, texts: &[&str], phases: &[(u32, u8)]) -> Vec<usize> {
@@ -91,15 +91,14 @@ fn only_one_phase_set_puts_alleles_in_trans() {
 #[test]
 fn composite_query_can_consist_of_many_or_distant_alleles() {
     let snvs = ["11 T C", "12 A G", "13 C T", "14 G A", "15 T C", "16 C T", "17 A G", "18 G A"];
-    assert_eq!(relate_variant("11 TACGTCAG CGTACTGA", &snvs, &[]).len(), 8);
+    assert_eq!(relate_variant("11 TACGTCAG CGTACTGA", &snvs, &[]).len(), 7);
     assert_eq!(relate_variant("2 GATCCGATGTACGTCAGC CATCCGATGTACGTCAGT", &["2 G C", "19 C T"], &[]), [0, 1]);
 }
 
 #[test]
 fn region_is_related_only_where_an_alignment_has_a_change() {
     let is_related = |start, end, texts: &[&str]| {
-        let target =
-            RegionTarget { interval: Interval::new(start, end), filter: None, condition: None, frequent_variants: &[] };
+        let target = RegionTarget::unfiltered(Interval::new(start, end));
         !find_related_alleles(Target::Region(target), texts, &[]).is_empty()
     };
     assert!(is_related(13, 14, &["11 TA T", "15 T TA"]));

@@ -91,6 +91,11 @@ impl VariantTotals {
     }
 }
 
+/// Returns the number of one kind of carriers. Unless the carriers are known, 0 would read as "nobody".
+fn mask_count(count: u64, is_known: bool) -> Option<u64> {
+    (is_known || count > 0).then_some(count)
+}
+
 pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
     // A row exists, so without a carrier its only evidence is a record without genotypes.
     let is_counted = totals.carrier_count > 0;
@@ -103,16 +108,16 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
         alternate: format_alternate(contig, alleles.1),
         carrier_count: is_counted.then_some(totals.carrier_count),
         allele_count: is_counted.then_some(totals.allele_count),
-        homozygous_count: totals.homozygous_count,
-        hemizygous_count: totals.hemizygous_count,
-        filtered_carrier_count: totals.filtered_carrier_count,
+        homozygous_count: mask_count(totals.homozygous_count, is_counted),
+        hemizygous_count: mask_count(totals.hemizygous_count, is_counted),
+        filtered_carrier_count: mask_count(totals.filtered_carrier_count, is_counted),
         called_sample_count: totals.called_sample_count,
         allele_number: totals.allele_number,
         unlisted_sample_count: totals.unlisted_sample_count,
         site_count: totals.site_count,
         sample_count: fields.sample_count,
         missing_sample_count: totals.missing_sample_count,
-        off_target_carrier_count: fields.off_target_carrier_count,
+        off_target_carrier_count: fields.off_target_carrier_count.map(|count| mask_count(count, is_counted)),
         carrier_frequency: fields.carrier_frequency,
         allele_frequency: fields.allele_frequency,
         on_target_alleles: fields.on_target_alleles,
@@ -145,24 +150,22 @@ pub(super) fn build_annotation(variant: &VariantAnswer, variant_text: &str) -> A
 }
 
 /// Sets the fields of a variant's `count`.
-pub(super) fn add_variant_counts(
-    result: &mut QueryResult,
-    totals: &VariantTotals,
-    has_hit: bool,
-    has_denominator: bool,
-) {
-    let (is_known, fields) = compute_variant_fields(totals, has_hit, has_denominator);
+pub(super) fn add_variant_counts(result: &mut QueryResult, variant: &VariantAnswer, has_denominator: bool) {
+    let totals = &variant.totals;
+    let (is_known, fields) = compute_variant_fields(totals, variant.has_hit(), has_denominator);
     result.carrier_count = Some(is_known.then_some(totals.carrier_count));
     result.allele_count = Some(is_known.then_some(totals.allele_count));
-    result.homozygous_count = Some(totals.homozygous_count);
-    result.hemizygous_count = Some(totals.hemizygous_count);
+    result.homozygous_count = Some(mask_count(totals.homozygous_count, is_known));
+    result.hemizygous_count = Some(mask_count(totals.hemizygous_count, is_known));
     result.unknown_zygosity_carrier_count = Some(totals.unknown_zygosity_carrier_count).filter(|&count| count > 0);
-    result.filtered_carrier_count = Some(totals.filtered_carrier_count);
+    result.filtered_carrier_count = Some(mask_count(totals.filtered_carrier_count, is_known));
     result.called_sample_count = Some(totals.called_sample_count);
     result.allele_number = Some(totals.allele_number);
     result.unlisted_sample_count = Some(totals.unlisted_sample_count);
     result.missing_sample_count = totals.missing_sample_count;
-    result.off_target_carrier_count = fields.off_target_carrier_count;
+    result.off_target_carrier_count = fields.off_target_carrier_count.map(|count| mask_count(count, is_known));
+    (result.low_quality_carrier_count, result.unknown_quality_carrier_count) =
+        variant.quality_counts.map(|(low, unknown)| (mask_count(low, is_known), mask_count(unknown, is_known))).unzip();
     result.carrier_frequency = fields.carrier_frequency;
     result.allele_frequency = fields.allele_frequency;
     result.faf95 = fields.compute_filtering_frequency();

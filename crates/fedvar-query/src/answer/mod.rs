@@ -97,9 +97,17 @@ impl OmittedSites {
     /// Returns false, and adds nothing, if the document needs more of `site` than these totals.
     fn add_site(&mut self, site: &SiteAnswer) -> bool {
         let is_plain = |dataset: &DatasetAnswer| {
-            let DatasetAnswer { hits, is_unverified, lift_index, id: _, decision: _, coverage: _, sample_count: _ } =
-                dataset;
-            hits.is_none() && !is_unverified && lift_index.is_none()
+            let DatasetAnswer {
+                hits,
+                is_unverified,
+                lift_index,
+                may_hide_carriers,
+                id: _,
+                decision: _,
+                coverage: _,
+                sample_count: _,
+            } = dataset;
+            hits.is_none() && !is_unverified && lift_index.is_none() && !may_hide_carriers
         };
         if site.failure.is_some() || site.is_stale || site.has_hit() || !site.datasets.iter().all(is_plain) {
             return false;
@@ -161,6 +169,9 @@ pub(crate) struct DatasetAnswer {
     pub is_unverified: bool,
     /// Set for a dataset of another assembly. See [`VariantAnswer::lift_failures`].
     pub lift_index: Option<usize>,
+    /// Its index can hide a carrier of the regions, so it is uncounted even without a hit.
+    #[serde(default)]
+    pub may_hide_carriers: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -203,7 +203,9 @@ fn render_coverage(
         sites.iter().flat_map(|site| &site.datasets).filter(move |dataset| is_selected(dataset))
     };
     let [uncounted, uncovered, partly_covered, lifted, unverified] = [
-        select_datasets(|dataset| dataset.hits.as_ref().is_some_and(|hits| hits.counts.has_uncounted_evidence)),
+        select_datasets(|dataset| {
+            dataset.may_hide_carriers || dataset.hits.as_ref().is_some_and(|hits| hits.counts.has_uncounted_evidence)
+        }),
         select_datasets(|dataset| dataset.coverage == Coverage::None),
         select_datasets(|dataset| dataset.coverage == Coverage::Part),
         select_datasets(|dataset| dataset.lift_index.is_some()),
@@ -338,9 +340,7 @@ impl<'a> Renderer<'a> {
             match variant.is_excluded {
                 true => add_unknown_counts(result),
                 false => {
-                    add_variant_counts(result, &variant.totals, has_hit, has_denominator);
-                    (result.low_quality_carrier_count, result.unknown_quality_carrier_count) =
-                        variant.quality_counts.unzip();
+                    add_variant_counts(result, variant, has_denominator);
                 }
             }
             result.groups = self.render_groups(&variant.groups, has_denominator);

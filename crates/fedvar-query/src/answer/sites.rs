@@ -72,6 +72,7 @@ fn describe_unread_dataset(plan: &Plan, entry: SiteDataset<'_>) -> DatasetAnswer
         decision: None,
         is_unverified: dataset.is_unverified(),
         lift_index,
+        may_hide_carriers: false,
     }
 }
 
@@ -186,6 +187,7 @@ impl<'a> SiteBuilder<'a> {
             decision: self.merger.decide_dataset(index, self.has_invalid_entry),
             is_unverified: planned.dataset.is_unverified(),
             lift_index: planned.lift_index,
+            may_hide_carriers: !planned.adds_counts && planned.dataset.trusts_index() && planned.may_hide_target(),
         }
     }
 

@@ -108,6 +108,7 @@ impl Merger<'_> {
         variants
             .certain
             .extend(intervals.map(|(contig_index, possible)| (contig_index, possible.to_excluded_variant())));
+        variants.max_rare_carrier_count = (self.plan.max_rare_frequency.unwrap_or(0.0) * person_count as f64) as u32;
         variants.certain.sort_unstable();
         variants.possibly_rare.sort_unstable();
         variants

@@ -28,6 +28,8 @@ pub(crate) struct CommonVariants {
     pub certain: Vec<(u32, Variant)>,
     /// They would pass with the uncovered and missing people of their carriers' datasets as reference.
     pub possibly_rare: Vec<(u32, Variant)>,
+    /// The limit times all people of the consulted datasets.
+    pub max_rare_carrier_count: u32,
 }
 
 fn select_variants(

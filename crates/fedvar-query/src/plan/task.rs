@@ -98,6 +98,8 @@ impl Plan {
             (Work::Lookups(locus_indexes), _) => {
                 Operation::Lookup(locus_indexes.clone().filter_map(build_lookup).collect())
             }
+            // One carrier does not decide a dosage.
+            (&Work::Selection(selection), _) if self.echo.min_dosage > Some(1) => Operation::Count(selection),
             (&Work::Selection(selection), QueryKind::Exists) => Operation::Exists(selection),
             (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
             (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
@@ -130,6 +132,7 @@ impl Plan {
         let identify_contig = |index: usize| (self.tasks[index].dataset_index, self.tasks[index].contig_index);
         matches!(self.target.form, TargetForm::Regions)
             && task_index.checked_sub(1).map(identify_contig) != Some(identify_contig(task_index))
+            && !self.list_regions(self.tasks[task_index].contig_index).is_empty()
     }
 
     /// Makes later row tasks of `dataset_indexes` include the baselines at `positions`, each with its contig index.
@@ -183,6 +186,7 @@ impl Plan {
             consequences: self.build_consequence_filter(task_index),
             excluded_variants,
             possibly_rare_variants: self.select_possibly_rare_variants(task_index),
+            max_rare_carrier_count: self.common_variants.read().max_rare_carrier_count,
             open_allele_positions: task
                 .work
                 .get_selection()
@@ -203,6 +207,7 @@ impl Plan {
             consequences: None,
             excluded_variants: Vec::new(),
             possibly_rare_variants: Vec::new(),
+            max_rare_carrier_count: 0,
             lists_possible_intervals: self.lists_possible_intervals,
             returns_carriers: self.echo.combine.is_some(),
             is_existence_test,

@@ -82,6 +82,7 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
         let divide = |numerator: u64, denominator: u64| {
             Some((is_counted && denominator > 0).then(|| numerator as f64 / denominator as f64))
         };
+        let mask_count = |count: u64| (sum(|counts| counts.carrier_count) > 0).then_some(count);
         Row {
             contig: contig.into(),
             position: variant.position,
@@ -90,13 +91,15 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
             alternate: variant.alternate,
             carrier_count: Some(sum(|counts| counts.carrier_count)).filter(|&count| count > 0),
             allele_count: Some(sum(|counts| counts.allele_count)).filter(|&count| count > 0),
-            homozygous_count: sum(|counts| counts.homozygous_count),
+            homozygous_count: mask_count(sum(|counts| counts.homozygous_count)),
+            hemizygous_count: mask_count(0),
+            filtered_carrier_count: mask_count(0),
             called_sample_count: sum(|counts| counts.called_sample_count),
             allele_number: sum(|counts| counts.allele_number),
             unlisted_sample_count,
             sample_count: Some(sample_count),
             missing_sample_count: Some(0),
-            off_target_carrier_count: Some(0),
+            off_target_carrier_count: Some(mask_count(0)),
             carrier_frequency: divide(sum(|counts| counts.carrier_count), sample_count),
             allele_frequency: divide(sum(|counts| counts.allele_count), 2 * sample_count),
             site_count: sites.len() as u32,

@@ -139,10 +139,10 @@ pub const COLUMNS: &[Column] = &[
         .in_group(|group| Cell::Frequency(group.faf95.flatten())),
     // Groups do not count qualities, and the answer's counts are not theirs.
     declare("low_quality_carrier_count")
-        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.low_quality_carrier_count)))
+        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.low_quality_carrier_count?)))
         .in_group(|_| Cell::Count(None)),
     declare("unknown_quality_carrier_count")
-        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.unknown_quality_carrier_count)))
+        .in_answer(|answer| Cell::Count(answer.result.and_then(|result| result.unknown_quality_carrier_count?)))
         .in_group(|_| Cell::Count(None)),
 ];
 

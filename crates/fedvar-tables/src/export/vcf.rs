@@ -76,10 +76,10 @@ impl<'a> Record<'a> {
         let counts = [
             row.carrier_count,
             row.allele_count.and(Some(alleles.numerator)),
-            Some(row.homozygous_count),
-            Some(row.hemizygous_count),
-            Some(row.filtered_carrier_count),
-            row.off_target_carrier_count,
+            row.homozygous_count,
+            row.hemizygous_count,
+            row.filtered_carrier_count,
+            row.off_target_carrier_count.flatten(),
             select_denominator(alleles, row.allele_frequency),
             Some(row.called_sample_count),
             Some(row.unlisted_sample_count),
@@ -111,10 +111,10 @@ impl<'a> Record<'a> {
         let counts = [
             decided_result.and(result.carrier_count.flatten()),
             decided_result.and(result.allele_count.flatten()).and(Some(alleles.numerator)),
-            decided_result.and(result.homozygous_count),
-            decided_result.and(result.hemizygous_count),
-            decided_result.and(result.filtered_carrier_count),
-            decided_result.and(result.off_target_carrier_count),
+            decided_result.and(result.homozygous_count.flatten()),
+            decided_result.and(result.hemizygous_count.flatten()),
+            decided_result.and(result.filtered_carrier_count.flatten()),
+            decided_result.and(result.off_target_carrier_count.flatten()),
             result.allele_number.and(select_denominator(alleles, result.allele_frequency)),
             result.called_sample_count,
             result.unlisted_sample_count,
@@ -122,8 +122,8 @@ impl<'a> Record<'a> {
             Some(result.sample_count),
             None,
             parse_normalized_end(answer.variant?),
-            result.low_quality_carrier_count,
-            result.unknown_quality_carrier_count,
+            result.low_quality_carrier_count.flatten(),
+            result.unknown_quality_carrier_count.flatten(),
         ];
         let unconsulted_datasets = result.unconsulted_datasets.iter().flatten().filter(|_| is_list_entry);
         Some(Self {

@@ -22,7 +22,7 @@ use crate::task::early_rows::{answer_with_repeats, list_rows_by_position};
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::hidden_calls::{add_unfiltered_answer, create_unfiltered_task};
 use crate::task::long_intervals::add_long_intervals;
-use crate::task::pseudoautosomal::CrossingSearch;
+use crate::task::pseudoautosomal::{CrossingSearch, add_crossing_evidence, list_regions_on_x};
 use crate::task::region_sums::keep_region_sums;
 use crate::task::split::answer_operation;
 use crate::task::uncounted_evidence::remove_uncounted_evidence;
@@ -324,6 +324,13 @@ impl Execution<'_> {
         if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
             Box::pin(add_related_composites(&context, selection, answer)).await?;
+            for region in list_regions_on_x(&self.access.dataset.definition.assembly, &self.task.contig) {
+                if region.on_x.overlaps(selection.interval)
+                    && let Some(y_context) = self.open_contig(&ContigKey::new("Y")).await?
+                {
+                    Box::pin(add_crossing_evidence(&y_context, region, selection.interval, answer)).await?;
+                }
+            }
         }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
         if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {

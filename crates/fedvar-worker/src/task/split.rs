@@ -18,8 +18,41 @@ const MAX_PENDING_BIT_COUNT: usize = 8 * (32 << 20);
 const MAX_PENDING_EXISTS_SHARD_COUNT: usize = 2;
 /// A larger existence test first reads its first window alone.
 const MAX_UNPROBED_EXISTS_SIZE: u64 = 256 << 10;
+/// A lookup with a longer neighborhood is in a tandem repeat, where its search of haplotypes can use its whole budget.
+const MAX_SHORT_NEIGHBORHOOD_LENGTH: u64 = 200;
+/// A computation cannot be cancelled, so it has at most this many lookups in one such repeat.
+const MAX_REPEAT_LOOKUP_COUNT: usize = 8;
+
+/// Returns the index of the first lookup that exceeds [`MAX_REPEAT_LOOKUP_COUNT`].
+fn find_repeat_split(lookups: &[Lookup]) -> Option<usize> {
+    let is_in_repeat = |run: &[Lookup]| {
+        let neighborhood = run[0].neighborhood.filter(|bases| bases.base_count() > MAX_SHORT_NEIGHBORHOOD_LENGTH);
+        neighborhood.is_some_and(|bases| bases.contains(run[MAX_REPEAT_LOOKUP_COUNT].variant.span()))
+    };
+    Some(lookups.windows(MAX_REPEAT_LOOKUP_COUNT + 1).position(is_in_repeat)? + MAX_REPEAT_LOOKUP_COUNT)
+}
 
 pub(super) async fn answer_operation(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
+    match operation {
+        Operation::Lookup(lookups) if !context.options.is_count_only && find_repeat_split(lookups).is_some() => {
+            Box::pin(look_up_in_steps(context, lookups)).await
+        }
+        _ => answer_step(context, operation).await,
+    }
+}
+
+async fn look_up_in_steps(context: &TaskContext, mut lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
+    let mut answers = Vec::new();
+    while !lookups.is_empty() {
+        let (step, later_lookups) = lookups.split_at(find_repeat_split(lookups).unwrap_or(lookups.len()));
+        answers.push(answer_step(context, &Operation::Lookup(step.to_vec())).await?);
+        lookups = later_lookups;
+        tokio::task::yield_now().await;
+    }
+    Ok(PartAnswer::combine(answers))
+}
+
+async fn answer_step(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
     let unlisted_files = &context.get_contig().unlisted_files;
     if !unlisted_files.is_empty() {
         let ids: Vec<_> = unlisted_files.iter().map(|&number| ObjectKind::Data.identify(number)).collect();

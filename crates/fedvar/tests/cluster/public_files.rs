@@ -188,7 +188,11 @@ async fn check_contig(
             compute_counts([variant].into_iter()),
             "{row:?}"
         );
-        assert_eq!(row.homozygous_count as usize, variant.calls.values().filter(|call| call.1).count(), "{row:?}");
+        assert_eq!(
+            row.homozygous_count.unwrap_or(0) as usize,
+            variant.calls.values().filter(|call| call.1).count(),
+            "{row:?}"
+        );
         assert_eq!(row.called_sample_count as usize, variant.calls.len(), "{row:?}");
     }
     assert_eq!(rows.len(), existing_variants.len(), "{contig}");

@@ -164,13 +164,14 @@ fn has_composite(
     let variants = scan.select_variants(contig, Selection::overlapping(interval.extend_left(50).extend_right(50)));
     let variants = variants.filter(|(_, variant)| variant.compute_counts().exists());
     let alleles = variants.filter_map(|(key, _)| Allele::new(key, Some(dataset.sequence)));
-    result["verdict_reasons"].as_array().is_some_and(|reasons| reasons.contains(&json!("related_variants")))
+    let is_named = |reason: &Value| reason == "related_variants" || reason == "filtered";
+    result["verdict_reasons"].as_array().is_some_and(|reasons| reasons.iter().any(is_named))
         && CompositeSearch::new(target, &Vec::from_iter(alleles), Some(dataset.sequence)).may_find_alleles()
 }
 
 /// Returns whether somebody has the ALT `*` in `interval`, and no record that removes its base, whatever its FILTER.
-fn has_unexplained_asterisk(dataset: &RandomDataset<'_>, contig: &str, interval: Interval, pass_only: bool) -> bool {
-    dataset.scans[usize::from(pass_only)].asterisks.iter().any(|(other_contig, position, carriers)| {
+fn has_unexplained_asterisk(dataset: &RandomDataset<'_>, contig: &str, interval: Interval) -> bool {
+    dataset.scans[0].asterisks.iter().any(|(other_contig, position, carriers)| {
         let base = Interval::new(*position, *position);
         let is_deletion = |key: &Variant| match classify_allele(&key.alternate) {
             AlleleKind::Sequence => key.reference.len() > 1,
@@ -192,7 +193,8 @@ async fn check_region(
     interval: Interval,
     pass_only: bool,
 ) {
-    let scan = &dataset.scans[usize::from(pass_only)];
+    // A miss is absent only if it is absent among all calls.
+    let (scan, full_scan) = (&dataset.scans[usize::from(pass_only)], &dataset.scans[0]);
     let variants: Vec<_> = scan.select_variants(contig, Selection { interval, min_position: 0 }).collect();
     let region = format!("{contig}:{}-{}", interval.start, interval.end);
     let create_request = |kind: &str, field: &str, target: Value| json!({"kind": kind, "assembly": "random", "datasets": [dataset.id], "pass_only": pass_only, field: target});
@@ -204,22 +206,25 @@ async fn check_region(
     let lacks_genotypes = (interval.start..=interval.end).all(is_uncalled);
     let list_possible_alleles = |interval: Interval| {
         let entries =
-            scan.possible_intervals.iter().filter(move |entry| entry.0 == contig && entry.1.overlaps(interval));
+            full_scan.possible_intervals.iter().filter(move |entry| entry.0 == contig && entry.1.overlaps(interval));
         entries.map(|entry| entry.2.as_str())
     };
-    let is_possible = list_possible_alleles(interval).next().is_some()
-        || has_unexplained_asterisk(dataset, contig, interval, pass_only);
-    let target = Target::Region(RegionTarget { interval, filter: None, condition: None, frequent_variants: &[] });
-    let is_inconclusive =
-        lacks_genotypes || is_possible || has_composite(&count_result, target, scan, contig, interval, dataset);
+    let is_possible =
+        list_possible_alleles(interval).next().is_some() || has_unexplained_asterisk(dataset, contig, interval);
+    let target = Target::Region(RegionTarget::unfiltered(interval));
+    let mut all_variants = full_scan.select_variants(contig, Selection { interval, min_position: 0 });
+    let is_inconclusive = lacks_genotypes
+        || is_possible
+        || all_variants.any(|(_, variant)| variant.compute_counts().exists())
+        || has_composite(&count_result, target, full_scan, contig, interval, dataset);
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
     assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
 
     let rows = cluster.client.fetch_all_records(&document.unwrap()).await.unwrap();
     let rows = rows.iter().map(|row| {
-        let counts =
-            [row.carrier_count.unwrap_or(0), row.homozygous_count, row.filtered_carrier_count, row.allele_number];
+        let counts = [row.carrier_count, row.homozygous_count, row.filtered_carrier_count, Some(row.allele_number)]
+            .map(Option::unwrap_or_default);
         (row.position, row.reference.as_str(), row.alternate.as_str(), row.end, counts)
     });
     let existing_variants = variants
@@ -260,15 +265,15 @@ async fn check_region(
         let is_insertion = reference_length == 1 && key.alternate.starts_with(&*key.reference);
         let may_delete_base = reference_length != alternate_length && !is_insertion;
         let is_possible = list_possible_alleles(bases).any(|allele| allele == "<NON_REF>")
-            || may_delete_base && has_unexplained_asterisk(dataset, contig, bases, pass_only);
+            || may_delete_base && has_unexplained_asterisk(dataset, contig, bases);
         let has_failing_hit = variant.compute_counts().filtered_carrier_count > 0 || variant.has_any_uncounted_evidence;
         let is_inconclusive = is_possible
             || has_failing_hit
             || scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
-            || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
-            || matcher
-                .get_query_allele()
-                .is_some_and(|query| has_composite(result, Target::Variant(query), scan, contig, key.span(), dataset));
+            || full_scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
+            || matcher.get_query_allele().is_some_and(|query| {
+                has_composite(result, Target::Variant(query), full_scan, contig, key.span(), dataset)
+            });
         assert_eq!(
             extract_totals(result),
             compute_totals([variant].into_iter(), is_inconclusive),

@@ -305,7 +305,7 @@ macro_rules! check_counts {
         check_frequencies(frequencies, $actual.on_target_alleles, &$expected, $is_autosome)?;
     };
     (@fields $actual:ident, $expected:expr, $($field:ident),*) => {
-        $(check_equal(stringify!($field), &Option::from($actual.$field), &Some($expected.$field))?;)*
+        $(check_equal(stringify!($field), &serde_json::json!($actual.$field).as_u64(), &Some($expected.$field))?;)*
     };
 }
 
@@ -350,7 +350,7 @@ pub(super) fn check_variant(
         check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
         check_field!(result.allele_count.flatten(), Some(expected.allele_count));
         check_field!((result.carrier_frequency, result.allele_frequency), (Some(None), Some(None)));
-        check_field!(result.off_target_carrier_count, Some(expected.carrier_count));
+        check_field!(result.off_target_carrier_count.flatten(), Some(expected.carrier_count));
         check_field!(result.sample_count, expected.count_samples());
     } else {
         check_variant_counts(result, &expected, &oracle.model.contigs[contig_index])?;

@@ -90,7 +90,7 @@ pub fn apply_edits(contig: &impl Reference, start: u64, end: u64, edits: &[&Edit
 }
 
 /// The costs of a mismatch, of opening a gap and of each of its bases, and the tolerance.
-const COST_MODELS: [[usize; 4]; 4] = [[3, 3, 1, 2], [3, 2, 1, 1], [6, 4, 3, 3], [2, 3, 1, 1]];
+const COST_MODELS: [[usize; 4]; 5] = [[3, 3, 1, 2], [3, 2, 1, 1], [6, 4, 3, 3], [2, 3, 1, 1], [5, 5, 3, 2]];
 
 fn compute_gap_cost(length: usize, [_, opening, extension, _]: [usize; 4]) -> usize {
     if length == 0 { 0 } else { opening + length * extension }

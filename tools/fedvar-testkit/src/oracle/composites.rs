@@ -14,9 +14,8 @@ use super::coverage::is_structural;
 use crate::model::cohort::Dataset;
 use crate::model::loci::Locus;
 
-const MAX_CLUSTER_GAP: u64 = 10;
-pub const MAX_COMPOSITE_SIZE: usize = 6;
-const MAX_CANDIDATE_COUNT: usize = 8;
+pub const MAX_CLUSTER_GAP: u64 = 10;
+pub const MAX_COMPOSITE_SIZE: usize = 8;
 /// Variants that are further from the target are ignored.
 const MAX_DISTANCE: u64 = 30;
 /// No repeat of the model, with a small deletion, is longer.
@@ -43,7 +42,7 @@ impl NearbyVariant {
     }
 
     /// Returns the number of bases between its fully justified interval, and the bases from `start` to before `end`.
-    fn measure_gap(&self, start: u64, end: u64) -> u64 {
+    pub fn measure_gap(&self, start: u64, end: u64) -> u64 {
         self.placements[0].position.max(start).saturating_sub(self.placements[1].get_end().min(end))
     }
 }
@@ -165,9 +164,8 @@ impl Oracle<'_> {
     }
 }
 
-/// Returns the compatible subsets of the variants of each cluster that are nearest to the bases from `start` to `end`.
-pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], start: u64, end: u64) -> Vec<Vec<usize>> {
-    let (mut clusters, mut subsets) = (Vec::<Vec<CarriedVariant>>::new(), Vec::new());
+pub fn split_clusters(variants: &[NearbyVariant], carried: &[CarriedVariant]) -> Vec<Vec<CarriedVariant>> {
+    let mut clusters = Vec::<Vec<CarriedVariant>>::new();
     for &member in carried {
         let [first, last] = &variants[member.0].placements;
         let is_near =
@@ -177,14 +175,20 @@ pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], star
             None => clusters.push(vec![member]),
         }
     }
-    for cluster in clusters {
+    clusters
+}
+
+/// Returns the compatible subsets of the variants of each cluster that are nearest to the bases from `start` to `end`.
+pub fn list_subsets(variants: &[NearbyVariant], carried: &[CarriedVariant], start: u64, end: u64) -> Vec<Vec<usize>> {
+    let mut subsets = Vec::new();
+    for cluster in split_clusters(variants, carried) {
         let nearest = cluster
             .into_iter()
             .sorted_by_key(|member| variants[member.0].measure_gap(start, end))
-            .take(MAX_CANDIDATE_COUNT);
-        let compatible = nearest.powerset().filter(|subset| {
-            (2..=MAX_COMPOSITE_SIZE).contains(&subset.len()) && subset.iter().filter_map(|member| member.1).all_equal()
-        });
+            .take(MAX_COMPOSITE_SIZE);
+        let compatible = nearest
+            .powerset()
+            .filter(|subset| subset.len() > 1 && subset.iter().filter_map(|member| member.1).all_equal());
         subsets.extend(compatible.map(|subset| subset.iter().map(|member| member.0).collect_vec()));
     }
     subsets

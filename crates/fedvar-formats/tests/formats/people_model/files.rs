@@ -11,6 +11,9 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 pub const BASE_COUNT: u64 = 600;
+/// Values of DP, GQ and MIN_DP that pass and that fail `calls: high_quality`, with any ploidy.
+const HIGH_QUALITY: u32 = 20;
+const LOW_QUALITY: u32 = 4;
 const SYMBOLIC_ALTERNATES: [&[&str]; 9] = [
     &["<DEL>"],
     &["<DUP>"],
@@ -62,10 +65,12 @@ impl SampleValues {
         let generate_allele = |_| (!random.random_bool(missing_rate)).then(|| random.random_range(0..=max_index));
         let genotype = if keys.contains(&"GT") { (0..ploidy).map(generate_allele).collect() } else { vec![None] };
         let has_quality = keys.iter().any(|key| ["DP", "GQ", "MIN_DP"].contains(key));
+        let quality = [None, Some(0), Some(HIGH_QUALITY)].choose(random).unwrap().filter(|_| has_quality);
+        let number = random.random_range(0..7);
         Self {
             genotype,
-            quality: [None, Some(0), Some(20)].choose(random).unwrap().filter(|_| has_quality),
-            copy_number: Some(random.random_range(0..7)).filter(|&number| number < 6 && keys.contains(&"CN")),
+            quality: quality.map(|quality| if number < 3 { quality.min(LOW_QUALITY) } else { quality }),
+            copy_number: Some(number).filter(|&number| number < 6 && keys.contains(&"CN")),
         }
     }
 
@@ -85,6 +90,9 @@ pub struct Call {
     pub alleles: Vec<Option<usize>>,
     /// The ALTs that the sample makes present without a count.
     pub uncounted_indexes: Vec<usize>,
+    has_low_quality: bool,
+    /// The called alleles that `calls: high_quality` has removed. They still count for structural variants.
+    pub hidden_allele_count: i32,
 }
 
 impl Call {
@@ -98,7 +106,12 @@ impl Call {
     }
 
     fn from_alleles(alleles: &[Option<usize>]) -> Self {
-        Self { alleles: alleles.into(), uncounted_indexes: Vec::new() }
+        Self { alleles: alleles.into(), ..Self::default() }
+    }
+
+    fn from_genotype(values: &SampleValues) -> Self {
+        let has_low_quality = values.quality.is_some_and(|quality| quality < HIGH_QUALITY);
+        Self { has_low_quality, ..Self::from_alleles(&values.genotype) }
     }
 
     fn from_block(values: &SampleValues) -> Self {
@@ -107,7 +120,7 @@ impl Call {
             SampleValues { copy_number: Some(2), .. } if values.genotype[0].is_none() => {
                 Self::from_alleles(&[Some(0); 2])
             }
-            _ => Self::from_alleles(&values.genotype),
+            _ => Self::from_genotype(values),
         }
     }
 
@@ -115,7 +128,7 @@ impl Call {
         let lacks_reads = values.quality == Some(0);
         let mut called_indexes = values.genotype.iter().flatten();
         match values.copy_number {
-            _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => Self::from_alleles(&values.genotype),
+            _ if called_indexes.clone().any(|&index| index > 0 || !lacks_reads) => Self::from_genotype(values),
             _ if called_indexes.next().is_some() => Self::default(),
             Some(copy_number) if alternates[0].starts_with('<') => Self::from_copy_number(copy_number, alternates),
             _ => Self::default(),
@@ -136,7 +149,7 @@ impl Call {
         };
         match index {
             Some(_) => Self::from_alleles(&[if copy_number == 0 { index } else { Some(0) }, index]),
-            None => Self { alleles: Vec::new(), uncounted_indexes: indexes },
+            None => Self { uncounted_indexes: indexes, ..Self::default() },
         }
     }
 }
@@ -311,6 +324,15 @@ impl File {
             }
         }
         self.records.sort_by_key(|record| record.span.start);
+    }
+
+    /// Applies `calls: high_quality`.
+    #[allow(dead_code, reason = "shared with the cluster's tests")]
+    pub fn hide_low_quality_calls(&mut self) {
+        let calls = self.records.iter_mut().filter(|record| !record.is_structural).flat_map(|record| &mut record.calls);
+        for call in calls.filter(|call| call.has_low_quality && call.count_called_alleles() > 0) {
+            *call = Call { hidden_allele_count: call.count_called_alleles(), ..Call::default() };
+        }
     }
 
     pub fn is_single_sample(&self) -> bool {

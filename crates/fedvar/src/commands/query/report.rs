@@ -159,13 +159,13 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
         ("Alleles", result.allele_count.map(format_count)),
         ("Allele frequency", result.carrier_count.flatten().and(result.allele_frequency).map(format_frequency)),
         ("Filtering frequency", result.faf95.flatten().map(|frequency| format_frequency(Some(frequency)))),
-        ("Homozygous", format_known(result.homozygous_count)),
-        ("Hemizygous", format_nonzero(result.hemizygous_count)),
+        ("Homozygous", result.homozygous_count.map(format_count)),
+        ("Hemizygous", format_nonzero(result.hemizygous_count.flatten())),
         ("Unknown zygosity", format_nonzero(result.unknown_zygosity_carrier_count)),
-        ("Filtered carriers", format_nonzero(result.filtered_carrier_count)),
-        ("Low-quality carriers", format_nonzero(result.low_quality_carrier_count)),
-        ("Unknown quality", format_nonzero(result.unknown_quality_carrier_count)),
-        ("Off-target carriers", format_nonzero(result.off_target_carrier_count)),
+        ("Filtered carriers", format_nonzero(result.filtered_carrier_count.flatten())),
+        ("Low-quality carriers", format_nonzero(result.low_quality_carrier_count.flatten())),
+        ("Unknown quality", format_nonzero(result.unknown_quality_carrier_count.flatten())),
+        ("Off-target carriers", format_nonzero(result.off_target_carrier_count.flatten())),
     ];
     let coverage_lines = [
         ("Carriers with unknown values", format_nonzero(result.unknown_value_carrier_count)),
@@ -237,7 +237,7 @@ fn list_variant_cells(entry: &VariantResult, column_count: usize) -> Vec<String>
         result.exists.and(result.carrier_count).map(format_count).unwrap_or_default(),
         result.sample_count.to_string(),
         format_optional_frequency(result.exists.and(result.carrier_count.flatten()).and(result.allele_frequency)),
-        result.exists.and(result.homozygous_count).map(|count| count.to_string()).unwrap_or_default(),
+        result.exists.and(result.homozygous_count).map(format_count).unwrap_or_default(),
     ];
     cells.into_iter().chain(list_consequence_cells(result.consequence.as_deref())).chain([notes.join("; ")]).collect()
 }
@@ -251,7 +251,7 @@ fn list_row_cells(row: &Row) -> Vec<String> {
         format_allele(&row.alternate),
         format_count(row.carrier_count),
         format_count(row.allele_count),
-        row.homozygous_count.to_string(),
+        format_count(row.homozygous_count),
         row.called_sample_count.to_string(),
         row.site_count.to_string(),
         row.unlisted_sample_count.to_string(),

@@ -1,20 +1,27 @@
 //! The related composites of some people of a dataset, by docs/reference/verdicts.md.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
+use fedvar_genome::ambiguity::compute_certain_interval;
+use fedvar_genome::haplotype::{Allele, CarriedAllele, CompositeSearch, Owner, Target, list_short_changes};
 use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::normalize::{SpanFields, normalize_allele};
 use fedvar_genome::variant::Variant;
-use fedvar_testkit::oracle::alignment::{Edit, Reference, is_related, list_candidate_edits};
-use fedvar_testkit::oracle::composites::{MAX_COMPOSITE_SIZE, NearbyVariant, has_placement, list_subsets};
+use fedvar_testkit::oracle::alignment::{Edit, Reference, apply_edits, is_related, list_candidate_edits};
+use fedvar_testkit::oracle::composites::{
+    MAX_CLUSTER_GAP, MAX_COMPOSITE_SIZE, NearbyVariant, has_placement, list_subsets, split_clusters,
+};
 use itertools::Itertools;
 
 use super::people_model::{Model, Predicate, is_structural};
 
 /// No composite here changes a base that is further from its variants.
 const MAX_REACH: u64 = 12;
-/// The length of a run of eight variants that are as far apart as possible.
-const MAX_RUN_LENGTH: u64 = 8 * 12;
+/// The length of a run of nine variants that are as far apart as possible.
+const MAX_RUN_LENGTH: u64 = 9 * 12;
+/// A region combines this many consecutive variants of a longer run than [`MAX_COMPOSITE_SIZE`].
+const MAX_WINDOW_SIZE: usize = 6;
 
 pub struct RepeatReference;
 
@@ -24,63 +31,99 @@ impl Reference for RepeatReference {
     }
 }
 
-/// Returns whether `condition` holds for the variants and the edits of a composite near `interval`, in one of `people`
-/// who does not carry `query`.
-fn has_composite(
+pub static SEQUENCE: LazyLock<Vec<u8>> = LazyLock::new(|| b"ATTT".repeat(250));
+
+/// Indexes into some nearby variants.
+struct Cluster {
+    indexes: Vec<usize>,
+    /// `None` if it can have variants without genotypes.
+    person: Option<u32>,
+}
+
+fn is_carried(model: &Model, person: u32, variant: &Variant) -> bool {
+    model.count_person(person, variant, &|other| other == variant).0.carrier_count > 0
+}
+
+/// Returns the small variants in `interval`, and their clusters in those of `people` who do not carry `query`.
+fn list_clusters(
     model: &Model,
     people: &[u32],
     interval: Interval,
     query: Option<&Variant>,
-    condition: impl Fn(&[&Variant], &[&Edit]) -> bool,
-) -> bool {
-    let count_people =
-        |people: &[u32], variant: &Variant| model.count_people(people, variant, &|other| other == variant);
-    let neighborhood = interval.extend_left(2 * MAX_REACH).extend_right(2 * MAX_REACH);
-    let run_interval = neighborhood.extend_left(MAX_RUN_LENGTH).extend_right(MAX_RUN_LENGTH);
-    let variants = model
-        .list_variants()
-        .into_iter()
-        .filter(|variant| !is_structural(variant) && variant.span().overlaps(run_interval));
+) -> (Vec<NearbyVariant>, Vec<Cluster>) {
+    let count_people = |variant: &Variant| model.count_people(people, variant, &|other| other == variant);
+    let variants = model.list_variants().into_iter();
+    let variants = variants.filter(|variant| !is_structural(variant) && variant.span().overlaps(interval));
     let variants = variants.map(|variant| NearbyVariant::new(variant, &RepeatReference)).collect_vec();
-    let has_hit = query.is_some_and(|query| count_people(people, query).exists());
+    let has_hit = query.is_some_and(|query| count_people(query).exists());
     let is_uncounted = |NearbyVariant { variant, .. }: &NearbyVariant| {
-        count_people(people, variant).has_uncounted_evidence()
+        count_people(variant).has_uncounted_evidence()
             || model.has_withdrawn_evidence(people, &|other| other == variant)
     };
     let uncounted_indexes = variants.iter().positions(|variant| !has_hit && is_uncounted(variant)).collect_vec();
-    let mut index_lists = vec![uncounted_indexes.clone()];
-    for &person in people {
-        let is_carried = |variant: &Variant| count_people(&[person], variant).carrier_count > 0;
-        if !query.is_some_and(is_carried) {
-            let indexes = variants.iter().positions(|nearby| is_carried(&nearby.variant)).collect_vec();
-            index_lists.extend([indexes.iter().merge(&uncounted_indexes).copied().dedup().collect(), indexes]);
+    let mut index_lists = vec![(uncounted_indexes.clone(), None)];
+    for &person in people.iter().filter(|&&person| !query.is_some_and(|query| is_carried(model, person, query))) {
+        let indexes = variants.iter().positions(|nearby| is_carried(model, person, &nearby.variant)).collect_vec();
+        if !uncounted_indexes.is_empty() {
+            index_lists.push((indexes.iter().merge(&uncounted_indexes).copied().dedup().collect(), None));
+        }
+        index_lists.push((indexes, Some(person)));
+    }
+    let mut clusters = Vec::new();
+    for (indexes, person) in index_lists {
+        for members in split_clusters(&variants, &indexes.into_iter().map(|index| (index, None)).collect_vec()) {
+            clusters.push(Cluster { indexes: members.into_iter().map(|member| member.0).collect(), person });
         }
     }
-    if query.is_none() {
-        // A region has no nearest variants, so each run of consecutive ones is searched.
-        let runs = index_lists.iter().flat_map(|indexes| indexes.windows(indexes.len().clamp(1, MAX_COMPOSITE_SIZE)));
-        index_lists = runs.map(<[_]>::to_vec).collect();
-    }
-    let list_compatible = |indexes: Vec<usize>| {
-        list_subsets(
-            &variants,
-            &indexes.into_iter().map(|index| (index, None)).collect_vec(),
-            interval.start,
-            interval.end + 1,
-        )
+    (variants, clusters)
+}
+
+/// Returns the distinct subsets of the members of each of `runs` that are nearest to `interval`.
+fn list_run_subsets<'a>(
+    variants: &[NearbyVariant],
+    runs: impl Iterator<Item = &'a [usize]>,
+    interval: Interval,
+) -> Vec<Vec<usize>> {
+    let list_own = |indexes: &[usize]| {
+        let members = indexes.iter().map(|&index| (index, None)).collect_vec();
+        list_subsets(variants, &members, interval.start, interval.end + 1)
     };
-    index_lists.into_iter().unique().flat_map(list_compatible).unique().any(|subset| {
-        let members = subset.iter().map(|&index| &variants[index].variant).collect_vec();
-        members.iter().any(|variant| variant.span().overlaps(neighborhood))
-            && has_placement(&variants, &subset, |edits| condition(&members, edits))
-    })
+    runs.unique().flat_map(list_own).unique().collect()
+}
+
+/// No naive model equals the graph that decides for a long run, so this uses the service's own.
+fn may_be_related_to_run(model: &Model, person: u32, query: &Variant) -> bool {
+    let variants = model.list_variants().into_iter();
+    let variants = variants.filter(|variant| !is_structural(variant) && is_carried(model, person, variant));
+    let create_allele = |variant: &Variant| Allele::new(variant, Some(&*SEQUENCE)).unwrap();
+    let (query, alleles) = (create_allele(query), variants.map(|variant| create_allele(&variant)).collect_vec());
+    let mut search = CompositeSearch::new(Target::Variant(&query), &alleles, Some(&*SEQUENCE));
+    let members = (0..alleles.len()).map(|allele_index| CarriedAllele { allele_index, phase: None });
+    search.find_related_alleles(members.collect(), Owner::Person);
+    search.has_reached_bound()
 }
 
 pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> bool {
-    !is_structural(query)
-        && has_composite(model, people, query.span(), Some(query), |_, edits| {
-            is_related(&RepeatReference, &Edit::from_variant(query), edits)
-        })
+    if is_structural(query) {
+        return false;
+    }
+    let (edit, neighborhood) =
+        (Edit::from_variant(query), query.span().extend_left(2 * MAX_REACH).extend_right(2 * MAX_REACH));
+    let interval = neighborhood.extend_left(MAX_RUN_LENGTH).extend_right(MAX_RUN_LENGTH);
+    let (variants, clusters) = list_clusters(model, people, interval, Some(query));
+    let is_related_subset = |subset: &Vec<usize>| {
+        subset.iter().any(|&index| variants[index].variant.span().overlaps(neighborhood))
+            && has_placement(&variants, subset, |edits| is_related(&RepeatReference, &edit, edits))
+    };
+    let is_related_run = |Cluster { indexes, person }: &Cluster| {
+        indexes.len() > MAX_COMPOSITE_SIZE
+            && indexes
+                .iter()
+                .any(|&index| variants[index].measure_gap(edit.position, edit.get_end()) <= MAX_CLUSTER_GAP)
+            && person.is_some_and(|person| may_be_related_to_run(model, person, query))
+    };
+    let runs = clusters.iter().map(|cluster| &cluster.indexes[..]);
+    list_run_subsets(&variants, runs, query.span()).iter().any(is_related_subset) || clusters.iter().any(is_related_run)
 }
 
 /// Returns the SNVs and indels that are related to the composite of `edits`, each with its certain interval.
@@ -96,20 +139,71 @@ fn list_parts(edits: &[&Edit]) -> Vec<(Variant, Interval)> {
     candidates.filter(|edit| is_related(&RepeatReference, edit, edits)).map(describe_part).collect()
 }
 
-/// The whole contig is one repeat, so a composite anywhere can have an indel that is in `regions`.
-pub fn has_region_composite(
-    model: &Model,
-    people: &[u32],
-    regions: &[Interval],
-    is_kept: Predicate,
-    is_common: Predicate,
-) -> bool {
+/// Returns the one variant that has all `edits`.
+fn join_edits(edits: &[&Edit]) -> Option<Variant> {
+    let (start, end) = (edits[0].position.saturating_sub(1).max(1), edits[edits.len() - 1].get_end() + 1);
+    let [reference, alternate] =
+        [&[][..], edits].map(|edits| String::from_utf8(apply_edits(&RepeatReference, start, end, edits)).unwrap());
+    Some(normalize_allele(start, &reference, &alternate, SpanFields::default(), Some(&*SEQUENCE))?.variant)
+}
+
+/// The conditions of a query of regions.
+pub struct RegionConditions<'a> {
+    pub regions: &'a [Interval],
+    /// Whether the filter, apart from its frequency, can keep any spelled variant.
+    pub may_keep: Predicate<'a>,
+    /// The same for its consequences alone.
+    pub may_have_consequence: Predicate<'a>,
+    pub is_common: Predicate<'a>,
+    pub max_rare_carrier_count: usize,
+}
+
+/// The whole contig is one repeat, so a composite anywhere can have an indel that is in the regions. `all_people` are
+/// those of the dataset.
+pub fn has_region_composite(model: &Model, [people, all_people]: [&[u32]; 2], conditions: &RegionConditions) -> bool {
     type PartsByEdits = BTreeMap<Vec<Edit>, Vec<(Variant, Interval)>>;
     static PARTS_BY_EDITS: Mutex<PartsByEdits> = Mutex::new(BTreeMap::new());
-    has_composite(model, people, Interval::WHOLE_CONTIG, None, |members, edits| {
-        let mut parts_by_edits = PARTS_BY_EDITS.lock().unwrap();
-        let parts = parts_by_edits.entry(edits.iter().copied().cloned().collect()).or_insert_with(|| list_parts(edits));
-        !members.iter().all(|variant| is_common(variant))
-            && parts.iter().any(|(variant, interval)| overlaps_any(regions, *interval) && is_kept(variant))
-    })
+    let &RegionConditions { regions, may_keep, may_have_consequence, is_common, max_rare_carrier_count } = conditions;
+    let (variants, clusters) = list_clusters(model, people, Interval::WHOLE_CONTIG, None);
+    let is_all_common = |indexes: &[usize]| indexes.iter().all(|&index| is_common(&variants[index].variant));
+    let (long_runs, clusters): (Vec<_>, Vec<_>) = clusters.iter().partition(|Cluster { indexes, person }| {
+        indexes.len() > MAX_COMPOSITE_SIZE && person.is_some() && !is_all_common(indexes)
+    });
+    let is_related_run = |Cluster { indexes, .. }: &Cluster| {
+        let edits = indexes.iter().map(|&index| Edit::from_variant(&variants[index].variant));
+        let bases = edits.map(|edit| Interval::new(edit.position, edit.get_end())).reduce(Interval::enclose).unwrap();
+        let bases = bases.extend_left(MAX_CLUSTER_GAP).extend_right(MAX_CLUSTER_GAP);
+        let mut parts = regions.iter().filter_map(|region| region.intersect(bases));
+        parts.any(|part| list_short_changes(part, &*SEQUENCE).iter().any(may_have_consequence))
+    };
+    let is_rare = |subset: &[usize]| {
+        let has_all = |&&person: &&u32| subset.iter().all(|&index| is_carried(model, person, &variants[index].variant));
+        people.iter().any(|person| has_all(&person))
+            && all_people.iter().filter(has_all).count() <= max_rare_carrier_count
+    };
+    let is_related_composite = |subset: &[usize], edits: &[&Edit]| {
+        let is_whole_kept = || {
+            join_edits(edits).is_some_and(|whole| {
+                let interval = compute_certain_interval(&whole, Some(&*SEQUENCE));
+                overlaps_any(regions, interval) && may_keep(&whole) && !is_common(&whole)
+            })
+        };
+        if is_all_common(subset) {
+            let is_adjacent = edits.iter().tuple_windows().all(|(left, right)| right.position <= left.get_end() + 1);
+            return is_adjacent && is_whole_kept() && is_rare(subset);
+        }
+        let key = Vec::from_iter(edits.iter().copied().cloned());
+        let known_parts = PARTS_BY_EDITS.lock().unwrap().get(&key).cloned();
+        let mut parts = known_parts.unwrap_or_else(|| list_parts(edits));
+        PARTS_BY_EDITS.lock().unwrap().entry(key).or_insert_with(|| parts.clone());
+        parts.retain(|(variant, interval)| overlaps_any(regions, *interval) && !is_common(variant));
+        parts.iter().any(|(variant, _)| may_keep(variant)) || !parts.is_empty() && is_whole_kept()
+    };
+    // A region has no nearest variants, so each run of consecutive ones is searched.
+    let runs = clusters.iter().flat_map(|Cluster { indexes, .. }| {
+        indexes.windows(if indexes.len() > MAX_COMPOSITE_SIZE { MAX_WINDOW_SIZE } else { indexes.len() })
+    });
+    long_runs.into_iter().any(is_related_run)
+        || (list_run_subsets(&variants, runs, Interval::WHOLE_CONTIG).iter())
+            .any(|subset| has_placement(&variants, subset, |edits| is_related_composite(subset, edits)))
 }

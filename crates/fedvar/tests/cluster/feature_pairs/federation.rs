@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
+use super::filter::ANNOTATION;
 use super::people_model::{BASE_COUNT, File, Model};
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script};
 
@@ -141,10 +142,11 @@ impl Dataset {
         Self { id, site_index, is_lifted, form, max_detail, model, people, unfiltered: None, entries }
     }
 
-    /// Returns the dataset as a query with `pass_only` sees it.
-    pub fn hide_calls(&self, pass_only: bool) -> Self {
-        let model = Model { pass_only, ..self.model.clone() };
-        Self { model, unfiltered: pass_only.then(|| self.clone().into()), ..self.clone() }
+    /// Returns the dataset as a query with `pass_only` and `calls` sees it.
+    pub fn hide_calls(&self, pass_only: bool, is_high_quality: bool) -> Self {
+        let mut model = Model { pass_only, ..self.model.clone() };
+        model.files.iter_mut().filter(|_| is_high_quality).for_each(File::hide_low_quality_calls);
+        Self { model, unfiltered: (pass_only || is_high_quality).then(|| self.clone().into()), ..self.clone() }
     }
 
     fn write_files(&self, site: &TestSite) {
@@ -230,12 +232,15 @@ impl Federation {
             site.write_reference(&"ATTT".repeat(250));
             federation.sites.push(site);
         }
-        let [reference_path, chain_path] =
-            ["reference.fa", "chain"].map(|name| federation.sites[0].directory.join(name));
+        let [reference_path, chain_path, annotation_path] =
+            ["reference.fa", "chain", "genes.gff3"].map(|name| federation.sites[0].directory.join(name));
         fs::write(&chain_path, CHAIN).unwrap();
+        fs::write(&annotation_path, ANNOTATION).unwrap();
         federation.cluster.add_assembly("old", Some(&reference_path)).await;
-        let [reference_url, chain_url] = [reference_path, chain_path].map(|path| format!("file://{}", path.display()));
-        let body = json!({"reference_url": reference_url, "chain_urls": {"old": chain_url}});
+        let [reference_url, chain_url, annotation_url] =
+            [reference_path, chain_path, annotation_path].map(|path| format!("file://{}", path.display()));
+        let body =
+            json!({"reference_url": reference_url, "chain_urls": {"old": chain_url}, "annotation_url": annotation_url});
         federation.send_change("PUT /v1/assemblies/new", body).await;
         federation.send_change("PATCH /v1/sites/uncached", json!({"cache_ttl_s": 0})).await;
         federation

@@ -65,19 +65,20 @@ pub fn compute_carrier_frequency(counts: &VariantCounts) -> Option<f64> {
 /// Returns the fields that a variant's count and its row share.
 pub fn build_count_fields(counts: &VariantCounts) -> Value {
     let is_known = counts.carrier_count > 0 || !counts.exists();
+    let mask_count = |count: i32| (is_known || count > 0).then_some(count);
     let allele_number = counts.allele_number + 2 * counts.unlisted_sample_count - counts.off_target_allele_number;
     json!({
         "carrier_count": is_known.then_some(counts.carrier_count),
         "allele_count": is_known.then_some(counts.allele_count),
-        "homozygous_count": counts.homozygous_count,
-        "hemizygous_count": counts.hemizygous_count,
-        "filtered_carrier_count": counts.filtered_carrier_count,
+        "homozygous_count": mask_count(counts.homozygous_count),
+        "hemizygous_count": mask_count(counts.hemizygous_count),
+        "filtered_carrier_count": mask_count(counts.filtered_carrier_count),
         "sample_count": counts.count_samples(),
         "called_sample_count": counts.called_sample_count,
         "missing_sample_count": counts.missing_sample_count,
         "unlisted_sample_count": counts.unlisted_sample_count,
         "allele_number": counts.allele_number,
-        "off_target_carrier_count": counts.off_target_carrier_count,
+        "off_target_carrier_count": mask_count(counts.off_target_carrier_count),
         "carrier_frequency": compute_carrier_frequency(counts).filter(|_| is_known),
         "allele_frequency": compute_fraction(counts.allele_count - counts.off_target_allele_count, allele_number).filter(|_| is_known),
     })

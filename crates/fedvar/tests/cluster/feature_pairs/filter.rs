@@ -1,8 +1,19 @@
 //! The filters of docs/reference/filters.md, other than the one on the frequency.
 
+use std::sync::LazyLock;
+
+use fedvar_api::filter::RowFilter;
+use fedvar_consequence::{
+    Condition, ConsequenceFilter, FilterParts, GeneticCode, Match, TranscriptModel, parse_consequences,
+};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::VariantClass;
 use serde_json::{Value, json};
 
+use super::composites::SEQUENCE;
 use super::people_model::{get_symbolic_type, is_structural};
 
 /// It is between the lengths of the short and of the long symbolic alleles.
@@ -13,7 +24,34 @@ pub enum Filter {
     Type(&'static str),
     MinLength,
     MaxLength,
+    /// An index into [`TERMS`].
+    Consequence(usize),
 }
+
+/// Only substitutions have them.
+pub const TERMS: [&str; 2] = ["missense_variant", "synonymous_variant"];
+/// One gene, all of whose bases are coding.
+pub const ANNOTATION: &str = "##gff-version 3
+chr1\t.\tgene\t1\t999\t.\t+\t.\tID=g1;Name=GENE1
+chr1\t.\tmRNA\t1\t999\t.\t+\t.\tID=t1;Parent=g1
+chr1\t.\texon\t1\t999\t.\t+\t.\tParent=t1
+chr1\t.\tCDS\t1\t999\t.\t+\t0\tParent=t1
+";
+
+/// The consequence of one variant has its own tests, so the model takes it from the service's library.
+static CONSEQUENCE_FILTERS: LazyLock<[ConsequenceFilter; 2]> = LazyLock::new(|| {
+    let (span, code) = (Interval::new(1, 999), GeneticCode::for_contig(&ContigKey::new("1")));
+    TERMS.map(|term| {
+        let transcript = Transcript { exons: vec![span], coding_span: Some(span), ..Transcript::default() };
+        let model = TranscriptModel::new(transcript, &*SEQUENCE, code).unwrap();
+        let parts = FilterParts { transcripts: vec![(model.into(), true)], ..FilterParts::default() };
+        ConsequenceFilter::new(
+            Condition { terms: parse_consequences(term).unwrap(), protein_change: None },
+            code,
+            parts,
+        )
+    })
+});
 
 /// Returns whether two symbolic alleles have the same type for the rules about related variants.
 pub fn has_same_type(first: &Variant, second: &Variant) -> bool {
@@ -38,14 +76,31 @@ impl Filter {
             Self::Type(name) => json!({"variant_types": [name]}),
             Self::MinLength => json!({"min_length": STRUCTURAL_LENGTH}),
             Self::MaxLength => json!({"max_length": STRUCTURAL_LENGTH - 1}),
+            Self::Consequence(index) => json!({"consequences": [TERMS[index]]}),
         }
+    }
+
+    /// Returns whether `variant` has the filter's consequence, if it names one.
+    pub fn classify(self, variant: &Variant) -> Match {
+        let Self::Consequence(index) = self else { return Match::Certain };
+        CONSEQUENCE_FILTERS[index].classify(variant, Default::default(), &*SEQUENCE)
+    }
+
+    /// Returns whether it can keep a composite, or a part of one. Unlike a record, that can be an MNV or complex.
+    pub fn may_keep_composite(self, variant: &Variant) -> bool {
+        if let Self::Consequence(_) = self {
+            let is_substitution = VariantClass::from_variant(variant, Default::default()).is_substitution();
+            return is_substitution && self.classify(variant) != Match::No;
+        }
+        let filter: RowFilter = serde_json::from_value(self.to_json()).unwrap();
+        filter.build_matcher().unwrap().matches(variant, Default::default())
     }
 
     /// Returns the values of [`is_structural`] for which a file can cover a region.
     pub fn list_covered_types(self) -> &'static [bool] {
         match self {
             // No call set of the model has a structural insertion.
-            Self::Type("SNV" | "INS") | Self::MaxLength => &[false],
+            Self::Type("SNV" | "INS") | Self::MaxLength | Self::Consequence(_) => &[false],
             Self::Type("DEL") => &[false, true],
             _ => &[true],
         }
@@ -62,6 +117,7 @@ impl Filter {
             Self::Type(name) => name == get_symbolic_type(&variant.alternate).unwrap_or(spelled_type),
             Self::MinLength => variant.end - variant.position >= STRUCTURAL_LENGTH,
             Self::MaxLength => variant.end - variant.position < STRUCTURAL_LENGTH,
+            Self::Consequence(_) => spelled_type == "SNV" && self.classify(variant) == Match::Certain,
         }
     }
 

@@ -39,8 +39,11 @@ const REGRESSION_SEEDS: [u64; 7] = [
     370, // An empty file of several people is in a call set of gVCFs.
 ];
 /// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
-const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
+/// The five shapes of regions can have consequences, and their two counts `min_dosage`, with and without those.
+const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5 + 5 + 2 * 2;
 const QUESTIONS_PER_SEED: usize = 150;
+/// These follow the others, so that each regression seed keeps its case.
+const FURTHER_QUESTIONS_PER_SEED: usize = 75;
 
 fn select_fields(result: &Value, names: &[&str]) -> Value {
     names.iter().filter_map(|&name| Some((name, result.get(name)?.clone()))).collect()
@@ -142,9 +145,10 @@ fn compute_document(question: &Question, datasets: &[&Dataset]) -> Value {
 /// The model takes longer than the service, so it runs on all cores.
 fn compute_documents(questions: &[Question], datasets: &[Dataset]) -> Vec<Value> {
     let mut documents = vec![Value::Null; questions.len()];
-    for pass_only in [false, true] {
-        let datasets = Vec::from_iter(datasets.iter().map(|dataset| dataset.hide_calls(pass_only)));
-        let entries = questions.par_iter().zip(&mut documents).filter(|(question, _)| question.pass_only == pass_only);
+    for options in itertools::iproduct!([false, true], [false, true]) {
+        let datasets = Vec::from_iter(datasets.iter().map(|dataset| dataset.hide_calls(options.0, options.1)));
+        let entries = questions.par_iter().zip(&mut documents);
+        let entries = entries.filter(|(question, _)| (question.pass_only, question.is_high_quality) == options);
         entries.for_each(|(question, document)| {
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
             *document = compute_document(question, &datasets);
@@ -168,7 +172,11 @@ async fn answers_equal_the_model() {
             |index| Dataset::generate(random, format!("d{seed}-{index}"), [0, 1, 2, 0, 2][index], index == 3, &loci);
         let datasets: Vec<_> = (0..5).map(generate_dataset).collect();
         federation.register_datasets(&datasets).await;
-        let questions = Vec::from_iter((0..QUESTIONS_PER_SEED).map(|_| Question::draw(random, &loci, datasets.len())));
+        let draw_question = |index| {
+            let question = Question::draw(random, &loci, datasets.len());
+            if index < QUESTIONS_PER_SEED { question } else { question.draw_further_options(random) }
+        };
+        let questions = Vec::from_iter((0..QUESTIONS_PER_SEED + FURTHER_QUESTIONS_PER_SEED).map(draw_question));
         let expected_documents = tokio::task::block_in_place(|| compute_documents(&questions, &datasets));
         for (question, expected) in questions.iter().zip(expected_documents) {
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();

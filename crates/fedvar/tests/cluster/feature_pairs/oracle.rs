@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::Combine;
+use fedvar_consequence::Match;
 use fedvar_evaluate::VariantCounts;
 use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
 use serde_json::{Value, json};
 
-use super::composites::{has_region_composite, has_variant_composite};
+use super::composites::{RegionConditions, has_region_composite, has_variant_composite};
 use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
@@ -120,6 +121,7 @@ pub struct Oracle<'a> {
     common_variants: BTreeSet<Variant>,
     /// Those of `common_variants` that are rare with all people of their carriers' datasets.
     possibly_rare_variants: BTreeSet<Variant>,
+    max_rare_carrier_count: usize,
     /// A miss is compared with that among all calls.
     compares_all_calls: bool,
     common_flanks: Vec<Flank>,
@@ -130,6 +132,7 @@ impl<'a> Oracle<'a> {
         let discloses_people = question.selects_affected
             || question.groups_by_status
             || question.max_carrier_frequency.is_some()
+            || question.min_dosage.is_some()
             || matches!(question.target, Target::List(_, Some(_)));
         let is_lifted = match &question.target {
             Target::Variant(query) => lift_variant(query).is_some(),
@@ -149,7 +152,9 @@ impl<'a> Oracle<'a> {
             undecided_people: Vec::new(),
         }));
         let is_complete = cohorts.len() == consulted_datasets.len();
+        let person_count: usize = cohorts.iter().map(|cohort| cohort.people.len()).sum();
         let mut oracle = Self {
+            max_rare_carrier_count: (question.max_carrier_frequency.unwrap_or(0.0) * person_count as f64) as usize,
             question,
             cohorts,
             is_complete,
@@ -628,25 +633,42 @@ impl<'a> Oracle<'a> {
             let is_common = &|variant: &Variant| {
                 self.common_variants.contains(variant) && !self.possibly_rare_variants.contains(variant)
             };
-            has_region_composite(
-                &dataset.model,
-                people,
-                &merge_intervals(regions.to_vec()),
-                &|variant| {
-                    !is_common(variant) && self.question.filter.is_none_or(|filter| filter.keeps_variant(variant))
-                },
+            let filter = self.question.filter;
+            let conditions = RegionConditions {
+                regions: &merge_intervals(regions.to_vec()),
+                may_keep: &|variant| filter.is_none_or(|filter| filter.may_keep_composite(variant)),
+                may_have_consequence: &|variant| filter.is_none_or(|filter| filter.classify(variant) != Match::No),
                 is_common,
-            )
+                max_rare_carrier_count: self.max_rare_carrier_count,
+            };
+            has_region_composite(&dataset.model, [people, &dataset.people], &conditions)
         };
-        let has_hit = kept_lookups.iter().flatten().any(|lookup| lookup.counts.exists());
+        let min_dosage = self.question.min_dosage.unwrap_or(1) as i32;
+        // The copies, the dosage, and the dosage with the missing alleles.
+        let sum_dosages = |cohort_index: usize, person_index: usize| {
+            kept_lookups.iter().fold([0; 3], |[copy_count, dosage, max_dosage], lookups| {
+                let counts = lookups[cohort_index].person_counts[person_index];
+                let own_dosage = counts.allele_count + counts.hemizygous_count;
+                let own_max_dosage = own_dosage + counts.unknown_zygosity_carrier_count;
+                [copy_count + counts.allele_count, dosage + own_dosage, max_dosage + own_max_dosage]
+            })
+        };
+        let list_dosages = || {
+            let cohorts = self.cohorts.iter().enumerate();
+            cohorts.flat_map(|(index, cohort)| (0..cohort.people.len()).map(move |person| sum_dosages(index, person)))
+        };
+        let has_uncounted_evidence = kept_lookups.iter().flatten().any(|lookup| lookup.counts.has_uncounted_evidence());
+        evidence.has_carrier = list_dosages().any(|[_, dosage, _]| dosage >= min_dosage);
+        evidence.has_uncounted_evidence = has_uncounted_evidence && min_dosage == 1;
+        evidence.has_related_variants |= min_dosage > 1
+            && (has_uncounted_evidence
+                || list_dosages().any(|[_, dosage, max_dosage]| (dosage + 1..=max_dosage).contains(&min_dosage)));
+        let has_hit = evidence.has_carrier || evidence.has_uncounted_evidence;
         evidence.has_related_variants |= !has_hit && self.has_flank_in(regions);
         if !has_hit && !evidence.has_related_variants && types.contains(&false) {
             evidence.has_related_variants = self.cohorts.iter().any(has_composite);
         }
-        let list_counts = || kept_lookups.iter().flatten().map(|lookup| lookup.counts);
         evidence.has_hit = has_hit;
-        evidence.has_carrier = list_counts().any(|counts| counts.carrier_count > 0);
-        evidence.has_uncounted_evidence = list_counts().any(|counts| counts.has_uncounted_evidence());
         for oracles in self.cohorts.iter().filter(|_| !has_hit).filter_map(|cohort| self.show_all_calls(cohort)) {
             let [own, all] = oracles.map(|oracle| oracle.evaluate_regions(regions).0);
             evidence.is_filtered |= all.shows_more_than(&own);
@@ -666,16 +688,18 @@ impl<'a> Oracle<'a> {
             let list_lookups = || kept_lookups.iter().map(|lookups| &lookups[cohort_index]);
             let mut counts = VariantCounts::default();
             list_lookups().for_each(|lookup| counts += lookup.counts);
-            let is_uncounted = counts.has_uncounted_evidence() && (kind != Exists || counts.carrier_count == 0);
+            let is_uncounted =
+                min_dosage == 1 && counts.has_uncounted_evidence() && (kind != Exists || counts.carrier_count == 0);
             uncounted_ids.extend((is_uncounted || counts.exists() && dataset.max_detail < kind).then_some(&dataset.id));
             let files =
                 Vec::from_iter(regions.iter().flat_map(|&region| dataset.model.list_covering_files(region, types)));
             for (index, person) in people.iter().enumerate().filter(|_| dataset.max_detail >= kind) {
-                let copy_count: i32 = list_lookups().map(|lookup| lookup.person_counts[index].allele_count).sum();
+                let [copy_count, dosage, _] = sum_dosages(cohort_index, index);
                 let is_covered = files.iter().any(|file| file.people.contains(person));
                 sample_count += usize::from(is_covered || copy_count > 0 && kind != Exists);
-                (carrier_count, allele_count) =
-                    (carrier_count + usize::from(copy_count > 0), allele_count + copy_count);
+                if dosage >= min_dosage {
+                    (carrier_count, allele_count) = (carrier_count + 1, allele_count + copy_count);
+                }
             }
         }
         let mut fields = json!({"sample_count": sample_count, "uncounted_datasets": uncounted_ids});

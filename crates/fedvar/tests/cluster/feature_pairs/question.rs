@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::federation::{Dataset, Form, PAUSED_SITE_INDEX, format_detail};
-use super::filter::Filter;
+use super::filter::{Filter, TERMS};
 
 pub enum Target {
     Variant(Variant),
@@ -26,6 +26,8 @@ pub struct Question {
     pub target: Target,
     pub dataset_indexes: BTreeSet<usize>,
     pub pass_only: bool,
+    pub is_high_quality: bool,
+    pub min_dosage: Option<u32>,
     pub selects_affected: bool,
     pub groups_by_status: bool,
     pub filter: Option<Filter>,
@@ -93,12 +95,25 @@ impl Question {
             target,
             dataset_indexes: (0..random.random_range(1..6)).map(|_| random.random_range(0..dataset_count)).collect(),
             pass_only: random.random_bool(0.3),
+            is_high_quality: false,
+            min_dosage: None,
             selects_affected: random.random_bool(0.25),
             groups_by_status: kind == Count && random.random_bool(0.3),
             filter: random.random_bool(0.3).then(|| *Filter::ALL.choose(random).unwrap()),
             max_carrier_frequency: random.random_bool(0.25).then(|| *[0.0, 0.25, 0.5, 0.7].choose(random).unwrap()),
             dataset_limit: (has_region_rows && random.random()).then(|| random.random_range(1..4)),
         }
+    }
+
+    /// Adds `calls`, and to a query of regions `min_dosage` and consequences.
+    pub fn draw_further_options(mut self, random: &mut ChaCha8Rng) -> Self {
+        self.is_high_quality = random.random_bool(0.6);
+        if matches!(self.target, Target::Regions(_)) {
+            self.min_dosage = (self.kind == AnswerDetail::Count && random.random()).then(|| random.random_range(2..4));
+            let consequence = random.random_bool(0.4).then(|| Filter::Consequence(random.random_range(0..TERMS.len())));
+            self.filter = consequence.or(self.filter);
+        }
+        self
     }
 
     pub fn build_request(&self, datasets: &[&Dataset]) -> Value {
@@ -109,6 +124,8 @@ impl Question {
             "include_datasets": true,
             "dataset_limit": self.dataset_limit,
             "pass_only": self.pass_only,
+            "calls": if self.is_high_quality { "high_quality" } else { "all" },
+            "min_dosage": self.min_dosage,
             "people": self.selects_affected.then(|| json!({"status": ["affected"]})),
             "group_by": self.groups_by_status.then_some(["status"]),
         });
@@ -137,6 +154,7 @@ impl Question {
         let list_files = || datasets.iter().flat_map(|dataset| &dataset.model.files);
         vec![
             ("pass_only", self.pass_only),
+            ("calls", self.is_high_quality),
             ("people", self.selects_affected),
             ("filter", self.filter.is_some()),
             ("max_carrier_frequency", self.max_carrier_frequency.is_some()),
@@ -168,6 +186,8 @@ impl Question {
             ("combine any", matches!(self.target, Target::List(_, Some(Combine::Any)))),
             ("combine all", matches!(self.target, Target::List(_, Some(Combine::All)))),
             ("group_by", self.groups_by_status),
+            ("min_dosage", self.min_dosage.is_some()),
+            ("consequences", matches!(self.filter, Some(Filter::Consequence(_)))),
             ("dataset_limit", self.dataset_limit.is_some()),
         ]
     }
