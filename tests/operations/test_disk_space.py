@@ -118,7 +118,7 @@ def test_registration_that_does_not_fit_is_rejected_and_queries_go_on(federation
     assert register_dataset(federation, "large", files)["state"] == "active"
 
 
-@pytest.mark.parametrize(("low_disk_count", "expected_state"), [(1, "active")])
+@pytest.mark.parametrize(("low_disk_count", "expected_state"), [(1, "active"), (3, "rejected")])
 def test_low_disks_do_not_stop_a_withdrawal(federation, low_disk_count, expected_state):
     nodes = federation.get_nodes("coordinator")
     samples = " ".join(f"S{index}" for index in range(PERSON_COUNT))

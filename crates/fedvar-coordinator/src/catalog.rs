@@ -195,7 +195,24 @@ impl Coordinator {
         changes: Vec<CatalogChange>,
         check: impl Fn(&Catalog) -> ApiResult<()>,
     ) -> ApiResult<Commit> {
-        let prepared = self.prepare_changes(changes).await?;
+        self.commit_prepared_changes(self.prepare_changes(changes).await?, check).await
+    }
+
+    /// Like [`Self::commit_checked_changes`], but it can use the disk space below `--min-free-disk-mib`.
+    pub async fn commit_urgent_changes(
+        &self,
+        changes: Vec<CatalogChange>,
+        check: impl Fn(&Catalog) -> ApiResult<()>,
+    ) -> ApiResult<Commit> {
+        let staged = self.ledger.stage_urgent_changes(changes.clone()).await?;
+        self.commit_prepared_changes(PreparedChanges { changes, staged }, check).await
+    }
+
+    async fn commit_prepared_changes(
+        &self,
+        prepared: PreparedChanges,
+        check: impl Fn(&Catalog) -> ApiResult<()>,
+    ) -> ApiResult<Commit> {
         self.compare_and_set(|catalog| check(catalog).map(|()| ready(Ok(prepared.clone())))).await
     }
 

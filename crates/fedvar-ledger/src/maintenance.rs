@@ -1,6 +1,7 @@
 //! Periodic work: pings, the ledger clock, log compaction and metrics.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,9 @@ use crate::contact::Ping;
 use crate::manifest::{ImportProgress, Manifest};
 use crate::node::{Node, Session};
 use crate::raft::list_addresses;
+use crate::raft::log::Log;
 use crate::repair::checkpoint::advance_checkpoint;
+use crate::space::SpaceLimit;
 use crate::{LedgerError, LedgerResult};
 
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +26,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(200);
 /// The most that one update adds to the committed ledger time. A leader keeps its role without a quorum, and that time
 /// must not count towards retention.
 const MAX_CLOCK_STEP_MS: u64 = 3_000;
+
+/// Above this size of the purged entries in the log's files, the log is replaced by a copy.
+const MAX_PURGED_SIZE: u64 = 128 << 20;
 
 /// After a snapshot page was sent, the log is kept for this long, because its receiver needs
 /// every entry since the start of the transfer.
@@ -130,8 +136,22 @@ pub async fn run_compaction(node: Arc<Node>) {
         if let Ok(session) = node.get_session() {
             metrics.log_size.set(session.stores.log.get_byte_count() as i64);
             let _ = compact_log(&node, &session).await;
+            if let Err(error) = free_purged_entries(&node, &session.stores.log).await {
+                tracing::warn!(%error, "cannot remove the purged entries from the log's files");
+            }
         }
     }
+}
+
+/// The store compacts its files only while it receives writes, so the parts of a large change could stay for days.
+async fn free_purged_entries(node: &Node, log: &Log) -> io::Result<()> {
+    let max_purged_size = if node.check_local_disk().is_ok() { MAX_PURGED_SIZE } else { MAX_PURGED_SIZE / 8 };
+    // The copy delays commits, so it waits for the purge. Its journal holds the entries a second time.
+    let copy_size = 2 * log.get_byte_count();
+    let is_due = copy_size <= 4 * (node.config.retained_log_kib.max(1 << 10) << 10)
+        && log.get_file_size() > copy_size + max_purged_size;
+    let has_room = node.get_available_byte_count() > copy_size + node.get_min_free_size(SpaceLimit::Reserve);
+    if is_due && has_room && log.get_format_1_end_index().is_none() { log.rewrite_store().await } else { Ok(()) }
 }
 
 /// Purges the log up to the checkpoint and the last snapshot, and takes the snapshot for the next call.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::raft::{is_quorum, list_voter_addresses};
-use crate::{Ledger, LedgerError, LedgerResult};
+use crate::{ExecutorId, Ledger, LedgerError, LedgerResult};
 
 /// The part of `--min-free-disk-mib` that no large write uses, so that the log can go on.
 const RESERVED_SPACE_MIB: u64 = 32;
@@ -90,6 +90,17 @@ impl Node {
 }
 
 impl Ledger {
+    /// Returns those of `executors` whose disks are above `--min-free-disk-mib`, or all of them if none is.
+    pub fn prefer_writable_executors(&self, executors: &[ExecutorId]) -> Vec<ExecutorId> {
+        let peers = self.node.peers.lock();
+        let is_writable = |executor: &ExecutorId| match *executor == self.node.executor_id {
+            true => self.node.check_local_disk().is_ok(),
+            false => peers.values().any(|peer| peer.executor_id == *executor && !peer.is_disk_full),
+        };
+        let writable_executors: Vec<_> = executors.iter().copied().filter(is_writable).collect();
+        if writable_executors.is_empty() { executors.to_vec() } else { writable_executors }
+    }
+
     /// Returns what an operator must know about the disk of the coordinator at `address`, as of its last ping.
     pub fn find_disk_warning(&self, address: &str) -> Option<&'static str> {
         let (is_disk_full, lacks_copy_space) = match address == self.node.address {

@@ -78,14 +78,18 @@ pub async fn commit_withdrawals(
         let change = CatalogChange::PutDataset(dataset.into(), files.into());
         let check_version =
             |catalog: &Catalog| if get_version(catalog) == expected_version { Ok(()) } else { Err(report_conflict()) };
-        match state.commit_checked_changes(vec![change.clone()], check_version).await {
+        match state.commit_urgent_changes(vec![change.clone()], check_version).await {
             Ok(commit) => {
                 let mut catalog = Catalog::clone(&commit.previous);
                 catalog.apply_change(commit.version, change);
                 return Ok((catalog.into(), WithdrawalOutcome { version: Some(commit.version), ..outcome }));
             }
             Err(error) if error.code == "catalog_changed" => catalog = state.ledger.read_catalog().await?,
-            Err(error) => return Err(error),
+            Err(mut error) => {
+                error.message +=
+                    "\nThe sheet's withdrawals may not be in force: send the request again, or pause the site.";
+                return Err(error);
+            }
         }
         if get_site(&catalog) != authorized_site {
             return Err(report_conflict());

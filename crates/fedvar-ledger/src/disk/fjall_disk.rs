@@ -369,6 +369,10 @@ impl Store for FjallStore {
         self.progress.lock().has_all_writes
     }
 
+    fn get_table_size(&self, table: Table) -> u64 {
+        self.database.keyspaces[&table].disk_space()
+    }
+
     fn remove_on_drop(&self) {
         self.database.removal.is_enabled.store(true, Ordering::Relaxed);
     }

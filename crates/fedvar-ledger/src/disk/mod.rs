@@ -72,6 +72,10 @@ pub trait Store: View {
     fn sync(&self) -> io::Result<()>;
     /// Returns false if a power loss can have removed unsynced batches before the store was opened.
     fn has_all_writes(&self) -> bool;
+    /// Returns the size of the files of `table`, which can still hold removed values.
+    fn get_table_size(&self, _table: Table) -> u64 {
+        0
+    }
     /// Removes the store from the disk when its last user drops it.
     fn remove_on_drop(&self);
 }

@@ -190,6 +190,11 @@ impl Log {
         self.index.lock().byte_count
     }
 
+    /// Returns the size of the files with entries, in which purged ones stay until the store compacts them.
+    pub fn get_file_size(&self) -> u64 {
+        self.store.try_read().and_then(|store| Some(store.as_ref()?.get_table_size(Table::Log))).unwrap_or(0)
+    }
+
     /// Returns the last index that can be purged while `retained_byte_count` bytes remain.
     pub fn find_purge_index(&self, retained_byte_count: u64) -> Option<u64> {
         let index = self.index.lock();

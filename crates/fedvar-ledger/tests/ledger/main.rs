@@ -14,4 +14,5 @@ mod repair;
 mod restarts;
 mod safety;
 mod sole_voter;
+mod space;
 mod stored_data;
