@@ -21,7 +21,7 @@ use crate::merge::{
     Acceptance, BaselineError, CompleteDatasets, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass,
     merge_lookups,
 };
-use crate::plan::{CommonVariants, Plan, TargetForm};
+use crate::plan::{CommonVariants, LARGE_PLAN_TIMEOUT, Plan, TargetForm};
 use crate::progress::Progress;
 use crate::result_size::{ListSize, OutputBudget, OutputUsage};
 use crate::round::{Pass, Round};
@@ -95,6 +95,8 @@ struct Execution<'a, S> {
     plan: &'a Plan,
     progress: &'a Progress,
     deadline: Instant,
+    /// Replaces `deadline` when that passes, for the sites of `reread_datasets`.
+    second_pass_deadline: Option<Instant>,
     dispatcher: Dispatcher<'a>,
     merger: Merger<'a>,
     output_budget: OutputBudget<'a>,
@@ -133,7 +135,7 @@ pub(crate) async fn probe_outline(
     outline.plan_datasets(probes, duration, &directory.tuning)
 }
 
-/// Returns the answer without the sites of `failures`, at the latest shortly after `context.deadline`.
+/// Returns the answer without the sites of `failures`, at the latest shortly after `context.deadline` or that of a second pass.
 pub(crate) async fn execute_plan(
     progress: &Progress,
     directory: &ReaderDirectory,
@@ -313,6 +315,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             plan,
             progress,
             deadline: context.deadline,
+            second_pass_deadline: None,
             dispatcher,
             merger,
             pass,
@@ -563,10 +566,15 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn fail_unfinished_sites(&mut self) {
         let timeout_s = self.plan.timeout.as_secs_f64();
         let reason = format!("it answered too late to read the other sites at its rows within timeout_s {timeout_s}");
-        std::mem::take(&mut self.checkpoint).restore(&mut self.merger, &reason);
+        let extended_deadline = self.second_pass_deadline.take().filter(|&deadline| deadline > self.deadline);
+        match extended_deadline {
+            Some(deadline) => self.deadline = deadline,
+            None => std::mem::take(&mut self.checkpoint).restore(&mut self.merger, &reason),
+        }
         for site_index in 0..self.plan.sites.len() {
             let missing_task_count = self.merger.count_missing_tasks(site_index);
-            if missing_task_count > 0 {
+            let is_reread = self.reread_datasets.range(self.plan.sites[site_index].datasets.clone()).next().is_some();
+            if missing_task_count > 0 && !(is_reread && extended_deadline.is_some()) {
                 let task_count = self.plan.sites[site_index].count_tasks();
                 let reason =
                     format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
@@ -630,8 +638,14 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else {
             return self.checkpoint.record_sites(&self.merger);
         };
+        // The default timeout is that of the first pass, and each position can cost as much again.
+        let duration = self.plan.timeout.saturating_mul(positions.len() as u32).min(LARGE_PLAN_TIMEOUT);
         if self.plan.add_early_positions(positions, dataset_indexes.iter().copied()) {
             self.reread_datasets.clear();
+            if self.plan.echo.timeout_s.is_none() && self.pass.is_none() {
+                self.dispatcher.deadline = self.dispatcher.deadline.max(Instant::now() + duration);
+                self.second_pass_deadline = Some(self.dispatcher.deadline);
+            }
         }
         // The row merge fails a site that still lacks a requested position.
         if dataset_indexes.is_subset(&self.reread_datasets) {

@@ -119,6 +119,8 @@ pub(crate) struct Dispatcher<'a> {
     placer: Placer<'a>,
     task_builder: TaskBuilder,
     start_time: Instant,
+    /// The context's, unless a second pass has extended it.
+    pub deadline: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
@@ -143,6 +145,7 @@ impl<'a> Dispatcher<'a> {
             placer: Placer::new(plan, directory, context.query_id),
             task_builder: TaskBuilder::default(),
             start_time: Instant::now(),
+            deadline: context.deadline,
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
@@ -269,7 +272,7 @@ impl<'a> Dispatcher<'a> {
             query_id: self.context.query_id,
             class: self.context.task_class,
             user: self.context.user,
-            timeout_ms: self.context.deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
+            timeout_ms: self.deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
             tasks: tasks.collect(),
         };
         let channel = worker.get_channel(request.class);
@@ -332,6 +335,10 @@ impl<'a> Dispatcher<'a> {
         match failure {
             SiteFailure::CircuitOpen { silence, .. } if *silence < self.context.max_site_silence => 0,
             SiteFailure::CircuitOpen { .. } if is_open_everywhere && !may_have_data_elsewhere => u8::MAX,
+            // A worker can still have a pause that a coordinator's return to an older disk has undone.
+            SiteFailure::Paused => {
+                u8::from(self.directory.ledger.get_local_catalog().sites.get(&site.id).is_none_or(|site| site.paused))
+            }
             SiteFailure::Slow { .. } => u8::from(
                 self.context.max_site_silence.is_zero() && self.directory.get_queue_delay() < MAX_SLOW_SITE_QUEUE_DELAY,
             ),
@@ -391,7 +398,7 @@ impl<'a> Dispatcher<'a> {
         let now = Instant::now();
         // A young query gains the most from an early move.
         let interval = if now < self.start_time + 2 * CHECK_INTERVAL { CHECK_INTERVAL / 4 } else { CHECK_INTERVAL };
-        self.next_check.as_mut().reset(self.context.deadline.min(now + interval));
+        self.next_check.as_mut().reset(self.deadline.min(now + interval));
         let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now + MIN_RETRY_DELAY);
         self.ready_attempts.extend(due_attempts.map(|(_, attempt)| attempt));
         self.calls.retain(|_, call| {

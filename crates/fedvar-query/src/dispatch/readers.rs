@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use fedvar_ledger::Ledger;
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{GrantTable, WorkerId};
 use fedvar_protocol::placement::{ReaderPlacement, RunLayout};
@@ -134,7 +135,7 @@ impl ReaderTable {
 
 pub(crate) struct ReaderDirectory {
     transport: Transport,
-    get_grants: Box<dyn Fn() -> Arc<GrantTable> + Send + Sync>,
+    pub(super) ledger: Ledger,
     table: RwLock<Arc<ReaderTable>>,
     silence_timeout_ms: AtomicU32,
     /// Of the median worker.
@@ -157,11 +158,11 @@ impl ReaderDirectory {
         transport: Transport,
         tuning: QueryTuning,
         hot_blocks: HotBlocks,
-        get_grants: impl Fn() -> Arc<GrantTable> + Send + Sync + 'static,
+        ledger: Ledger,
     ) -> Self {
         Self {
             transport,
-            get_grants: Box::new(get_grants),
+            ledger,
             table: RwLock::default(),
             silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
             queue_delay_us: AtomicU32::new(0),
@@ -180,11 +181,11 @@ impl ReaderDirectory {
 
     pub(super) fn get_table(&self) -> Arc<ReaderTable> {
         let table = self.table.read().clone();
-        if Arc::ptr_eq(&table.grants, &(self.get_grants)()) {
+        if Arc::ptr_eq(&table.grants, &self.ledger.get_local_grants()) {
             return table;
         }
         let mut table = self.table.write();
-        let grants = (self.get_grants)();
+        let grants = self.ledger.get_local_grants();
         if !Arc::ptr_eq(&table.grants, &grants) {
             *table = Arc::new(self.build_table(grants, &table));
         }

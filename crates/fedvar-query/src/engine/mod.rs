@@ -113,12 +113,9 @@ impl QueryEngine {
         registry: &mut Registry,
     ) -> Self {
         let ledger = results.get_ledger().clone();
-        let grant_source = ledger.clone();
         let hot_capacity = (config.hot_cache_mib * f64::from(1 << 20)) as usize;
         let hot_blocks = HotBlocks::new(hot_capacity, &tuning, registry);
-        let directory = ReaderDirectory::new(transport.clone(), tuning.clone(), hot_blocks, move || {
-            grant_source.get_local_grants()
-        });
+        let directory = ReaderDirectory::new(transport.clone(), tuning.clone(), hot_blocks, ledger.clone());
         Self(Arc::new(EngineState {
             ledger,
             results,

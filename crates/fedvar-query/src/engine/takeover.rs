@@ -79,7 +79,7 @@ impl QueryEngine {
             if previous_queries.is_empty() && live_executors == scanned_executors && Instant::now() < next_scan_time {
                 continue;
             }
-            let queries = self.0.results.list_running_queries();
+            let (queries, candidates) = (self.0.results.list_running_queries(), ledger.prefer_writable_executors(&live_executors));
             next_scan_time = Instant::now() + SCAN_INTERVAL_PER_QUERY * queries.len() as u32;
             scanned_executors.clone_from(&live_executors);
             for query in queries {
@@ -95,7 +95,7 @@ impl QueryEngine {
                 let lost_duration = lost.detection_time.elapsed();
                 let is_assigned = is_own
                     || lost_duration >= ASSIGNMENT_TIMEOUT
-                    || assign_executor(query.id, &live_executors) == Some(own_executor);
+                    || assign_executor(query.id, &candidates) == Some(own_executor);
                 let is_recovering = lost_duration < UNREADY_TIMEOUT && ledger.is_reachable_peer(query.executor);
                 let is_idle = lost.takeover.as_ref().is_none_or(JoinHandle::is_finished)
                     && !self.0.running_queries.lock().contains_key(&query.id);
@@ -243,6 +243,7 @@ impl QueryEngine {
 
     pub(super) async fn offer_queries(&self, ids: &[QueryId], peers: &[ExecutorId]) {
         let (ledger, executor) = (&self.0.ledger, self.0.ledger.get_executor_id());
+        let peers = &ledger.prefer_writable_executors(peers);
         let offers = peers.iter().map(|&peer| {
             let ids: Vec<_> = ids.iter().copied().filter(|&id| assign_executor(id, peers) == Some(peer)).collect();
             async move {

@@ -75,3 +75,18 @@ async fn late_site_is_incomplete_if_its_second_pass_does_not_end() {
     assert_eq!(expected_records.as_array().unwrap().len(), 2);
     assert_includes(&document, json!({"incomplete_sites": ["s3"], "result": {"records": expected_records}}));
 }
+
+#[tokio::test(start_paused = true)]
+async fn default_timeout_does_not_count_the_second_pass() {
+    let cluster = start_with_three_sites(false).await;
+    let request = json!({"kind": "records", "region": "1:50000-50100"});
+    for (late_site, expected_sites) in [("", json!([])), ("s3", json!(["s3"]))] {
+        cluster.set_reaction(move |_, site, task| match site {
+            "s1" if task.early_positions.is_empty() => Reaction::AnswerAfter(Duration::from_secs(6)),
+            "s1" => Reaction::AnswerAfter(Duration::from_secs(8)),
+            _ if site == late_site => Reaction::AnswerAfter(Duration::from_secs(11)),
+            _ => ANSWER,
+        });
+        assert_eq!(cluster.run_query(request.clone()).await["incomplete_sites"], expected_sites);
+    }
+}

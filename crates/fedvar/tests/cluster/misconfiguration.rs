@@ -194,6 +194,28 @@ async fn running_worker_does_not_answer_from_an_undone_registration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn undone_pause_makes_no_site_incomplete_before_the_next_heartbeat() {
+    let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..create_options(1, 1) }).await;
+    let (admin, coordinator) = (test.get_admin_session(0), test.cluster.get_description().nodes[0].clone());
+    let restart_after = async |script| {
+        test.cluster.kill_node(0).await;
+        run_script(test.directory.path(), script, coordinator.data_directory.to_str().unwrap());
+        test.cluster.restart_node(0).unwrap();
+        test.cluster.wait_until_ready(0).await.unwrap();
+    };
+    restart_after(r#"cp -a "$0" older"#).await;
+    admin.fetch_document("PATCH /v1/sites/s2", json!({"paused": true})).await;
+    test.cluster.set_port_cut(1, coordinator.get_port().unwrap(), true).unwrap();
+    restart_after(r#"rm -r "$0"; mv older "$0""#).await;
+    let heal_link = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        test.cluster.set_port_cut(1, coordinator.get_port().unwrap(), false).unwrap();
+    };
+    let (document, ()) = tokio::join!(admin.query_variant("count"), heal_link);
+    assert_eq!(document["state"], "complete", "{document}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn stored_token_changes_nothing_without_a_quorum() {
     let test = TestCluster::start_with_options(create_options(3, 1)).await;
     let stored = test.get_admin_session(0).create_session(json!({"user": "rob", "role": "admin"})).await;
