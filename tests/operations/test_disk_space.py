@@ -45,11 +45,11 @@ DEFINE_STATVFS(statvfs64)
 
 
 @pytest.fixture
-def federation(tmp_path, monkeypatch):
+def federation(tmp_path, monkeypatch, request):
     library = tmp_path / "small_disk.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=SMALL_DISK, text=True, check=True)
     monkeypatch.setenv("LD_PRELOAD", str(library))
-    with start_federation(tmp_path, "--coordinators", 3) as federation:
+    with start_federation(tmp_path, "--coordinators", getattr(request, "param", 3)) as federation:
         federation.add_dataset(federation.write_vcf("small", "P1", [format_snv(100)]), dataset_id="small")
         yield federation
 
@@ -158,3 +158,24 @@ def test_checkpoint_that_does_not_fit_is_postponed(federation):
 def is_replaced(path, inode):
     with suppress(FileNotFoundError):
         return path.stat().st_ino != inode
+
+
+@pytest.mark.parametrize("federation", [5], indirect=True)
+def test_coordinator_with_a_low_disk_takes_over_no_query(federation):
+    service, nodes = federation.service, federation.get_nodes("coordinator")
+    records = [format_snv(position) for position in range(1, 20_000)]
+    federation.add_dataset(federation.write_vcf("rows", "P2", records), dataset_id="rows")
+    service.administer("PATCH", "/v1/sites/a", {"max_read_duration_s": 1})
+    set_free_space(federation, nodes[1:2], 200)
+    federation.inject_fault("unavailable")
+    request = {"kind": "records", "assembly": "GRCh38", "region": "chr1", "limit": 1, "timeout_s": 600}
+    ids = [service.send_request("POST", "/v1/queries?wait=0", request).json()["id"] for _ in range(16)]
+    kill_node(nodes[0])
+    federation.clear_fault()
+    service.url = nodes[2]["url"]
+
+    def fetch_states():
+        return {service.send_request("GET", f"/v1/queries/{query_id}").json().get("state") for query_id in ids}
+
+    wait_until(lambda: not fetch_states() & {"running", None})
+    assert fetch_states() == {"complete"}

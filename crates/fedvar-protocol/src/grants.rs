@@ -142,9 +142,17 @@ impl GrantTable {
 
     /// Returns the workers that hold usable permits for `site`.
     pub fn list_readers(&self, site: &str) -> Vec<Reader> {
+        self.list_members(site, |_, grant| grant.permit_count > 0)
+    }
+
+    /// Returns the workers that will read `site` once others have released their permits.
+    pub fn list_waiting_readers(&self, site: &str) -> Vec<Reader> {
+        self.list_members(site, |pool, grant| pool.cap > 0 && grant.permit_count == 0)
+    }
+
+    fn list_members(&self, site: &str, is_selected: impl Fn(&Pool, &Grant) -> bool) -> Vec<Reader> {
         self.list_site_pools(site)
-            .flat_map(|(_, pool)| &pool.grants)
-            .filter(|(_, grant)| grant.is_member && grant.permit_count > 0)
+            .flat_map(|(_, pool)| pool.grants.iter().filter(|(_, grant)| grant.is_member && is_selected(pool, grant)))
             .filter_map(|(&worker, grant)| {
                 let rpc_address = self.workers.get(&worker)?.rpc_address.clone();
                 Some(Reader { worker, rpc_address, permit_count: grant.permit_count })

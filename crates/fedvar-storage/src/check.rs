@@ -75,7 +75,7 @@ impl Storage {
     }
 
     async fn create_check(&self, site: Arc<Site>, is_reserved: bool) -> Result<SiteCheck, ReadError> {
-        let state = self.get_reader(&site.id)?.0;
+        let state = if is_reserved { self.get_granted_reader(&site.id) } else { self.get_reader(&site.id) }?.0;
         let reserved_pool = is_reserved.then(|| self.create_reserved_pool(&site));
         let mut endpoint =
             Endpoint::load(site, &self.secrets).await.map_err(|error| ReadError::SiteUnavailable(error.message))?;

@@ -314,7 +314,9 @@ impl Drop for Permit {
             if let Some(class) = self.handshake_class {
                 schedule.handshakes.record_end(class);
             }
-            if let Some(latency) = self.latency {
+            if let Some(latency) =
+                self.latency.filter(|&latency| schedule.health.admit_latency(self.start.number, latency))
+            {
                 schedule.window.record_latency(latency, now);
                 schedule.health.record_median_latency(schedule.window.get_median_latency(), now);
             }

@@ -207,11 +207,12 @@ impl SiteReader {
     /// Returns `None` if this worker neither holds nor uses a permit.
     pub(crate) async fn build_report(&self) -> Option<SiteReport> {
         let connection_error = self.check_idle_site().await;
-        let [latency_p50_ms, latency_p99_ms] = [0.5, 0.99].map(|quantile| {
-            let latency = self.0.hedging.lock().get_latencies(WorkClass::Interactive).get_quantile(quantile);
-            latency.map(|latency| latency.as_secs_f64() * 1e3)
-        });
+        let tail_latency = self.0.hedging.lock().get_latencies(WorkClass::Interactive).get_quantile(0.99);
         let schedule = self.0.permits.lock_schedule();
+        // The median is the one that decides whether the site is slow.
+        let median_latency = schedule.window.get_median_latency();
+        let [latency_p50_ms, latency_p99_ms] =
+            [median_latency, tail_latency.max(median_latency)].map(|latency| Some(latency?.as_secs_f64() * 1e3));
         let permits_in_use = (schedule.active_count + schedule.withholdings.len()) as u32;
         (schedule.permit_count > 0 || permits_in_use > 0).then(|| SiteReport {
             site: schedule.site.id.clone(),

@@ -80,6 +80,13 @@ impl Storage {
             .ok_or(ReadError::NoPermits)
     }
 
+    /// As [`Self::get_reader`], but the grant can still wait for its permits. It has the site's settings all the same.
+    pub(crate) fn get_granted_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
+        let reader = self.readers.read().current.get(site).cloned();
+        let is_granted = |reader: &SiteReader| *reader.0.dialer.write_lock.lock() != Some(ReadError::NoPermits);
+        reader.filter(|reader| self.has_lease() && is_granted(reader)).ok_or(ReadError::NoPermits)
+    }
+
     /// Replaces all allowances, and then extends the lease to `lease_deadline`.
     ///
     /// A site that is not in `allowances` gets no further requests.

@@ -8,6 +8,7 @@ use axum::extract::State;
 use fedvar_api::admin::{ReaderCheck, SiteCheckDocument, SiteCheckRequest};
 use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::grants::Reader;
+use fedvar_protocol::network::have_same_server;
 use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
 use fedvar_rpc::Lane;
 use tokio::time::timeout;
@@ -46,10 +47,13 @@ fn build_check(catalog: &Catalog, site: Arc<Site>) -> CheckSite {
 }
 
 /// A site has no reader for a moment after it is added, moved or resumed.
-async fn wait_for_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Reader>> {
+async fn wait_for_readers(state: &Coordinator, site: &str, needs_permit: bool) -> ApiResult<Vec<Reader>> {
     let (mut tables, mut readers) = (state.ledger.watch_grants(), Vec::new());
     let wait = tables.wait_for(|table| {
         readers = table.list_readers(site);
+        if readers.is_empty() && !needs_permit {
+            readers = table.list_waiting_readers(site);
+        }
         !readers.is_empty()
     });
     drop(timeout(READER_TIMEOUT, wait).await);
@@ -82,12 +86,15 @@ fn has_site_moved(state: &Coordinator, site: &Site) -> bool {
 /// Fails unless a reader finds the registered files with the new settings `site`.
 pub async fn check_site_move(state: &Coordinator, catalog: &Catalog, site: Site) -> ApiResult<()> {
     let site = Arc::new(site);
-    let result = run_move_check(state, build_check(catalog, site.clone())).await;
+    // Another server needs only a reservation, but a worker without permits has no share of a daily limit.
+    let current_site = find_site(catalog, &site.id)?;
+    let needs_permit = have_same_server(&current_site.url, &site.url) || current_site.max_bytes_per_day.is_some();
+    let result = run_move_check(state, build_check(catalog, site.clone()), needs_permit).await;
     // A concurrent request can have moved the site, which takes the readers, permits and capacity of this check.
     if has_site_moved(state, &site) { Ok(()) } else { result }
 }
 
-async fn run_move_check(state: &Coordinator, mut check: CheckSite) -> ApiResult<()> {
+async fn run_move_check(state: &Coordinator, mut check: CheckSite, needs_permit: bool) -> ApiResult<()> {
     let mut last_problem = String::new();
     if check.objects.is_empty() {
         return Ok(());
@@ -95,9 +102,9 @@ async fn run_move_check(state: &Coordinator, mut check: CheckSite) -> ApiResult<
     // The second timeout is a margin for the delays of the call and of its cancellation.
     let duration =
         compute_check_timeout(&check) + CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
-    for reader in wait_for_readers(state, &check.site.id).await?.iter().take(2) {
-        let (reservation_id, needs_permit) = state.reserve_url(&check.site, duration).await?;
-        check.is_reserved = !needs_permit;
+    for reader in wait_for_readers(state, &check.site.id, needs_permit).await?.iter().take(2) {
+        let (reservation_id, is_same_server) = state.reserve_url(&check.site, duration).await?;
+        check.is_reserved = !is_same_server;
         let report = run_check(state, reader, &check).await;
         if !report.has_open_request {
             state.release_url(reservation_id).await?;
@@ -139,7 +146,7 @@ async fn check_site(
             "site {id:?} has no dataset, so path (--path) must name one of its files"
         )));
     }
-    let readers = wait_for_readers(&state, &id).await?.into_iter().map(|reader| async {
+    let readers = wait_for_readers(&state, &id, true).await?.into_iter().map(|reader| async {
         let SiteCheckReport { median_latency_ms, problem, .. } = run_check(&state, &reader, &check).await;
         ReaderCheck { worker: reader.rpc_address, median_latency_ms, problem }
     });

@@ -86,8 +86,6 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
     let worker_reports = reports.values().flatten();
     let site_reports: Vec<_> =
         worker_reports.flat_map(|report| &report.sites).filter(|report| report.site == site.id).collect();
-    let find_max =
-        |get_latency: fn(&&SiteReport) -> Option<f64>| site_reports.iter().filter_map(get_latency).reduce(f64::max);
     let permit_count: u32 = readers.iter().map(|reader| reader.permit_count).sum();
     let queued_read_count: u64 = site_reports.iter().map(|report| report.queued_read_count).sum();
     let quarantined_permit_count = grants.count_quarantined_permits(&site.id);
@@ -97,9 +95,11 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
             "{queued_read_count} reads wait, while lost workers hold {quarantined_permit_count} permits in quarantine"
         )
     };
-    // A former reader sends no probe, so its error can be outdated.
+    // A former reader sends no probe, so its error and its latencies can be outdated.
     let reader_reports = readers.iter().filter_map(find_report).flat_map(|report| &report.sites);
     let reader_reports: Vec<_> = reader_reports.filter(|report| report.site == site.id).collect();
+    let find_max =
+        |get_latency: fn(&&SiteReport) -> Option<f64>| reader_reports.iter().filter_map(get_latency).reduce(f64::max);
     let error =
         reader_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
     SiteStatus {

@@ -154,12 +154,7 @@ pub(crate) struct ReaderDirectory {
 }
 
 impl ReaderDirectory {
-    pub fn new(
-        transport: Transport,
-        tuning: QueryTuning,
-        hot_blocks: HotBlocks,
-        ledger: Ledger,
-    ) -> Self {
+    pub fn new(transport: Transport, tuning: QueryTuning, hot_blocks: HotBlocks, ledger: Ledger) -> Self {
         Self {
             transport,
             ledger,

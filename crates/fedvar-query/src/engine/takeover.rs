@@ -79,7 +79,8 @@ impl QueryEngine {
             if previous_queries.is_empty() && live_executors == scanned_executors && Instant::now() < next_scan_time {
                 continue;
             }
-            let (queries, candidates) = (self.0.results.list_running_queries(), ledger.prefer_writable_executors(&live_executors));
+            let (queries, candidates) =
+                (self.0.results.list_running_queries(), ledger.prefer_writable_executors(&live_executors));
             next_scan_time = Instant::now() + SCAN_INTERVAL_PER_QUERY * queries.len() as u32;
             scanned_executors.clone_from(&live_executors);
             for query in queries {

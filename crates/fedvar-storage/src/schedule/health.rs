@@ -17,6 +17,10 @@ const INITIAL_LATENCY: Duration = Duration::from_millis(250);
 const SLOW_LATENCY: Duration = Duration::from_secs(1);
 const SLOWDOWN_FACTOR: u32 = 8;
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(400);
+/// A response is a straggler if it took this many times as long as that of a later request, and [`MIN_SLOW_LATENCY`].
+const STRAGGLER_FACTOR: u32 = 4;
+/// The most stragglers that count after the last start of a request. It is a quarter of the median's samples.
+const MAX_STRAGGLER_CREDIT: u32 = 8;
 /// The usual latency is the lowest median of this period.
 const USUAL_LATENCY_LIFETIME: Duration = Duration::from_secs(86_400);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
@@ -39,6 +43,9 @@ pub(crate) struct SiteHealth {
     /// By path, the registered objects whose reads have failed. A probe of one checks its version.
     pub failed_objects: BTreeMap<String, PinnedObject>,
     median_latency: Option<Duration>,
+    /// The highest number of an answered request, and its latency.
+    latest_answer: (u64, Duration),
+    straggler_credit: u32,
     /// With the time at which it was seen.
     usual_latency: Option<(Duration, Instant)>,
     /// The failures since the last valid response, and the latest of them.
@@ -56,6 +63,21 @@ impl SiteHealth {
     pub fn record_response(&mut self, now: Instant) {
         (self.response_time, self.is_unresponsive) = (Some(now), false);
         self.candidate_response_count.iter_mut().for_each(|count| *count += 1);
+    }
+
+    pub fn record_start(&mut self) {
+        self.straggler_credit = MAX_STRAGGLER_CREDIT.min(self.straggler_credit + 1);
+    }
+
+    /// Returns whether the response of request `number` counts for the median.
+    ///
+    /// When a load ends, only its stalled requests remain, and their responses would be all of the latest samples.
+    pub fn admit_latency(&mut self, number: u64, latency: Duration) -> bool {
+        self.latest_answer = self.latest_answer.max((number, latency));
+        if latency < MIN_SLOW_LATENCY.max(STRAGGLER_FACTOR * self.latest_answer.1) || number == self.latest_answer.0 {
+            return true;
+        }
+        self.straggler_credit.checked_sub(1).inspect(|credit| self.straggler_credit = *credit).is_some()
     }
 
     pub fn record_median_latency(&mut self, median: Option<Duration>, now: Instant) {

@@ -489,6 +489,7 @@ impl Schedule {
         now: Instant,
     ) -> (RequestStart, Option<Connection>) {
         self.quota.charge_bytes(size);
+        self.health.record_start();
         let (connection, idle_since) = self.idle_connections.pop_connection(size).unzip();
         let start = self.take_permit(idle_since.map_or(now, |time| time + SETTLING_TIME), now);
         if let Some(ObjectRequest { path, body_time, .. }) = request {

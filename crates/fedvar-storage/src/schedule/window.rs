@@ -87,8 +87,9 @@ impl BulkWindow {
         }
     }
 
+    /// Returns the lower median, so that a stalled first read and its hedge do not make a site slow.
     pub fn get_median_latency(&self) -> Option<Duration> {
-        self.latencies.get_quantile(0.5)
+        self.latencies.get_quantile(0.49)
     }
 
     pub fn start_read(&mut self, size: u64, now: Instant) {

@@ -8,5 +8,6 @@ mod hedging;
 mod model;
 mod permits;
 mod scheduling;
+mod slowness;
 mod stalls;
 mod withholding;
