@@ -29,3 +29,12 @@ Changes of up to 128 KiB are not checked, so that an operator can pause, remove 
 | Subtract the state's size from the quota of results | Rejected. In the tester's case the quota would be zero, and the fix would refuse every query. |
 
 A coordinator that is already below the minimum lets a checkpoint use the reserve, because only that lets it purge its log.
+
+## Other large writes
+
+| Lead | Outcome |
+| --- | --- |
+| `ledger/log` stayed at 585 MiB after 60 registrations, with 16 MiB retained | Fixed. The store compacts only while it receives writes. A log whose files hold 128 MiB of purged entries (16 MiB on a low disk) is now replaced by a copy, which delays commits for the copying of the retained entries. `purged_entries_leave_the_files_of_an_idle_log` tests it. |
+| The same by the store's own compaction | Rejected. Its calls are undocumented, and the one that flushes waits forever after a failed write. |
+| A removed dataset can likewise stay in the files of the state | Not changed, and not measured. Later large changes, or a purge of the history, free it. |
+| A coordinator below the minimum took over queries, whose rows it cannot store | It is now chosen only if no other is, or if the chosen one does not act. |
