@@ -25,7 +25,7 @@ evaluation beside frequent registrations. So it goes on, and only the answers of
 ## One watch's failure
 
 Single variants share a query of up to 1,000 entries. If it fails or panics, its halves run in turn, which finds one bad watch
-in about 20 plans. The bad watch gets an `error`, and runs again at the next change (ledger-106,
+in about 20 plans. The bad watch gets an `error`, and runs again at the next change or after 10 minutes (ledger-106,
 `test_panic_fails_only_its_own_watch`, with a panic injected by `query.panicking_watch_position`).
 
 ## Memory

@@ -3,6 +3,8 @@
 **Problem.** A researcher must learn when a site gains a carrier. The targets are 100,000 watched variants, a registration every 5 s, events within 60 s,
 and exactly one event for each rise, under kills and elections.
 
+Version 0.5 changed the fingerprints and the division of lists: see [what a watch's counts rest on](watch-inputs.md).
+
 ## Where the state lives
 
 | Option | Outcome |

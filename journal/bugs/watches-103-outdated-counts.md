@@ -17,7 +17,7 @@ false for nearly every watch with a carrier. Keeping the old version readable wo
 withdrawal in the sheet, or if the evaluations take over 60 s. Seeing it would need sets of carriers, which coordinators must
 not store.
 
-**Cost.** A registration with new withdrawals takes two more commits, and at least 0.25 s, if anybody has a watch. The wait runs
-beside its validation, and the withdrawals are in force before it.
+**Cost.** A registration with new withdrawals takes two more commits, and at least 0.25 s, if anybody has a watch. The
+evaluations run beside its validation, and the withdrawals are in force before it.
 
 **Tests.** In `tests/watches/test_missed_carriers.py`: the two of frequencies, the removed dataset, and the withdrawal.

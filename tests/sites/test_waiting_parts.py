@@ -10,6 +10,7 @@ import urllib3
 from support.cluster import kill_node, pause_process, restart_node
 from support.federation import format_snv, start_federation
 from support.identity_provider import start_provider
+from support.large_file import SLOW_BYTE_RATE, write_large_vcf
 from support.polling import wait_until
 from support.waiting_queries import VARIANT, Network
 
@@ -94,6 +95,17 @@ def test_removal_of_an_excluded_site_does_not_fail_the_query(network):
         assert network.service.send_request("DELETE", "/v1/sites/c", None, network.service.admin_token).status == 204
     set_paused(network, "b", False)
     assert network.wait_for_end(query_id)["result"]["carrier_count"] == 3
+
+
+def test_site_that_needs_longer_than_a_round_does_not_fail_the_query(network):
+    network.federation.add_dataset(write_large_vcf(network.federation), site_id="b")
+    network.service.administer("PATCH", "/v1/sites/b", {"paused": True, "max_bytes_per_second": SLOW_BYTE_RATE})
+    query_ids = [network.submit_query(region="chr1", **fields) for fields in ({}, {"timeout_s": 300})]
+    set_paused(network, "b", False)
+    query_ids.append(network.submit_query(region="chr1"))
+    assert [network.get_document(query_id, 2)["state"] for query_id in query_ids] == ["running"] * 3
+    network.service.administer("PATCH", "/v1/sites/b", {"max_bytes_per_second": None})
+    assert {network.wait_for_end(query_id)["state"] for query_id in query_ids} == {"complete"}
 
 
 def test_result_has_the_text_of_an_entry_that_the_audit_log_lacks(network):

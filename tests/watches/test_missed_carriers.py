@@ -3,7 +3,8 @@
 import fedvar
 import pytest
 from support.cluster import kill_node, restart_node
-from support.federation import start_federation
+from support.federation import format_snv, start_federation
+from support.large_file import SLOW_BYTE_RATE, write_large_vcf
 from support.polling import poll_condition, wait_until
 from support.recoveries import start_restored_cluster
 from support.watches import FIRST, SECOND, Members
@@ -126,6 +127,33 @@ def test_count_of_a_dataset_that_was_removed_before_a_restart_is_dropped(members
         members.wait_for_evaluation()
         members.register_carriers(3)
         assert members.wait_for_events(2)[1] == ("a", None, 1, 3)
+
+
+def test_new_carrier_beside_a_withdrawal_gives_an_event(members):
+    def register_people(*rows):
+        paths = [f"{row.split()[0]}.vcf.gz" for row in rows]
+        sheet = members.federation.write_table(f"sheet{len(rows)}.tsv", "sample withdrawn", *rows)
+        members.federation.add_dataset(*paths, "--samples", sheet.name)
+
+    for name, position in (("P1", 500), ("P2", 300), ("P3", 300)):
+        members.federation.write_vcf(name, name, [format_snv(position)])
+    register_people("P1 no", "P2 no")
+    members.create_watch("chr1:300:A:G")
+    register_people("P1 no", "P2 yes", "P3 no")
+    assert members.wait_for_events(1) == [("a", None, 0, 1)]
+
+
+def test_site_that_is_too_slow_fails_only_its_own_counts(members):
+    watch_id = members.create_watch("chr1")
+    members.federation.add_dataset(write_large_vcf(members.federation), dataset_id="large", site_id="b")
+    members.wait_for_events(1)
+    members.service.administer("PATCH", "/v1/sites/b", {"max_bytes_per_second": SLOW_BYTE_RATE})
+    members.service.register_resource("assemblies/other", {"allow_missing_reference": True})
+    wait_until(lambda: members.client.list_watches()[0].get("error", {}).get("code") == "plan_too_large")
+    members.register_carriers(3)
+    assert members.wait_for_events(2, watch_id)[1] == ("a", None, 1, 3)
+    members.service.administer("PATCH", "/v1/sites/b", {"max_bytes_per_second": None})
+    wait_until(lambda: "error" not in members.client.list_watches()[0])
 
 
 def test_failing_watches_do_not_starve_a_later_one(members):

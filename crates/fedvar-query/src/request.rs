@@ -26,6 +26,7 @@ const MAX_PATTERN_LENGTH: usize = 10_000;
 const MAX_PADDING: u32 = 100_000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_WAITING_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+const DEFAULT_WAITING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
 pub(crate) const FORMAT_VERSION: u8 = 2;
@@ -146,6 +147,11 @@ fn validate_condition_sizes(request: &QueryRequest) -> Result<(), QueryError> {
             "people and group_by have {size} bytes in total, and the limit is {MAX_PEOPLE_SIZE}; list fewer values"
         ))),
     }
+}
+
+/// For a request with `wait_for_sites`.
+pub(crate) fn get_waiting_timeout(request: &QueryRequest) -> Duration {
+    request.timeout_s.map_or(DEFAULT_WAITING_TIMEOUT, Duration::from_secs_f64)
 }
 
 pub(crate) fn resolve_limit(limit: Option<u32>) -> Result<u32, QueryError> {

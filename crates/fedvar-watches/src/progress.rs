@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use fedvar_ledger::RecordVersion;
 use fedvar_protocol::Name;
@@ -13,6 +14,9 @@ use tokio::time::Instant;
 
 use crate::format::{SiteProgress, WatchId};
 use crate::sites::{SiteVersion, compute_fingerprint};
+
+/// An error can have a cause besides the inputs, so its watch also runs again after this time.
+const FAILED_WATCH_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 /// Everything that the counts at one site depend on, besides the request.
 #[derive(Clone)]
@@ -73,7 +77,7 @@ pub struct WatchProgress {
     pub inputs: WatchInputs,
     /// By site number, the fingerprint at which that site has failed the watch.
     pub failed_sites: BTreeMap<usize, u64>,
-    /// Those at which the watch's query has failed, and would fail again.
+    /// Those at which the watch's query has failed.
     pub failed_inputs: Option<WatchInputs>,
     /// The end of its last turn. The watch that has waited for the longest is evaluated first.
     pub turn_time: Instant,
@@ -87,6 +91,14 @@ pub struct Progress {
     pub watches: BTreeMap<WatchId, WatchProgress>,
     /// The sites that a watch has yet to be evaluated at, without the paused ones.
     pub pending_sites: BTreeSet<Name>,
+    /// The earliest [`WatchProgress::get_retry_time`].
+    pub retry_time: Option<Instant>,
+}
+
+impl WatchProgress {
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.failed_inputs.as_ref().map(|_| self.turn_time + FAILED_WATCH_RETRY_DELAY)
+    }
 }
 
 /// Returns for each of `site_count` sites the fingerprint that all of `watches` have there.

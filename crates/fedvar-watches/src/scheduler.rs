@@ -56,6 +56,14 @@ impl OwnerState {
             _ if self.is_running => false,
             None => self.end_time.elapsed() >= ERROR_RETRY_DELAY,
             Some(previous) if previous != inputs => true,
+            _ if self
+                .progress
+                .as_ref()
+                .and_then(|progress| progress.retry_time)
+                .is_some_and(|time| time <= Instant::now()) =>
+            {
+                true
+            }
             Some(_) => self.end_time.elapsed() >= SITE_RETRY_DELAY && pending_sites.any(|site| outages.can_ask(site)),
         }
     }

@@ -148,13 +148,16 @@ impl QueryEngine {
         Some(timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id: record.id })).await.ok()?.ok()??.0)
     }
 
-    /// A former executor keeps running its plan, whose catalog can be older than that of its successor's plan.
+    /// A former executor keeps running its plan, whose catalog can be older than that of its successor's plan. A
+    /// successor has a plan before it has excluded the outcome of that older one.
     async fn find_current_progress(&self, record: &QueryRecord) -> Option<QueryDocument> {
         let ledger = &self.0.ledger;
         let is_executor =
             matches!(record.state, QueryState::Running { executor } if executor == ledger.get_executor_id());
         if let Some(RunningDocument(document)) = self.report_progress(record.id).await
-            && (is_executor || document.catalog_version == ledger.get_local_catalog().version)
+            && (is_executor
+                || [decode_catalog_version(&record.request), Some(ledger.get_local_catalog().version)]
+                    == [Some(document.catalog_version); 2])
         {
             return Some(document);
         }

@@ -242,6 +242,9 @@ impl QueryEngine {
         let slot = self.0.admission.acquire_slot(&principal.user, &self.0.directory).await?;
         results.request_admission(&principal.user).await?;
         let stored_request = StoredRequest { principal, request };
+        if size.is_large() && stored_request.request.wait_for_sites {
+            self.check_request_size(&stored_request.principal.user, encode_versioned(&stored_request).len())?;
+        }
         let planning_permit = queues.client_pool.acquire_permit(&stored_request.principal.user, size).await?;
         let plan = self.plan_request(&stored_request, &catalog, Purpose::Query, &planning_permit).await?;
         let redacted_entries = &plan.target.redacted_entries;

@@ -6,8 +6,9 @@ use fedvar_api::query::QueryKind;
 use itertools::Itertools;
 
 use super::cost::DatasetCost;
-use super::{Plan, PlannedDataset, PlannedSite, TargetForm};
+use super::{Plan, PlannedDataset, PlannedSite, Purpose, TargetForm};
 use crate::QueryError;
+use crate::request::get_waiting_timeout;
 
 /// Optimistic rates in compressed bytes per second, so that no plan is refused that could succeed.
 const MAX_SITE_RATE: u64 = 2_500_000_000;
@@ -38,14 +39,16 @@ impl Plan {
     }
 
     /// Returns a lower bound for the plan's duration in seconds, with nothing cached.
-    pub(super) fn estimate_min_duration_s(&self, decode_thread_count: Option<u32>) -> f64 {
+    pub fn estimate_min_duration_s(&self, decode_thread_count: Option<u32>) -> f64 {
         let transfer_times = self.sites.iter().map(|site| self.estimate_transfer_time_s(site));
         transfer_times.fold(self.estimate_decode_time_s(decode_thread_count), f64::max)
     }
 
+    /// A query that has been accepted is not refused. A site that has become too slow for it is incomplete.
     pub(super) fn check_feasibility(&self, decode_thread_count: Option<u32>) -> Result<(), QueryError> {
-        let (duration_s, timeout_s) = (self.estimate_min_duration_s(decode_thread_count), self.timeout.as_secs_f64());
-        if duration_s <= timeout_s.max(MIN_REFUSED_DURATION_S) {
+        let timeout = if self.echo.wait_for_sites { get_waiting_timeout(&self.echo) } else { self.timeout };
+        let (duration_s, timeout_s) = (self.estimate_min_duration_s(decode_thread_count), timeout.as_secs_f64());
+        if self.purpose == Purpose::Repetition || duration_s <= timeout_s.max(MIN_REFUSED_DURATION_S) {
             return Ok(());
         }
         let is_decode_bound = self.estimate_decode_time_s(decode_thread_count) > timeout_s;

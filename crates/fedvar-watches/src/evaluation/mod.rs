@@ -110,6 +110,7 @@ impl Watches {
                     sites: records.get_record(&Kind::Progress.for_owner(&name).build())?.0.unwrap_or_default(),
                     watches: BTreeMap::new(),
                     pending_sites: BTreeSet::new(),
+                    retry_time: None,
                 },
             };
             Ok((counters.unwrap_or_default(), read_watches(records, &name, &progress)?, progress))
@@ -145,8 +146,9 @@ impl Watches {
         }
         evaluation.load_inputs(&versions);
         evaluation.evaluate_watches().await?;
+        let retry_time = evaluation.watches.iter().filter_map(|watch| watch.progress.get_retry_time()).min();
         let watches = evaluation.watches.into_iter().map(|watch| (watch.id, watch.progress)).collect();
-        Ok(Some(Progress { watches, ..evaluation.progress }))
+        Ok(Some(Progress { watches, retry_time, ..evaluation.progress }))
     }
 
     pub(crate) fn find_groups(&self, owner: &Owner, catalog: &Catalog) -> Option<Vec<Name>> {
@@ -188,7 +190,7 @@ impl Evaluation<'_> {
     async fn evaluate_watches(&mut self) -> Result<(), QueryError> {
         let current_inputs = self.pool.share_inputs(self.inputs.iter().cloned().map(Some));
         let is_due = |Watch { status, progress, .. }: &Watch| match &progress.failed_inputs {
-            Some(inputs) => *inputs != current_inputs,
+            Some(inputs) => *inputs != current_inputs || progress.get_retry_time() <= Some(Instant::now()),
             None => progress.inputs != current_inputs || !status.is_active || status.error.is_some(),
         };
         let due_watches = self.watches.iter().enumerate().filter(|(_, watch)| is_due(watch));

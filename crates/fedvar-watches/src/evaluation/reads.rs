@@ -33,6 +33,8 @@ pub(super) struct BatchResult {
     unanswered_sites: BTreeMap<usize, FailureClass>,
     /// The numbers of the sites that were asked and have failed.
     failed_sites: BTreeSet<usize>,
+    /// That of a site that is too slow for the query.
+    error: Option<QueryError>,
 }
 
 impl Evaluation<'_> {
@@ -74,10 +76,28 @@ impl Evaluation<'_> {
             findings: Findings::default(),
             unanswered_sites: obstacles,
             failed_sites: BTreeSet::new(),
+            error: None,
         };
         if !is_interdependent || result.unanswered_sites.is_empty() {
             let checks_people_values = checks_people_values && result.unanswered_sites.is_empty();
-            self.ask_sites(request, checks_people_values, &mut result).await?;
+            let is_asked =
+                |site: &DueSite| !site.read_ids.is_empty() && !result.unanswered_sites.contains_key(&site.number);
+            let site_indexes = Vec::from_iter((0..result.sites.len()).filter(|&index| is_asked(&result.sites[index])));
+            let mut queue = Vec::from_iter((!site_indexes.is_empty()).then_some(&site_indexes[..]));
+            while let Some(indexes) = queue.pop() {
+                let checks_people_values = checks_people_values && indexes == site_indexes;
+                match self.ask_sites(&request, indexes, checks_people_values, &mut result).await {
+                    // Halving finds the sites that are too slow, and the others answer without them.
+                    Err(error) if error.code == "plan_too_large" && !is_interdependent => match indexes {
+                        &[index] => {
+                            result.unanswered_sites.insert(result.sites[index].number, FailureClass::UnusableData);
+                            result.error = Some(error);
+                        }
+                        _ => queue.extend(<[_; 2]>::from(indexes.split_at(indexes.len() / 2))),
+                    },
+                    outcome => outcome?,
+                }
+            }
         }
         for &number in result.unanswered_sites.keys().filter(|&&number| !self.inputs[number].version.is_paused) {
             self.progress.pending_sites.insert(self.inputs[number].version.key.0.clone());
@@ -88,36 +108,33 @@ impl Evaluation<'_> {
         Ok(result)
     }
 
+    /// `site_indexes` are indexes into the sites of `result`.
     async fn ask_sites(
         &mut self,
-        request: QueryRequest,
+        request: &QueryRequest,
+        site_indexes: &[usize],
         checks_people_values: bool,
         result: &mut BatchResult,
     ) -> Result<(), QueryError> {
-        let is_asked =
-            |site: &&DueSite| !site.read_ids.is_empty() && !result.unanswered_sites.contains_key(&site.number);
-        let asked_sites = Vec::from_iter(result.sites.iter().filter(is_asked));
-        if asked_sites.is_empty() {
-            return Ok(());
-        }
+        let asked_sites = Vec::from_iter(site_indexes.iter().map(|&index| &result.sites[index]));
         let subquery = Subquery {
-            request,
+            request: request.clone(),
             principal: self.build_principal(),
             dataset_ids: asked_sites.iter().flat_map(|site| site.read_ids.iter().cloned()).collect(),
             checks_people_values,
         };
         let query = AssertUnwindSafe(self.service.engine.run_subquery(subquery, &self.catalog)).catch_unwind();
         let message = "the evaluation failed with an internal error; see the coordinator's log";
-        result.findings =
+        let findings =
             query.await.unwrap_or_else(|_| Err(QueryError::new(ErrorKind::Internal, "internal", message)))?;
         // A query that meets a replaced dataset is planned again, on a catalog that is not this evaluation's.
-        let latest_versions = (result.findings.catalog_version != self.catalog.version).then(|| {
+        let latest_versions = (findings.catalog_version != self.catalog.version).then(|| {
             let ledger = &self.service.ledger;
             self.service.versions.get_versions(&ledger.get_local_catalog(), list_erased_sites(ledger))
         });
         for number in asked_sites.iter().map(|site| site.number) {
             let (version, counts) = (&self.inputs[number].version, self.failure_counts.entry(number).or_default());
-            if let Some(&class) = result.findings.failed_sites.get(&version.key.0) {
+            if let Some(&class) = findings.failed_sites.get(&version.key.0) {
                 counts.all += 1;
                 counts.unfinished += u32::from(class == FailureClass::Unfinished);
                 self.outages.record_failure(&version.key.0, class);
@@ -125,7 +142,7 @@ impl Evaluation<'_> {
                 result.failed_sites.insert(number);
                 continue;
             }
-            if result.findings.queried_sites.contains(&version.key.0) {
+            if findings.queried_sites.contains(&version.key.0) {
                 *counts = FailureCounts::default();
                 self.outages.record_answer(&version.key.0);
             }
@@ -133,12 +150,14 @@ impl Evaluation<'_> {
                 result.unanswered_sites.insert(number, FailureClass::Skipped);
             }
         }
+        result.findings.datasets.extend(findings.datasets);
         Ok(())
     }
 
     /// Stores the counts of the sites that have answered. An error is that of the ledger.
     pub(super) async fn record_result(&mut self, batch: &Batch, result: BatchResult) -> Result<(), QueryError> {
-        let BatchResult { sites, findings, unanswered_sites, failed_sites } = result;
+        let BatchResult { sites, findings, unanswered_sites, failed_sites, error } = result;
+        let error = error.map(Into::into);
         let mut progress = self.watches[batch.0[0].0].progress.clone();
         let mut inputs =
             Vec::from_iter((0..self.inputs.len()).map(|number| get_site_inputs(&progress.inputs, number).cloned()));
@@ -158,7 +177,8 @@ impl Evaluation<'_> {
         let is_active = !has_class(FailureClass::Skipped) && !has_class(FailureClass::Unfinished);
         for &(index, _) in &batch.0 {
             let watch = &mut self.watches[index];
-            watch.is_changed |= (is_active && !watch.status.is_active) | watch.status.error.take().is_some();
+            watch.is_changed |= (is_active && !watch.status.is_active) || watch.status.error != error;
+            watch.status.error.clone_from(&error);
             watch.status.is_active |= is_active;
             (watch.progress, watch.is_unsettled) = (progress.clone(), false);
         }

@@ -30,11 +30,12 @@ use crate::answer::render_running_document;
 use crate::merge::Merger;
 use crate::plan::{LARGE_PLAN_TIMEOUT, Plan, Purpose, SMALL_PLAN_TIMEOUT};
 use crate::progress::Progress;
-use crate::request::{StoredRequest, decode_request, decode_versioned, list_entries, replace_entries};
+use crate::request::{
+    StoredRequest, decode_request, decode_versioned, get_waiting_timeout, list_entries, replace_entries,
+};
 use crate::round::{AWAITED_SITES_CODE, PART_STORE_INTERVAL, Round, RoundState};
 use crate::{FailureClass, QueryError};
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A round just before the query's timeout must not take a healthy site for one that is down.
 const MIN_ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_USER_QUERY_COUNT: usize = 1000;
@@ -44,10 +45,6 @@ const MAX_USER_REQUEST_SIZE: usize = 64 << 20;
 const MAX_TOTAL_REQUEST_SIZE: usize = 384 << 20;
 /// A poll of a query with more rows takes a permit of the large pages.
 const MIN_LARGE_ROW_SIZE: u64 = 1 << 20;
-
-fn get_timeout(request: &QueryRequest) -> Duration {
-    request.timeout_s.map_or(DEFAULT_TIMEOUT, Duration::from_secs_f64)
-}
 
 pub(super) fn is_waiting_request(encoded_request: &[u8]) -> bool {
     decode_request(encoded_request).is_ok_and(|request| request.wait_for_sites)
@@ -98,7 +95,7 @@ impl QueryEngine {
         let entry_texts = list_entries(request, plan.target.redacted_entries.iter().map(|&(index, _)| index));
         drop(plan);
         self.check_waiting_count(&submission.owner)?;
-        self.check_request_size(&submission)?;
+        self.check_request_size(&submission.owner, submission.request.len())?;
         self.0.schedule.keep_entry_texts(submission.id, entry_texts);
         let record = self.0.results.submit_query(submission, None).await?;
         self.0.schedule.report_submission(record.id);
@@ -123,19 +120,19 @@ impl QueryEngine {
         Err(QueryError::busy("too_many_waiting_queries", Duration::from_secs(60), message))
     }
 
-    fn check_request_size(&self, submission: &Submission) -> Result<(), QueryError> {
-        let (mut own_size, mut total_size) = (submission.request.len(), submission.request.len());
+    /// Refuses a further waiting query of `owner` whose encoded request has `request_size` bytes.
+    pub(super) fn check_request_size(&self, owner: &Name, request_size: usize) -> Result<(), QueryError> {
+        let (mut own_size, mut total_size) = (request_size, request_size);
         if own_size < MIN_CHARGED_REQUEST_SIZE {
             return Ok(());
         }
         for query in self.0.ledger.read_manifest().running_queries.values() {
             let size = if query.request.len() < MIN_CHARGED_REQUEST_SIZE { 0 } else { query.request.len() };
             total_size += size;
-            own_size += if query.owner == submission.owner { size } else { 0 };
+            own_size += if query.owner == *owner { size } else { 0 };
         }
         // A user's share shrinks with the free space, so that a few users cannot take all of it.
-        let max_size =
-            MAX_USER_REQUEST_SIZE.min((MAX_TOTAL_REQUEST_SIZE + submission.request.len()).saturating_sub(total_size));
+        let max_size = MAX_USER_REQUEST_SIZE.min((MAX_TOTAL_REQUEST_SIZE + request_size).saturating_sub(total_size));
         if own_size <= max_size {
             return Ok(());
         }
@@ -228,12 +225,15 @@ impl QueryEngine {
         let permit = self.0.admission.wait_for_admission(&record.owner, &plan, &self.0.directory).await?;
         drop(planning_permit);
         let (age, start_time) = (compute_age(&self.0.ledger, record), Instant::now());
-        let remaining_time = get_timeout(&stored_request.request).saturating_sub(age);
+        let remaining_time = get_waiting_timeout(&stored_request.request).saturating_sub(age);
         let timeout =
             timeout_factor * if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
         let is_final = remaining_time.is_zero();
-        let timeout =
-            if is_final { timeout / timeout_factor } else { timeout.min(remaining_time.max(MIN_ROUND_TIMEOUT)) };
+        let needed_time = Duration::from_secs_f64(2.0 * plan.estimate_min_duration_s(None));
+        let timeout = match is_final {
+            true => timeout / timeout_factor,
+            false => timeout.max(needed_time).min(remaining_time.max(MIN_ROUND_TIMEOUT)),
+        };
         let blocked_sites = if is_final { blocked_sites.final_round } else { blocked_sites.regular_round };
         let round = Round { timeout, is_final, blocked_sites, ..self.load_round(record).await? };
         let query = self.create_running_query(record.id, stored_request, plan, age, permit);

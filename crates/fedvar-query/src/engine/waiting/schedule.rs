@@ -12,9 +12,10 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use super::{BlockedSites, QueryEngine, RoundEnd, get_timeout};
+use super::{BlockedSites, QueryEngine, RoundEnd};
 use crate::admission::PlanSize;
 use crate::engine::takeover::{SCAN_INTERVAL_PER_QUERY, compute_age};
+use crate::request::get_waiting_timeout;
 use crate::{FailureClass, QueryError, SiteOutages, decode_request};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -142,7 +143,7 @@ impl Queues {
         let Some(request) = decode_request(&query.request).ok().filter(|request| request.wait_for_sites) else {
             return;
         };
-        let deadline = Instant::now() + get_timeout(&request).saturating_sub(age);
+        let deadline = Instant::now() + get_waiting_timeout(&request).saturating_sub(age);
         let entry = Entry {
             owner: query.owner.clone(),
             deadline,

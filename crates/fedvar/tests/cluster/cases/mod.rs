@@ -9,6 +9,7 @@ mod lists;
 mod paths;
 mod runner;
 mod sums;
+mod watches;
 
 use std::fs;
 use std::path::PathBuf;
@@ -174,6 +175,7 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, PROBED_DATASETS, SUMMED_LOOKUPS, COMMON_SUM_HITS],
         ..DEFAULT_SUMMARIES
     },
+    watches: AnswerPath { mode: QueryMode::Watch, shares: &[], fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, HOT_BLOCK_ANSWERS, PROBED_DATASETS], ..DEFAULT_SUMMARIES },
     stale_data: AnswerPath {
         warm_up: WarmUp::None,
         mode: QueryMode::WithOutage,

@@ -38,6 +38,8 @@ pub enum QueryMode {
     Waiting,
     /// A second time while every site refuses connections, after `cache_ttl_s` and within `stale_if_error_s`.
     WithOutage,
+    /// Also as a watch, whose events must show what its `count` shows.
+    Watch,
 }
 
 /// The start of the lines of a Prometheus counter or gauge. Several that `|` separates stand for their sum.

@@ -16,6 +16,7 @@ use super::inputs::{prepare_dataset_body, write_case_files};
 use super::lists::check_list_step;
 use super::paths::{AnswerPath, DataSource, MetricValues, PathUsage, QueryMode, Question, WarmUp};
 use super::sums::check_sums_step;
+use super::watches::check_watched_steps;
 use super::{Case, SELECTION_VARIABLE};
 use crate::harness::{TestCluster, TestSite};
 
@@ -35,6 +36,7 @@ pub struct Runner {
     second_server: Site,
     pub path: &'static AnswerPath,
     usage: PathUsage,
+    watch_event_count: usize,
 }
 
 /// Returns whether `case` runs on `path`, which is named `path_name`.
@@ -68,6 +70,10 @@ pub async fn check_cases(cases: Vec<Case>, path_name: &str, path: &'static Answe
     failures.extend(runner.usage.list_unexpected_sources(&MetricValues::fetch(&runner.cluster).await));
     if std::env::var_os(SELECTION_VARIABLE).is_none() {
         failures.extend(runner.usage.list_missed_shares());
+        assert!(
+            path.mode != QueryMode::Watch || runner.watch_event_count > cases.len(),
+            "too few watches had an event"
+        );
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
     runner.cluster.assert_nodes_are_healthy();
@@ -92,7 +98,7 @@ impl Runner {
         for site_id in ["s1", "s2"] {
             cluster.client.update_site(site_id, &update).await.unwrap();
         }
-        Self { site, second_server, cluster, path, usage: PathUsage::new(path) }
+        Self { site, second_server, cluster, path, usage: PathUsage::new(path), watch_event_count: 0 }
     }
 
     /// Returns a description of each step that fails.
@@ -129,6 +135,15 @@ impl Runner {
             if self.path.mode == QueryMode::WithOutage && ends_catalog && !cached_steps.is_empty() {
                 failures.extend(self.check_during_outage(assembly, std::mem::take(&mut cached_steps)).await);
             }
+            if self.path.mode == QueryMode::Watch && ends_catalog {
+                let steps = Vec::from_iter(cached_steps.drain(..).map(|(_, step)| step));
+                for outcome in check_watched_steps(&self.cluster, assembly, &steps).await {
+                    self.watch_event_count += outcome.unwrap_or_else(|failure| {
+                        failures.push(failure);
+                        0
+                    });
+                }
+            }
         }
         failures
     }
@@ -155,6 +170,7 @@ impl Runner {
         match (question, self.path.mode) {
             // The first pass of this mode only fills the caches.
             (Question::Annotation, QueryMode::WithOutage) => return Ok(()),
+            (Question::Annotation, QueryMode::Watch) => return Ok(()),
             (Question::Annotation, _) => return check_annotation_step(cluster, assembly, &step).await,
             (Question::StaleQueries, _) => step["query"]["timeout_s"] = json!(OUTAGE_TIMEOUT_S),
             (Question::Queries, QueryMode::Waiting) => step["query"]["wait_for_sites"] = json!(true),
