@@ -47,6 +47,6 @@ def test_page_names_the_filter_of_an_earlier_search(page):
     page.get_by_label("Variant type").select_option("INDEL")
     expect(search_target(page, "ABC1")).to_contain_text("Present")
     verdict = search_target(page, VARIANT)
-    expect(verdict).to_contain_text("The filter leaves the variant out")
+    expect(verdict).to_contain_text("An option leaves out a carrier or a variant")
     expect(verdict).not_to_contain_text("No carrier")
     expect(page.locator(".site")).to_have_text(["afiltered", "bfiltered"])

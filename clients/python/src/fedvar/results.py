@@ -68,8 +68,8 @@ class Row(Consequence):
     carrier_count: int | None
     allele_count: int | None
     homozygous_count: int | None
-    hemizygous_count: int
-    filtered_carrier_count: int
+    hemizygous_count: int | None
+    filtered_carrier_count: int | None
     called_sample_count: int
     allele_number: int
     unlisted_sample_count: int

@@ -66,7 +66,7 @@ async fn annotation_leaves_half_of_the_daily_limit_to_queries() {
     wait_until("the annotation is partial", async || {
         let batch = fetch_batch(&test.client, &options, text.clone()).await.unwrap();
         let reason = batch.status.incomplete_reasons.get("s1");
-        let expected = if reason.is_some() { (true, Some(0)) } else { (false, Some(1)) };
+        let expected = if reason.is_some() { (true, None) } else { (false, Some(1)) };
         assert!(batch.rows.iter().flatten().map(|row| (row.is_partial, row.carrier_count)).eq([expected; 100]));
         reason.is_some_and(|reason| reason.contains("first half of the site's max_bytes_per_day"))
     })
