@@ -37,11 +37,13 @@ As a condition, it hid each deletion of unknown effect. Widening the types would
 ## Fuzzing
 
 The fuzz target `protein_target` takes any text, transcript and variant through the steps of the planner and the worker, and requires that a variant is found by its own name and terms.
-`test_random_targets.py` does the same through a running service, with malformed annotations. In its first minutes the fuzzer found no panic, and three bases that were not searched:
+`test_random_targets.py` does the same through a running service, with malformed annotations. The fuzzer found:
 
+- A panic after ten minutes, for a stop after the last residue of an incomplete protein.
+- An insertion beside a coding sequence that ends with its exon has a UTR term, and no base of the UTR.
 - A frameshift in the last codons can give the same protein, and is then `stop_retained_variant` without touching the stop codon.
 - A symbolic allele at a splice site is `intron_variant`, whose bases lacked those sites.
 - After a stop codon and an incomplete codon, the last three bases were taken for the stop. Such a stop is now an internal one.
 
-One limit remains. A frameshift is searched for up to 10 residues before the first that changes, and further only within the repeat of a pure indel. A complex allele in a coding repeat
-of over 30 bases whose unit is no multiple of 3 can be missed under its protein name.
+Two limits remain. A frameshift is searched for up to 10 residues before the first that changes, and further only within the repeat of a pure indel; one that keeps more residues by chance, or in a repeat
+that an intron interrupts, is missed under its protein name. A symbolic insertion just before an exon's leftmost base is read only with the splice site, as for `lof`.

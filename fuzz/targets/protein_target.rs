@@ -12,7 +12,6 @@ use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::target::{VariantText, parse_protein_target};
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::VariantClass;
 
 const BASE_COUNT: usize = 128;
 const SYMBOLIC_ALLELES: [&str; 5] = ["<DEL>", "<DUP>", "<INS>", "<INV>", "<CNV>"];
@@ -76,14 +75,13 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; BASE_COUNT / 4], [u8; 6], [u8; 6], &st
         }
     }
     let effect = model.predict_effect(&variant, Default::default(), &sequence);
-    effect.format_transcript_change();
     // An unknown residue has no name that a target can state, and an approximate transcript names no variant.
     let name =
         effect.format_protein_change().filter(|name| !name.contains("Xaa") && !model.get_transcript().is_approximate);
-    // In a repeat of over 30 bases, a complex allele can keep more residues than the search's margin.
-    let is_complex = VariantClass::from_variant(&variant, Default::default()).is_complex();
-    let has_long_repeat = |period| sequence.windows(30 + period).any(|bases| bases[period..] == bases[..30]);
-    let is_beyond_margin = is_complex && (1..64).any(has_long_repeat);
+    // A frameshift is searched for in the 10 residues before the first that changes, and an insertion by its anchor base.
+    let parse_number = |text: &str| text.split(|digit: char| !digit.is_ascii_digit()).find_map(|part| part.parse::<u64>().ok());
+    let numbers = [effect.format_transcript_change(), effect.format_protein_change()].map(|text| parse_number(&text?));
+    let is_beyond_margin = matches!(numbers, [Some(base), Some(residue)] if residue > base / 3 + 10) || variant.alternate == "<INS>";
     let conditions = effect.terms.iter().map(|term| Condition { terms: term.into(), protein_change: None });
     for condition in conditions.chain(name.as_deref().map(|name| parse_condition(name).expect(name))) {
         let description = format!("{name:?} {:?} {variant:?} {:?}", condition.terms, model.get_transcript());

@@ -117,7 +117,7 @@ def test_contig_with_only_another_transcript_is_searched(federation):
     lines += [second.format_gene("GENE2", "g2"), *second.format_transcript("NM_3.1", gene_id="g2")]
     register_genes(federation, [first, second], lines)
     regions = [first.format_region(*OPTIONAL_EXON), second.format_region(*CODING_PARTS[0])]
-    for calls, expected in [("0/1", "inconclusive")]:
+    for calls, expected in [("0/1", "inconclusive"), ("0/0", "absent")]:
         stop = first.format_record(OPTIONAL_EXON[0] + 12, 1, "T", calls)
         register_records(federation, [stop, format_distant_snv(second)])
         assert get_verdict(federation, regions=regions, filter=LOSS) == expected
@@ -186,3 +186,13 @@ def test_mitochondrial_transcript_can_have_the_name_of_its_gene(federation):
     for name in ("COX1", "MT-CO1", "MT-COX1"):
         assert get_verdict(federation, target=f"{name} D19N") == "present", name
         assert get_verdict(federation, gene=name, transcript="COX1", filter=LOSS) == "absent", name
+
+
+def test_record_with_exchanged_alleles_has_no_consequence(federation):
+    gene = Gene(codons=CODONS)
+    register_genes(federation, [gene], gene.format_annotation())
+    records = [gene.format_record(position, 1, gene.bases[position - 1] + "T") for position in range(2000, 7000, 20)]
+    register_records(federation, [*records, f"chr1 {gene.map_codon(60) + 2} . A G . PASS . GT 0/1"])
+    request = {"kind": "records", "gene": "GENE1", "feature": "cds", "include_consequences": True}
+    [row] = federation.get_result(**request)["records"]
+    assert (row["gene"], row["consequence"], row["hgvs_p"]) == ("GENE1", None, None)

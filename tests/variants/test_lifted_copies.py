@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from support.beacon import query_variants
 from support.federation import format_snv
 from support.genes import write_sequences
 
@@ -49,3 +50,23 @@ def test_only_the_best_chain_to_a_position_lifts(federation, score, expected):
     request = {"assembly": "GRCh37", "variants": ["chr1:15001:A:G", "chr1:21001:A:G"]}
     assert [entry["carrier_count"] for entry in federation.get_result(**request)["variants"]] == expected
     assert federation.get_result(**request, combine="all")["verdict"] != "present"
+
+
+def test_beacon_lifts_each_form_of_a_sequence_query(federation):
+    chains = [(1, ("chr1", 0, 20_000), ("chr1", 7))]
+    register_assemblies(federation, {"chr1": SEQUENCE}, {"chr1": "ACGTACG" + SEQUENCE}, chains)
+    deleted = SEQUENCE[15_000:15_004]
+    for ref, alt, forms in [
+        ("A", "G", [{}, {"referenceBases": "N"}, {"referenceBases": "R"}, {"end": 15_001}]),
+        (deleted, "A", [{"referenceBases": "NNNN"}, {"referenceBases": deleted, "end": 15_001}]),
+    ]:
+        register_datasets(federation, f"chr1 15008 . {ref} {alt} . PASS . GT 0/1")
+        location = {"assemblyId": "GRCh37", "referenceName": "1", "start": 15_000}
+        for parameters in forms:
+            document = query_variants(federation.service, **location, alternateBases=alt, **parameters)
+            assert document["responseSummary"]["exists"], parameters
+        assert not query_variants(federation.service, **location, alternateBases="T")["responseSummary"]["exists"]
+    # Without REF, ALT can also be an insertion without its anchor base.
+    assert query_variants(federation.service, **location | {"start": 100}, alternateBases="T")["responseSummary"][
+        "exists"
+    ]

@@ -1,6 +1,7 @@
 """A reference with UCSC hg19's chrM, whose positions are not those of the rCRS."""
 
 import pytest
+from support.beacon import query_variants
 from support.federation import format_snv, start_federation
 from support.genes import Gene, register_genes, register_records
 from support.sample_data import write_dataset, write_reference
@@ -85,3 +86,25 @@ def test_genomic_change_can_name_its_gene(federation):
     }
     entries = federation.get_result(variants=list(expected))["variants"]
     assert [entry.get("verdict") or entry["error"]["code"] for entry in entries] == list(expected.values())
+
+
+@pytest.mark.parametrize(
+    ("base_count", "expected"),
+    [
+        (16_569, {"hg19 chrM": False, "hg19 M": False, "hg19 MT": True, "GRCh37 chrM": True, "b37 MT": True}),
+        (16_571, {"hg19 chrM": True, "hg19 M": True, "GRCh37 chrM": True, "b37 MT": False}),
+    ],
+)
+def test_alias_of_the_assembly_states_its_mitochondrial_sequence(federation, base_count, expected):
+    reference_url = write_reference(federation.directory / "reference.fa", "chrM", "A" * base_count)
+    federation.service.register_resource("assemblies/GRCh37", {"reference_url": reference_url})
+    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(3244, "1", "chrM")]), "--assembly", "GRCh37")
+    for text, is_answered in expected.items():
+        assembly, contig = text.split()
+        for target in (f"{contig}:3244:A:G", f"{contig}:3200-3300"):
+            document = federation.run_query(assembly=assembly, target=target)
+            outcome = document["error"]["code"] if "error" in document else document["result"]["verdict"]
+            assert outcome == ("present" if is_answered else "unknown_contig"), (text, document)
+        parameters = {"assemblyId": assembly, "referenceName": contig, "start": 3243}
+        document = query_variants(federation.service, **parameters, referenceBases="A", alternateBases="G")
+        assert ("error" not in document) == is_answered, (text, document)

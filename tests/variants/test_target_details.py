@@ -251,10 +251,11 @@ def test_value_of_people_is_looked_for_in_lifted_datasets(tmp_path):
 
 def test_examples_show_no_position_of_a_dataset_that_only_confirms_variants(service):
     resources = {"assemblies/examples": {"allow_missing_reference": True}}
-    for name, position, calls, detail in [("counted", 500, "0/1", "count"), ("private", 100, "0/1 0/1", "exists")]:
+    for name, position, calls, detail in [("counted", 2500, "0/1", "count"), ("private", 100, "0/1 0/1", "exists")]:
         write_dataset(service.directory / f"examples-{name}.vcf", [(position, "A", "G", ".", calls)])
         dataset = {"site": "a", "assembly": "examples", "files": [{"path": f"examples-{name}.vcf.gz"}]}
         resources[f"datasets/examples-{name}"] = dataset | {"whole_genome": True, "max_detail": detail}
     with service.register_temporarily(resources):
         [region] = service.administer("GET", "/v1/assemblies/examples/examples", None)["examples"]
-        assert region.startswith("chr17:500-")
+        # The catalog rounds positions to 1,024 bases.
+        assert 2500 - 1024 < int(region.removeprefix("chr17:").split("-")[0]) <= 2500

@@ -234,8 +234,9 @@ impl TranscriptModel {
                 // A frameshift in the last codons can give the same protein.
                 let first_index = indexes.start.max(indexes.end - 3 * (FRAMESHIFT_MARGIN as i64 + 1));
                 add_exon_parts(StopRetained.into(), self.map_indexes(first_index..indexes.end));
-                add_exon_parts(FivePrimeUtr.into(), whole.start..span.start);
-                add_exon_parts(ThreePrimeUtr.into(), span.end..whole.end);
+                // An insertion beside a coding sequence that ends with its exon is at no base of the UTR.
+                add_exon_parts(FivePrimeUtr.into(), whole.start..span.start + i64::from(whole.start < span.start));
+                add_exon_parts(ThreePrimeUtr.into(), span.end - i64::from(span.end < whole.end)..whole.end);
             }
             None => add_exon_parts(NonCodingExon | whole_terms, whole.clone()),
         }

@@ -91,6 +91,8 @@ impl ProteinEdit {
             Self::StartLost(_) => 0..1,
             Self::NewTail { index, .. } => *index..index + 1,
             Self::Replacement { range, inserted } => {
+                // A stop can follow the last residue of an incomplete protein.
+                let range = range.start..range.end.min(protein.len());
                 let unit = match (&protein[range.clone()], &inserted[..]) {
                     ([], unit) | (unit, []) => unit,
                     _ => &[],

@@ -66,7 +66,7 @@ impl ProteinTarget {
             (Self::Residues(residues), Replacement { range, inserted }) if terms.is_disjoint(LENGTH_CHANGE) => range
                 .clone()
                 .zip(inserted)
-                .any(|(index, &residue)| residues.contains(&index) && protein[index] != residue),
+                .any(|(index, &residue)| residues.contains(&index) && protein.get(index) != Some(&residue)),
             (Self::Residues(residues), _) => {
                 let extent = edit.compute_extent(protein);
                 !terms.contains(Consequence::Frameshift) && extent.start < residues.end && residues.start < extent.end

@@ -27,7 +27,12 @@ pub struct AssemblyConflict {
 /// Returns the usual name of the assembly that all of `word` names.
 pub fn parse_assembly_name(word: &str) -> Option<&'static str> {
     let find_other = || OTHER_NAMES.iter().find(|entry| entry.1.iter().any(|name| name.eq_ignore_ascii_case(word)));
-    HumanAssembly::from_name(word).map(HumanAssembly::name).or_else(|| Some(find_other()?.0))
+    let remove_patch =
+        || word.rsplit_once(['p', 'P']).filter(|(_, patch)| patch.parse::<u8>().is_ok()).map(|parts| parts.0);
+    HumanAssembly::from_name(word)
+        .or_else(|| HumanAssembly::from_name(remove_patch()?))
+        .map(HumanAssembly::name)
+        .or_else(|| Some(find_other()?.0))
 }
 
 /// Returns the assemblies that the words of `text` name, in order, such as `GRCh37` for `/data/hs37d5.fa`.

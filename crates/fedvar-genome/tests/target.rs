@@ -19,7 +19,7 @@ fn spellings_normalize_to_the_expected_variant() {
         (" 1-4-g-a ", "1 4 G A"),
         ("chr1:4 G>A", "chr1 4 G A"),
         ("chr1:4 G->A", "chr1 4 G A"),
-        ("chr1 - 4 - G - A", "chr1 4 G A"),
+        ("chr1:4 G - A", "chr1 4 G A"),
         ("chr1:4G>A", "chr1 4 G A"),
         ("chr1_4_G_A", "chr1 4 G A"),
         ("chr1\t4\tG\tA", "chr1 4 G A"),

@@ -54,6 +54,14 @@ fn duplicated_stop_codon_is_a_retained_stop() {
     }
 }
 
+#[test]
+fn stop_can_follow_the_last_residue_of_an_incomplete_protein() {
+    let mut gene = Gene::new(&CODING_BASES[..27], false);
+    gene.transcript.has_incomplete_end = true;
+    let filter = create_filter(parse_condition("p.Ala9delinsAlaTer"), &gene.translate(GeneticCode::Standard).unwrap());
+    assert_eq!(filter.get_required_intervals().len(), 1);
+}
+
 /// A suffix can only repeat what the notation states: the deleted or duplicated range, or that a new stop exists.
 #[test]
 fn appended_text_changes_the_target_or_is_refused() {

@@ -9,6 +9,7 @@ use axum::response::Response;
 use fedvar_api::admin::{AssemblyDocument, AssemblyList, AssemblyRequest};
 use fedvar_api::query::Matching;
 use fedvar_genome::assembly::{HumanAssembly, resolve_assembly_name};
+use fedvar_genome::assembly_names::{identify_contig_assembly, list_named_assemblies};
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange};
 use fedvar_protocol::{Digest, Name};
 use fedvar_reference::{ReferenceError, ReferenceStore};
@@ -75,6 +76,25 @@ fn check_reference_name(assembly: &Assembly) -> ApiResult<()> {
     Ok(())
 }
 
+/// Refuses a human assembly under an ID that names none. Every node and client takes the build from the ID.
+fn check_build_is_named(assembly: &Assembly) -> ApiResult<()> {
+    let build = match &assembly.reference {
+        Some(reference) => {
+            let mut contigs = reference.contigs.values();
+            contigs.find_map(|contig| identify_contig_assembly(&contig.name, Some(contig.base_count)))
+        }
+        None => list_named_assemblies(&assembly.id).pop(),
+    };
+    let Some(build) = build.and_then(HumanAssembly::from_name).filter(|build| build.name() != assembly.id) else {
+        return Ok(());
+    };
+    let message = format!(
+        "must be {}, which the assembly is; under another ID, its pseudoautosomal regions and its aliases are unknown",
+        build.name()
+    );
+    Err(ApiError::invalid_field("assembly id", &assembly.id, &message))
+}
+
 /// Reads every file of `request`, and checks that it belongs to the assembly.
 async fn pin_assembly(store: &ReferenceStore, id: Name, request: &AssemblyRequest) -> ApiResult<Assembly> {
     let refuse_file = |code, field: &'static str| {
@@ -122,6 +142,11 @@ async fn put_assembly(
 ) -> ApiResult<Response> {
     let id = parse_id("assembly id", &resolve_assembly_name(&id))?;
     let assembly = Arc::new(pin_assembly(&state.references, id.clone(), &request).await?);
+    // An assembly of an earlier release can still get another annotation.
+    if caller.catalog.assemblies.get(&id).is_none_or(|old| get_reference_digest(old) != get_reference_digest(&assembly))
+    {
+        check_build_is_named(&assembly)?;
+    }
     let build_changes = |catalog: &Catalog| {
         let is_changed = ![caller.catalog.assemblies.get(&id), Some(&assembly)].contains(&catalog.assemblies.get(&id));
         check_not_superseded(catalog, &caller, CatalogChange::DeleteAssembly(id.clone()), is_changed)?;

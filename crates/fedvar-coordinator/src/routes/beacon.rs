@@ -7,10 +7,12 @@ use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, get, on};
-use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Verdict, VerdictReason};
 use fedvar_beacon::{
-    Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry, translate_match_request,
+    Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, VariantQueries, build_dataset_entry,
+    translate_match_request,
 };
+use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_query::QuerySubmission;
 use futures::future::OptionFuture;
 use serde_json::Value;
@@ -153,13 +155,54 @@ async fn answer_request(
     let declarations = caller.catalog.select_columns(|_| request.has_filters());
     let column_types = state.references.open_columns(&declarations).await.map_err(fedvar_query::QueryError::from)?;
     let queries = request.translate(&assemblies, &column_types)?;
+    let mut expanded_answer = None;
+    // Only a variant is lifted, and found in every spelling.
+    if let Some(expanded) = expand_request(state, caller, request, &queries.main.assembly).await? {
+        let answer = run_queries(state, caller, expanded.translate(&assemblies, &column_types)?, &url).await?;
+        let result = answer.main.result.as_ref();
+        if result.is_some_and(|result| result.verdict == Verdict::Present) {
+            return Ok(state.beacon.build_variants_response(request, &answer)?);
+        }
+        let is_undecided = result.is_none_or(|result| {
+            result.verdict == Verdict::Inconclusive && !result.verdict_reasons.contains(&VerdictReason::Filtered)
+        });
+        expanded_answer = is_undecided.then_some(answer);
+    }
+    let answer = run_queries(state, caller, queries, &url).await?;
+    let has_hit = answer.main.result.as_ref().is_some_and(|result| result.verdict == Verdict::Present);
+    Ok(state.beacon.build_variants_response(request, &expanded_answer.filter(|_| !has_hit).unwrap_or(answer))?)
+}
+
+/// See [`BeaconRequest::expand_alleles`]. `assembly_name` can be an alias.
+async fn expand_request(
+    state: &SharedState,
+    caller: &Caller,
+    request: &BeaconRequest,
+    assembly_name: &str,
+) -> ApiResult<Option<BeaconRequest>> {
+    let assembly = caller.catalog.assemblies.get(&resolve_assembly_name(assembly_name));
+    let Some((assembly, pin)) = assembly.and_then(|assembly| Some((assembly, assembly.reference.as_ref()?))) else {
+        return Ok(None);
+    };
+    let reference = state.references.open_reference(pin).await.map_err(fedvar_query::QueryError::from)?;
+    Ok(request.expand_alleles(|contig, start, length| {
+        let bases = reference.get_contig(&assembly.resolve_contig(contig).ok()?)?.read_bases_after(start, length);
+        String::from_utf8(bases).ok().filter(|bases| bases.len() == length)
+    }))
+}
+
+async fn run_queries(
+    state: &SharedState,
+    caller: &Caller,
+    queries: VariantQueries,
+    url: &str,
+) -> ApiResult<VariantAnswer> {
     let count_carriers = OptionFuture::from(queries.carriers.map(|query| run_query(state, caller, query)));
     let (main, carriers) = tokio::join!(run_query(state, caller, queries.main), count_carriers);
     let main = main?;
     // The carriers are additional information, so a refusal to count them does not fail the request.
     let assembly = caller.catalog.assemblies.get(main.query.assembly.as_str()).cloned();
-    let answer = VariantAnswer { assembly, url, main, carriers: carriers.and_then(Result::ok) };
-    Ok(state.beacon.build_variants_response(request, &answer)?)
+    Ok(VariantAnswer { assembly, url: url.to_owned(), main, carriers: carriers.and_then(Result::ok) })
 }
 
 async fn run_query(state: &SharedState, caller: &Caller, request: QueryRequest) -> ApiResult<QueryDocument> {

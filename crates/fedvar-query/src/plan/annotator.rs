@@ -7,6 +7,7 @@ use fedvar_api::query::VariantConsequence;
 use fedvar_consequence::{Consequence, ConsequenceSet, Effect, FLANK_LENGTH, TranscriptModel};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::misreading::Misreading;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
@@ -135,7 +136,12 @@ impl<'a> AnnotationCursor<'a> {
     }
 
     pub fn annotate(&mut self, contig: &ContigKey, variant: &Variant) -> VariantConsequence {
-        self.annotate_on(&[], contig, variant).0
+        let (consequence, _) = self.annotate_on(&[], contig, variant);
+        // The alleles of a record whose REF contradicts the reference do not tell its effect.
+        match self.annotator.reference.get_contig(contig).and_then(|sequence| Misreading::find(variant, sequence)) {
+            Some(_) => VariantConsequence { gene: consequence.gene, ..Default::default() },
+            None => consequence,
+        }
     }
 
     /// Also returns whether the variant has one of the filter's terms. `own_transcripts` replace the annotator's choice.

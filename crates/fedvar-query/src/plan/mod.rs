@@ -164,6 +164,8 @@ impl Planner<'_> {
             references: self.references,
             long_range_lock: self.long_range_lock,
             purpose: self.purpose,
+            requested_assembly: &request.assembly,
+            unnamed_build: target::find_unnamed_build(&scope.assembly),
             read_base_count: Default::default(),
         };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);

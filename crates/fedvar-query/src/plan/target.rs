@@ -1,5 +1,6 @@
 //! Resolves a request's target to sorted loci, and writes its normalized spelling to the echo.
 
+mod builds;
 mod consequences;
 mod counted_sequence;
 mod gene;
@@ -35,6 +36,7 @@ use fedvar_protocol::Name;
 use fedvar_reference::{Reference, ReferenceStore};
 use itertools::Itertools;
 
+pub(super) use self::builds::find_unnamed_build;
 use self::consequences::ConsequenceQuery;
 use self::lift::LiftedLoci;
 pub(crate) use self::unknown_genes::matches_stored_entry;
@@ -177,6 +179,10 @@ pub(crate) struct TargetResolver<'a> {
     pub references: &'a ReferenceStore,
     pub long_range_lock: &'a tokio::sync::Mutex<()>,
     pub purpose: Purpose,
+    /// The request's own name of the assembly, which can be an alias.
+    pub requested_assembly: &'a str,
+    /// See [`find_unnamed_build`].
+    pub unnamed_build: Option<HumanAssembly>,
     /// The reference bases that normalization has read for the current entry.
     pub read_base_count: AtomicUsize,
 }
@@ -308,8 +314,8 @@ impl TargetResolver<'_> {
             return is_in_reference.then_some(key).ok_or_else(|| QueryError::unanswerable("unknown_contig", message));
         }
         let assembly_id = &self.scope.assembly.id;
-        let key =
-            resolve_contig(assembly_id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))?;
+        let key = resolve_contig(self.get_build_name(), name)
+            .map_err(|error| QueryError::unanswerable("unknown_contig", error))?;
         let is_in_reference = self.get_sequence(&key).is_some();
         Ok(resolve_contig_alias(assembly_id, key, is_in_reference))
     }
@@ -330,28 +336,6 @@ impl TargetResolver<'_> {
             }
         };
         Ok(TargetContig { rank: key.compute_rank(), key, name })
-    }
-
-    /// Refuses positions of `NC_012920.1` if the reference has UCSC hg19's other mitochondrial sequence.
-    fn check_cambridge_sequence(&self, key: &ContigKey) -> Result<(), QueryError> {
-        let sequence = self.get_sequence(key).filter(|_| key.as_str() == "MT");
-        match sequence.and_then(|sequence| HumanAssembly::Grch37.find_conflicting_assembly(key, sequence.base_count()))
-        {
-            Some(name) => {
-                let message = format!("the position is one of NC_012920.1, and the reference is {name}");
-                Err(QueryError::unanswerable("unknown_contig", message))
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Refuses a position of hg19's chrM if the assembly has `NC_012920.1`, as GRCh37 does without a reference.
-    fn check_hg19_contig(&self, name: &str) -> Result<(), QueryError> {
-        if name.eq_ignore_ascii_case("chrM") && self.scope.assembly.get_expected_length(&ContigKey::new(name)).is_some()
-        {
-            self.resolve_key(HG19_MITOCHONDRIAL_ACCESSION)?;
-        }
-        Ok(())
     }
 
     /// Refuses a `position` past the contig's end, unless a dataset's extent contradicts that end.
@@ -388,7 +372,9 @@ impl TargetResolver<'_> {
     fn split_region(&self, name: &str, interval: Interval) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let (mut parts, mut remainders) = (Vec::new(), vec![interval]);
         let has_x = || self.scope.find_contig(&ContigKey::new("X")).is_some();
-        for region in list_pseudoautosomal_regions(&self.scope.assembly.id, &self.resolve_key(name)?) {
+        let key = self.resolve_key(name)?;
+        self.check_unnamed_build(&key, interval)?;
+        for region in list_pseudoautosomal_regions(&self.scope.assembly.id, &key) {
             let is_inside = region.on_y.contains(interval);
             let Some(part) = region.move_to_x(interval).filter(|_| is_inside || has_x()) else { continue };
             parts.push((self.resolve_contig("X")?, part));
@@ -412,12 +398,12 @@ impl TargetResolver<'_> {
 
     fn resolve_region(&self, text: &str) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let target = PastedTarget::new(text);
-        let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
+        let (convention, text) = (self.find_convention(&target), target.into_text_for(self.get_build_name())?);
         let region = parse_region(&text, |name| self.is_contig(name))?;
         // The whole contig is the same region on both sequences, of which the rCRS is two bases shorter.
         let whole_sequence = Interval::new(1, HG19_MITOCHONDRIAL_LENGTH - 2);
-        if is_hg19 && region.interval.is_some_and(|interval| !interval.contains(whole_sequence)) {
-            self.check_hg19_contig(region.contig)?;
+        if region.interval.is_some_and(|interval| !interval.contains(whole_sequence)) {
+            self.check_mitochondrial_contig(region.contig, convention)?;
         }
         let is_partial_alias = matches!(ContigKey::new(region.contig).as_str(), "25" | "XY" | "PAR1" | "PAR2");
         if is_partial_alias && region.interval.is_none() && self.resolve_key(region.contig)?.as_str() == "X" {

@@ -460,9 +460,8 @@ async fn summary_with_moved_records_needs_an_assembly_that_moves_them() {
         (write '>chrX' 156040895; write '>chrY' 3000000) > reference.fa
         printf 'chrX\t156040895\t6\t156040895\t156040896\nchrY\t3000000\t156040908\t3000000\t3000001\n' > reference.fa.fai";
     run_script(&fixture.site.directory, script, "");
-    for id in ["GRCh38", "custom"] {
-        fixture.cluster.add_assembly(id, Some(&fixture.site.directory.join("reference.fa"))).await;
-    }
+    let reference_path = fixture.site.directory.join("reference.fa");
+    fixture.cluster.add_assembly("GRCh38", Some(&reference_path)).await;
     fixture.summarize_options = "--reference reference.fa";
     fixture.write_file("chrY", "", "A", &["chrY 50000 A G .", "chrY 2700000 A <DEL> END=2900000"]);
     let expectations = [
@@ -471,9 +470,8 @@ async fn summary_with_moved_records_needs_an_assembly_that_moves_them() {
         ("chrY:2700000:A:<DEL>", "present", 1),
     ];
     fixture.check_answers("chrY", json!({}), &expectations).await;
-    let mut body = Fixture::build_body(SOURCES[2], &json!({}));
-    body["assembly"] = json!("custom");
-    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "pseudoautosomal").await;
+    let body = json!({"reference_url": format!("file://{}", reference_path.display())});
+    fixture.admin.assert_refusal("PUT /v1/assemblies/custom", body, 400, "pseudoautosomal").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -65,7 +65,7 @@ impl TargetResolver<'_> {
             echo.padding.get_or_insert(SPLICE_SITE_LENGTH as u32);
         }
         if let Some(gene) = &mut echo.gene {
-            *gene = PastedTarget::new(gene).into_text_for(&self.scope.assembly.id)?;
+            *gene = PastedTarget::new(gene).into_text_for(self.get_build_name())?;
         }
         if condition.as_ref().is_some_and(|condition| condition.protein_change.is_some()) && echo.gene.is_none() {
             return Err(QueryError::malformed("filter.protein_change requires gene"));

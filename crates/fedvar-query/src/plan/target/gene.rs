@@ -39,7 +39,7 @@ impl TargetResolver<'_> {
             GeneFeature::Exon => (Feature::Exon, "exon"),
             GeneFeature::Cds => (Feature::Cds, "cds"),
         };
-        let name = PastedTarget::new(gene).into_text_for(&self.scope.assembly.id)?;
+        let name = PastedTarget::new(gene).into_text_for(self.get_build_name())?;
         let gene_loci =
             self.find_gene(&annotation, &name).map_err(|error| add_suggestions(error, &annotation, &name))?;
         if feature != Feature::Gene && gene_loci.iter().any(|locus| annotation.overlaps_orphaned_part(locus)) {

@@ -128,7 +128,7 @@ impl TargetResolver<'_> {
         let mut other_texts = Vec::new();
         for text in split_texts() {
             // Each notation's assembly statement is read, so that redacting one notation does not expose another's.
-            let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+            let text = PastedTarget::new(text).into_text_for(self.get_build_name())?;
             // A notation that is not stored must not select the transcript, or a takeover would select another.
             if !matches!(spelling, VariantSpelling::Transcript(_)) || !self.has_unknown_gene(&text).await {
                 other_texts.push(text);

@@ -19,7 +19,7 @@ impl TargetResolver<'_> {
         if text.trim_start_matches("chr").starts_with(|character: char| character.is_ascii_digit()) {
             return Ok(());
         }
-        let Ok(plain_text) = PastedTarget::new(text).into_text_for(&self.scope.assembly.id) else { return Ok(()) };
+        let Ok(plain_text) = PastedTarget::new(text).into_text_for(self.get_build_name()) else { return Ok(()) };
         let Some((mut names, change)) =
             parse_protein_target(&plain_text).filter(|(names, _)| !self.is_contig(names[0]))
         else {

@@ -70,15 +70,15 @@ impl TargetResolver<'_> {
     ) -> Result<ResolvedVariant, QueryError> {
         check_placeholder(text)?;
         let target = PastedTarget::new(text);
-        let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
+        let (convention, text) = (self.find_convention(&target), target.into_text_for(self.get_build_name())?);
         let (text, other_texts) = split_spellings(&text);
         let spelling = parse_spelling(text)?;
         let notations = self.collect_notations(&spelling, other_texts).await?;
         let mut variant = match spelling {
             VariantSpelling::Genomic(mut variant) => {
                 let genes = self.take_gene_names(&mut variant);
-                if is_hg19 && !variant.is_mitochondrial_hgvs {
-                    self.check_hg19_contig(variant.contig)?;
+                if !variant.is_mitochondrial_hgvs {
+                    self.check_mitochondrial_contig(variant.contig, convention)?;
                 }
                 let variant = self.resolve_genomic_variant(variant)?;
                 for gene in genes {
@@ -160,6 +160,7 @@ impl TargetResolver<'_> {
         other_reading: Option<Variant>,
     ) -> Result<ResolvedVariant, QueryError> {
         self.check_position(&contig.key, variant.position)?;
+        self.check_unnamed_build(&contig.key, variant.span())?;
         let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
         let other_reading = other_reading.filter(|other| *other != variant);
         let surroundings = Some(match self.purpose {

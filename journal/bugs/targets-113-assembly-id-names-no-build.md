@@ -1,0 +1,19 @@
+# An assembly ID such as `GRCh38p14` turned the human rules off
+
+Found by an independent tester of 0.4. With GRCh38's reference under that ID, a carrier in PAR1 was "absent" on the other sex chromosome, males were hemizygous there, and a target that states GRCh37 was answered.
+About 20 places take the build from the ID, in the coordinator, the workers and each client.
+
+| Option | Result |
+| --- | --- |
+| Take the build from the reference's lengths everywhere | Registration moves Y's records to X, so each stored dataset of such an assembly would have to be read again first. Clients compare a list's stated build with the ID, and would each need a new field. Not built. |
+| Accept more spellings as aliases | Turns the rules on for stored datasets that were registered without them, and does nothing for `ref38`. |
+| Refuse a human reference under an ID that names no build | Chosen. The ID and the reference then agree by construction, for all 20 places. |
+
+Without a reference, an ID that contains a build's name and is no alias is refused too.
+
+## Cost
+
+A cluster cannot have two references of one build. An assembly that an earlier release registered so keeps answering: a stated build is compared with that of its reference, and a target in a pseudoautosomal
+region is refused with the remedy. If its ID contains no build's name, a client still cannot compare a file's header with it, so the changelog tells admins to register it again.
+
+Test: the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.
