@@ -1,40 +1,20 @@
 """An erased site's data leaves every file of every coordinator, also that of waiting queries and watches."""
 
-import contextlib
 import random
-import re
 from pathlib import Path
 
-import pyarrow
 from support.federation import format_snv, start_federation
 from support.polling import wait_until
 from support.recoveries import begin_recovery
+from support.stored_bytes import read_contents
 
 ALLELE = "A" + "".join(random.Random(1).choices("ACGT", k=60))
 EVENT_MARKER = b"previous_carrier_count"
-ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
-
-
-def decompress_frame(content):
-    """Ends at the first error, because other bytes follow the frame."""
-    stream, output = pyarrow.CompressedInputStream(pyarrow.BufferReader(content), "zstd"), bytearray()
-    with contextlib.suppress(OSError):
-        while byte := stream.read(1):
-            output += byte
-    return output
 
 
 def list_files_with(federation, marker):
-    paths = []
-    for node in federation.get_nodes("coordinator"):
-        for path in Path(node["data_directory"]).rglob("*"):
-            # A journal is a sparse file of 64 MiB.
-            with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
-                content = file.read(4 << 20)
-                offsets = (match.start() for match in re.finditer(re.escape(ZSTD_MAGIC), content))
-                if marker in content or any(marker in decompress_frame(content[start:][:65536]) for start in offsets):
-                    paths.append(path)
-    return paths
+    paths = (path for node in federation.get_nodes("coordinator") for path in Path(node["data_directory"]).rglob("*"))
+    return [path for path, content in read_contents(paths).items() if marker in content]
 
 
 def register_carriers(federation, genotypes):

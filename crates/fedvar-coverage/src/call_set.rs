@@ -147,6 +147,8 @@ pub struct FileScope {
     pub split_types: TypeSet,
     /// See [`Assay::Merged`].
     pub is_merged: bool,
+    /// See [`CallSet::get_min_copy_number_length`].
+    pub min_copy_number_length: u64,
 }
 
 impl FileScope {
@@ -157,8 +159,13 @@ impl FileScope {
         id: Option<CallSetId>,
         content: FileContent,
     ) -> Self {
-        let empty_scope =
-            Self { types: TypeSet::NONE, listed_types: TypeSet::NONE, split_types: TypeSet::NONE, is_merged: false };
+        let empty_scope = Self {
+            types: TypeSet::NONE,
+            listed_types: TypeSet::NONE,
+            split_types: TypeSet::NONE,
+            is_merged: false,
+            min_copy_number_length: 0,
+        };
         let Some(id) = id else {
             return Self { types: select_version_0_3_types(variant_types, content), ..empty_scope };
         };
@@ -176,7 +183,8 @@ impl FileScope {
                     ClassSet::SMALL.iter().filter(|&class| !classes.contains(class)).collect();
                 let is_split = other_classes != ClassSet::SMALL;
                 let split_types = if is_split { select_types(other_classes) } else { TypeSet::NONE };
-                Self { types, split_types, is_merged: assay == Assay::Merged, ..empty_scope }
+                let min_copy_number_length = call_set.get_min_copy_number_length();
+                Self { types, split_types, is_merged: assay == Assay::Merged, min_copy_number_length, ..empty_scope }
             }
         }
     }

@@ -185,7 +185,7 @@ impl BaselineView<'_> {
     }
 
     /// Visits the first base of each part of `interval` with constant counts for `types`, and those counts by stratum.
-    fn visit_runs(
+    pub fn visit_runs(
         &self,
         interval: Interval,
         types: TypeSet,

@@ -54,6 +54,9 @@ struct FileCoverage {
     listed_types: TypeSet,
     split_types: TypeSet,
     is_merged: bool,
+    /// Only the evaluation of a miss needs it, so a baseline does not have it.
+    #[serde(skip)]
+    min_copy_number_length: u32,
 }
 
 impl FileCoverage {
@@ -66,6 +69,7 @@ impl FileCoverage {
         listed_types: TypeSet::NONE,
         split_types: TypeSet::NONE,
         is_merged: false,
+        min_copy_number_length: 0,
     };
 
     #[inline]
@@ -153,11 +157,13 @@ impl ContigCoverage {
             let scope = create_scope(profile);
             let (content, types) = (profile.content, scope.types);
             if types.overlaps(TypeSet::STRUCTURAL) {
+                // A summary also stores the gaps that apply only if a small class is declared.
+                let section = usize::from(!types.overlaps(TypeSet::SMALL));
                 let select_gaps = || {
-                    let [own_gaps, ..] = gaps.select_lists(has_targets);
+                    let own_gaps = &gaps.select_lists(has_targets)[section];
                     [&own_gaps[..], if has_targets { &[] } else { declarations.gaps }].concat()
                 };
-                structural_gaps.entry(list_indexes[0]).or_insert_with(select_gaps);
+                structural_gaps.entry(list_indexes[section]).or_insert_with(select_gaps);
             }
             let mut block_types = [TypeSet::NONE; 2];
             if content.has_reference_blocks {
@@ -176,6 +182,7 @@ impl ContigCoverage {
                 listed_types: scope.listed_types,
                 split_types: scope.split_types,
                 is_merged: scope.is_merged,
+                min_copy_number_length: scope.min_copy_number_length.try_into().unwrap_or(u32::MAX),
             })
         };
         let mut resolve_profiles = |stratum, profiles: &[FileProfile]| {
@@ -258,9 +265,7 @@ impl ContigCoverage {
 
     /// Returns the sorted intervals that some file covers for some type.
     pub fn list_covered_intervals(&self) -> Vec<Interval> {
-        let files = self.iter_files().filter(|file| file.types != TypeSet::NONE);
-        let files_by_list: HashMap<_, _> = files.map(|&file| (file.list_index, file)).collect();
-        merge_intervals(files_by_list.into_values().flat_map(|file| self.get_intervals(file)).copied().collect())
+        self.list_stratum_intervals(None, TypeSet::ALL)
     }
 
     /// A variant is covered if its type is, and any base of `span`, its certain interval. An unknown `stratum` covers nothing.
@@ -316,6 +321,22 @@ impl ContigCoverage {
         coverage.other_type_profiles &= !coverage.on_target_profiles;
         coverage.on_target_profiles |= coverage.other_type_profiles;
         coverage
+    }
+
+    /// Returns the sorted intervals in which the files of `stratum`, or else all files, cover some of `types`.
+    pub(crate) fn list_stratum_intervals(&self, stratum: Option<u32>, types: TypeSet) -> Vec<Interval> {
+        let files =
+            stratum.map_or_else(|| self.iter_files().collect(), |stratum| Vec::from_iter(self.get_files(stratum)));
+        let files = files.into_iter().filter(|file| file.types.overlaps(types));
+        let files_by_list: HashMap<_, _> = files.map(|&file| (file.list_index, file)).collect();
+        merge_intervals(files_by_list.into_values().flat_map(|file| self.get_intervals(file)).copied().collect())
+    }
+
+    /// Returns whether a file of `stratum` covers `span`, and its caller sees a change of copy number of `length` bases.
+    pub(crate) fn resolves_length(&self, stratum: u32, span: Interval, types: TypeSet, length: u64) -> bool {
+        let is_resolving =
+            |&file: &FileCoverage| self.covers(file, span, types) && length >= file.min_copy_number_length.into();
+        self.get_files(stratum).iter().any(is_resolving)
     }
 
     pub(crate) fn is_covered_by_sites_only_file(&self, interval: Interval, types: TypeSet) -> bool {

@@ -9,7 +9,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{VariantMatcher, find_stated_end};
 use fedvar_genome::misreading::Misreading;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_genome::possible_interval::{Placement, PossibleInterval};
+use fedvar_genome::possible_interval::PossibleInterval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -242,8 +242,6 @@ pub struct EvaluationOptions {
     pub max_rare_carrier_count: u32,
     /// Variants whose certain or possible interval ends before this position are left out.
     pub min_end: u64,
-    /// A region uses a possible interval with [`Placement::OpenEnd`] only if it starts at one of these positions.
-    pub open_allele_positions: Option<Interval>,
     /// A region returns [`crate::RegionAnswer::possible_intervals`], also beside a hit, in place of their reason.
     /// Those that `pass_only` hides have no carriers.
     pub lists_possible_intervals: bool,
@@ -282,7 +280,6 @@ impl EvaluationOptions {
             possibly_rare_variants,
             max_rare_carrier_count: _,
             min_end,
-            open_allele_positions: _,
             pass_only: _,
             calls: _,
             min_dosage: _,
@@ -380,10 +377,6 @@ impl EvaluationOptions {
 
     /// Returns whether a region can keep the variant of `possible`.
     pub(crate) fn keeps_possible(&self, possible: &PossibleInterval) -> bool {
-        let has_start = |positions: Interval| (positions.start..=positions.end).contains(&possible.interval.start);
-        if possible.placement == Placement::OpenEnd && !self.open_allele_positions.is_some_and(has_start) {
-            return false;
-        }
         possible.interval.end >= self.min_end
             && self.filter.as_ref().is_none_or(|filter| filter.keeps_possible(possible))
             && (self.excluded_variants.is_empty()

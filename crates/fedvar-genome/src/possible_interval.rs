@@ -36,7 +36,7 @@ pub enum Placement {
     Start(u64),
     /// It ends in the interval and has this length, if it is written further right in its repeat.
     End(u64),
-    /// It starts where the interval does, and states no end. Only a target that reads a part of its span uses it.
+    /// It starts where the interval does, and states no end.
     OpenEnd,
 }
 

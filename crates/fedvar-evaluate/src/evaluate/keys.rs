@@ -8,6 +8,7 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use smallvec::SmallVec;
 
 use super::Evaluator;
+use super::copy_numbers::is_segment;
 use super::cursors::TrackWindow;
 use crate::answer::{LookupDetails, LookupResult};
 use crate::baseline::BaselineView;
@@ -179,6 +180,15 @@ impl Evaluator<'_> {
             }
             needs_blocks |= *may_have_tracks && key.span.overlaps(bases);
             let (unfiltered_bits, bits) = (bits.select_bits(false), bits.select_bits(self.options.pass_only));
+            // Only its carriers show whether it is a part of the queried variant.
+            if bits != 0
+                && is_segment(&key)
+                && key.span.overlaps(lookup.interval)
+                && !lookup.is_small_variant()
+                && !matcher.matches(variant)
+            {
+                return None;
+            }
             let is_related = bits != 0 && matcher.relate(self.contig, variant, *attributes).is_some();
             if !is_related && !key.span.overlaps(lookup.search_interval.enclose(lookup.variant.span())) {
                 continue;

@@ -156,6 +156,9 @@ impl Evaluator<'_> {
         if !is_mate_search && !is_count_only && !result.counts.exists() {
             details.is_excluded = is_filtered;
             result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
+            if self.has_divided_variant(&key, &matcher, &nearby_rows)? {
+                result.reasons |= Reason::RelatedVariants;
+            }
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());

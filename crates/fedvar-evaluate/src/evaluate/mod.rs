@@ -2,6 +2,7 @@
 
 mod combination;
 mod composites;
+mod copy_numbers;
 pub(crate) mod cursors;
 mod keys;
 mod lookup;

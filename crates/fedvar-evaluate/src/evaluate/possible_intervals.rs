@@ -64,6 +64,13 @@ impl<'a> Evaluator<'a> {
     pub fn may_be_hit(&self, target: &OpenTarget<'_>, possible: &PossibleInterval, is_passing: bool) -> bool {
         let is_selected = match target {
             _ if !possible.interval.overlaps(target.get_interval()) => false,
+            OpenTarget::Region(_) if possible.placement == Placement::Union => {
+                // An interval that is the span of one of these classes has its other readings too.
+                let classes = [VariantClass::Duplication, VariantClass::CopyNumber].into_iter();
+                let classes = classes.filter(|&class| possible.types.overlaps(class.into()));
+                let types = classes.map(VariantClass::list_other_readings).fold(possible.types, TypeSet::union);
+                self.options.get_types().overlaps(types)
+            }
             _ if possible.placement == Placement::Union => true,
             OpenTarget::Region(selection) => {
                 selection.selects(possible.interval) && self.options.keeps_possible(possible)

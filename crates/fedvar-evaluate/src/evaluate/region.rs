@@ -50,6 +50,7 @@ impl Evaluator<'_> {
                 None => self.find_region_witnesses(selection.interval, selected_blocks, answer)?,
             }
             self.find_possible_variants(selection, selected_blocks, answer)?;
+            self.relate_divided_variants(selection, selected_blocks, answer)?;
             if self.options.is_protein_target() {
                 self.examine_protein_variants(selection, selected_blocks, answer)?;
             }

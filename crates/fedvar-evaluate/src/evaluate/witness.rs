@@ -6,6 +6,7 @@ use fedvar_genome::ambiguity::compute_affected_bases;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::TypeSet;
 
+use super::copy_numbers::is_copy_number_change;
 use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
 use crate::answer::RegionAnswer;
@@ -45,7 +46,9 @@ impl Evaluator<'_> {
         let types = key.classify();
         if !TypeSet::SMALL.contains(types) {
             let half_call_count = self.count_distinct_people(own_rows, &|class| get_genotype(class).is_half_call)?;
-            return Ok(counts.unlisted_sample_count > 0 || i64::from(counts.called_sample_count) > half_call_count);
+            let has_genotype =
+                counts.unlisted_sample_count > 0 || i64::from(counts.called_sample_count) > half_call_count;
+            return Ok(has_genotype && (!is_copy_number_change(types) || self.has_copy_number_witness(key, blocks)?));
         }
         let bases = compute_affected_bases(&key.to_variant(), self.sequence);
         let deletions = Vec::from_iter(overlapping_rows.iter().copied().filter(|row| row.key.deletes_bases(bases)));
@@ -106,7 +109,7 @@ impl Evaluator<'_> {
     }
 
     /// Returns whether the people of `class` are called or unlisted for a variant with `span` and `types`.
-    fn has_genotype(&self, class: &CallClass, span: Interval, types: TypeSet) -> bool {
+    pub(super) fn has_genotype(&self, class: &CallClass, span: Interval, types: TypeSet) -> bool {
         let (coverage, mut counts) =
             (self.coverage.cover_variant(class.stratum, span, types), VariantCounts::default());
         counts.add_people(1, (&class.call, class.callability), coverage, self.options.pass_only);
@@ -150,6 +153,10 @@ impl Evaluator<'_> {
         }
         let interval = Interval::new(interval.start.max(min_position), interval.end);
         let (person_counts, types) = (self.sum_person_counts(), self.options.get_supporting_types());
+        let max_length = self.options.filter.as_ref().map_or(u64::MAX, |filter| *filter.lengths.end());
+        if max_length < u64::MAX && is_copy_number_change(types) && !self.resolves_length(interval, types, max_length) {
+            return Ok(());
+        }
         for (block, part) in Block::divide_interval(blocks, interval) {
             let tracks = [self.compute_tracks(block, part)?];
             let baseline = BaselineView { coverage: self.coverage, person_counts: &person_counts, tracks: &tracks };

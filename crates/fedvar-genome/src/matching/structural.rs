@@ -35,8 +35,16 @@ impl VariantMatcher<'_> {
         let Some(StructuralEvent { span, max_shift, .. }) = self.event else { return false };
         // Near the position at which a shifted variant is written, its own row decides.
         let is_decided_by_row = possible.find_written_position().is_some_and(|position| is_near(position, span.start));
-        if possible.placement == Placement::OpenEnd || is_decided_by_row {
+        if is_decided_by_row {
             return false;
+        }
+        if possible.placement == Placement::OpenEnd {
+            // It can be the query only if it starts in it, or at most its length before it.
+            let starts = span.extend_left(span.base_count()).start..=span.end;
+            let class = VariantClass::classify_for_coverage(&self.query.reference, &self.query.alternate);
+            return !is_near(possible.interval.start, span.start)
+                && starts.contains(&possible.interval.start)
+                && possible.types.overlaps(class.list_other_readings());
         }
         if let Some(mut variant) = possible.to_symbolic_variant(|_| span.start) {
             // A REF that contradicts the reference would be related to every query that it overlaps.

@@ -6,7 +6,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::VariantClass;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 
 use super::{Locus, Plan, PlannedDataset};
@@ -57,11 +57,23 @@ impl PlannedDataset {
     /// Returns whether the dataset can hold the target although it has no hit. Without a whole read, neither the
     /// spans and types of its records nor its genotypes are known, so that holds anywhere on its contigs.
     pub fn may_hide_target(&self) -> bool {
-        self.dataset.is_unverified() && !self.tasks.is_empty()
+        self.has_unverified_type && !self.tasks.is_empty()
     }
 }
 
 impl Plan {
+    /// Returns whether a variant of the target can have one of `types`.
+    pub(super) fn has_target_type(&self, types: TypeSet) -> bool {
+        if types == TypeSet::NONE {
+            return false;
+        }
+        let region_types = self.matcher.as_ref().map_or(TypeSet::ALL, |filter| filter.compute_queried_types());
+        self.target.loci.iter().any(|locus| {
+            let get_types = |variant: &Variant| TypeSet::for_coverage(&variant.reference, &variant.alternate);
+            types.overlaps(locus.variant.as_ref().map_or(region_types, get_types))
+        })
+    }
+
     pub fn has_unverified_dataset(&self) -> bool {
         self.datasets.iter().any(PlannedDataset::may_hide_target)
     }

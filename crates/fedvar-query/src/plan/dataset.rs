@@ -39,6 +39,8 @@ pub(crate) struct PlannedDataset {
     pub coverage: Coverage,
     /// False if its `max_detail` is below the query's kind, or for a region if it has `trust_index`. It then decides only the verdict.
     pub adds_counts: bool,
+    /// The dataset is unverified for a type that the target can have.
+    pub has_unverified_type: bool,
     /// For a dataset of another assembly, an index into [`Target::lifts`].
     pub lift_index: Option<usize>,
     /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
@@ -115,6 +117,7 @@ impl<'a> DatasetPlanner<'a> {
             site_index: plan.sites.len(),
             coverage: Coverage::None,
             adds_counts: plan.adds_counts(dataset),
+            has_unverified_type: plan.has_target_type(dataset.get_unverified_types()),
             lift_index,
             tasks: plan.tasks.len()..plan.tasks.len(),
             cost: DatasetCost::default(),

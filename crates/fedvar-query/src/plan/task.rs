@@ -187,10 +187,6 @@ impl Plan {
             excluded_variants,
             possibly_rare_variants: self.select_possibly_rare_variants(task_index),
             max_rare_carrier_count: self.common_variants.read().max_rare_carrier_count,
-            open_allele_positions: task
-                .work
-                .get_selection()
-                .and_then(|selection| self.target.find_open_allele_positions(task.contig_index, selection)),
             ..self.build_unfiltered_options(kind == QueryKind::Exists)
         }
     }
@@ -214,7 +210,6 @@ impl Plan {
             is_count_only: self.summed_loci.is_some() || self.max_rare_frequency.is_some() && self.has_row_tasks(),
             skips_witnesses: false,
             min_end: 0,
-            open_allele_positions: None,
         }
     }
 }
