@@ -16,6 +16,7 @@ These were added for the ones that had none:
 | `worker.reserves_decode_threads`, `reserves_network_threads`, `scan_niceness` | The names and scheduling policies of a worker's threads. |
 | `worker.caches_windows`, `caches_shard_totals`, `caches_shard_rows`, `shares_scans` | Answers equal a naive scan, and the metrics of reuse stay 0. |
 | `query.ends_from_stored_parts`, `min_round_interval_ms`, `worker.min_common_carrier_count` | They take the [conformance suite](second-reading-of-0.4.md) to stored parts and common sums. |
+| `query.panicking_watch_position` | A panic in one watch's evaluation fails only that watch. |
 | `worker.interpolates_range_end` | Only that answers equal a naive scan. |
 
 ## Deleted switches

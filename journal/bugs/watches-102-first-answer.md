@@ -13,10 +13,13 @@ sites were removed from the query, so their values of `people` seemed misspelled
   answer, every other dataset starts from 0. The rule is by dataset, and not by site, so that a new dataset without carriers
   does not announce the old carriers of its neighbours.
 - A restored cluster draws its versions anew, so a baseline from before a restore includes nothing.
+- A watch of 0.4 gets its baseline at the upgrade. Comparing only versions then gave three false events in the upgrade test,
+  because the service rewrites each dataset of 0.4 (privacy-101). For such a watch, a dataset is also unchanged if its request
+  arrived before the upgrade.
 - A site that is incomplete for want of time, a worker or a permit keeps the watch `starting`.
 - The query that checks the values of `people` has all sites, as the user's own does.
 
-**Cost.** A dataset that is registered again before its first answer gives an event from 0 for its old carriers.
+**Cost.** A dataset that is registered or read again before its first answer gives an event from 0 for its old carriers.
 
 **Tests.** In `tests/watches/test_missed_carriers.py`: the new member, the baseline of unchanged datasets, the earlier or
 partial answer, the missing worker, and the value of a paused site.

@@ -3,7 +3,7 @@
 import json
 
 from create_watch_fixture import REFERENCE_DIRECTORY, register_assembly, register_carriers
-from deployment import call_api, wait_until
+from deployment import SITE_ADDRESSES, call_api, wait_until
 from support import two_transcripts
 from test_upgrade import open_archive
 
@@ -26,7 +26,15 @@ def test_watches_and_waiting_queries_go_on(tmp_path):
         REFERENCE_DIRECTORY.mkdir(exist_ok=True)
         two_transcripts.write_genome(REFERENCE_DIRECTORY)
         two_transcripts.write_annotation(REFERENCE_DIRECTORY, 1)
-        deployment.start_all_nodes()
+        # Without a worker, the service rewrites the datasets before any site gives a first answer.
+        deployment.start_coordinators()
+        deployment.wait_for_coordinators()
+        wait_until(
+            lambda: call_api("GET", "/v1/datasets/sexes")["version"] > expected["events"][-1]["catalog_version"] + 2
+        )
+        for site in SITE_ADDRESSES:
+            deployment.start_site(site)
+        deployment.start_worker()
         call_api("PATCH", "/v1/sites/slow", {"paused": False})
         wait_until(lambda: call_api("GET", f"/v1/queries/{expected['query_id']}?wait=1")["state"] != "running")
         document = call_api("GET", f"/v1/queries/{expected['query_id']}")

@@ -163,19 +163,29 @@ pub struct Baseline {
     pub restored_backup: Option<Digest>,
     pub groups: Vec<Name>,
     pub incomplete_sites: Vec<Name>,
+    /// It is that of the upgrade from version 0.4, after which the service gives datasets new versions by itself.
+    #[serde(default)]
+    pub is_migrated: bool,
 }
 
 impl Baseline {
     /// It has all datasets of `catalog` that are open to `groups`.
     pub fn new(catalog: &Catalog, groups: Vec<Name>) -> Self {
         let restored_backup = catalog.restore.map(|(backup, _)| backup.digest);
-        Self { catalog_version: catalog.version, restored_backup, groups, incomplete_sites: Vec::new() }
+        Self {
+            catalog_version: catalog.version,
+            restored_backup,
+            groups,
+            incomplete_sites: Vec::new(),
+            is_migrated: false,
+        }
     }
 
     pub fn includes_dataset(&self, catalog: &Catalog, id: &Name) -> bool {
-        let dataset = &catalog.datasets[id];
+        let (dataset, arrival) = (&catalog.datasets[id], catalog.dataset_files[id].arrival);
+        let has_earlier_request = arrival.is_none_or(|arrival| arrival.catalog_version < self.catalog_version);
         self.restored_backup == catalog.restore.map(|(backup, _)| backup.digest)
-            && dataset.version <= self.catalog_version
+            && (dataset.version <= self.catalog_version || (self.is_migrated && has_earlier_request))
             && dataset.is_open_to(&self.groups)
             && !self.incomplete_sites.contains(&dataset.site)
     }

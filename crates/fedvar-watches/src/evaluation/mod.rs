@@ -181,7 +181,8 @@ impl Evaluation<'_> {
                 (has_counts && stored.1 == Some(inputs.fingerprint)).then(|| inputs.clone())
             }));
             if status.baseline.is_none() {
-                status.baseline = Some(Baseline::new(&self.catalog, self.groups.clone()));
+                status.baseline =
+                    Some(Baseline { is_migrated: true, ..Baseline::new(&self.catalog, self.groups.clone()) });
                 watch.is_changed = true;
             }
         }
