@@ -15,6 +15,7 @@ use crate::maintenance::SNAPSHOT_LOG_HOLD;
 use crate::manifest::BitSet;
 use crate::migration::queries::copy_state_without_queries;
 use crate::node::{Node, Session};
+use crate::raft::list_addresses;
 use crate::raft::snapshot::ReceivedStore;
 use crate::repair::checkpoint::{compute_pause, renew_checkpoint};
 use crate::repair::local::{DAMAGED_PREFIX, PARTIAL_PREFIX};
@@ -82,6 +83,9 @@ async fn purge_history(node: &Node, session: &Session, log_index: u64) -> Ledger
         }
         sleep(POLL_INTERVAL).await;
     }
+    // A member appends nothing while it replaces its log, which takes less time than the copy of its state did.
+    let turn = list_addresses(&node.get_membership()).iter().position(|address| *address == node.address);
+    sleep(copy_duration * turn.unwrap_or(0) as u32).await;
     stores.log.rewrite_store().await?;
     let report_timeout = |_| LedgerError::Storage(format!("a replaced store is still there after {REMOVAL_TIMEOUT:?}"));
     timeout(REMOVAL_TIMEOUT, wait_for_removals(node)).await.map_err(report_timeout)??;

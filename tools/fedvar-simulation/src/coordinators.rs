@@ -42,6 +42,14 @@ fn draw_tuning() -> ResultTuning {
     }
 }
 
+/// Makes the members replace their stores during the faults, as erasures and withdrawals do.
+async fn request_history_purges(ledger: Ledger) {
+    loop {
+        tokio::time::sleep(Duration::from_millis(rand::random_range(0..60_000))).await;
+        let _ = ledger.request_history_purge().await;
+    }
+}
+
 /// Adds `count` hosts. At every start, `start_services` returns the methods that run beside the ledger.
 pub fn add_coordinators(
     simulation: &mut Sim,
@@ -83,6 +91,7 @@ pub fn add_coordinators(
                     draw_tuning(),
                     &mut registry,
                 )?;
+                tokio::spawn(request_history_purges(ledger.clone()));
                 let router = ledger.build_router().merge(results.build_router());
                 Ok(serve_router(router.merge(start_services(results, transport))).await?)
             }
