@@ -9,8 +9,8 @@
 **Fix.** Each restarted holder reports its [damage](../write-ahead-log-damage.md). If a whole write quorum has some, the survey commits the loss before it answers:
 unknown IDs up to that time give 410, and audit pages name the gap. A clean stop also commits the log first, for up to 0.5 s.
 
-**What remains.** The idempotency key of a lost query counts as new, as after a recovery. After a power loss, a flipped bit that lengthens the last frame, or a zeroed last sector, can pass for a torn write.
+**What remains.** The idempotency key of a lost query counts as new, as after a recovery. After a power loss, a flipped bit that lengthens the last frame, a zeroed last sector or a truncation can pass for a torn write.
 
-**Cost.** One unsynced write of about 100 bytes for each sync of the log, and one small file for each process. The gap is also recorded if the damage hit nothing that was still uncommitted.
+**Cost.** One unsynced write of about 100 bytes for each sync of the log, one more sync for each new file (every 4 s), and one small file for each process. The gap is also recorded if the damage hit nothing that was still uncommitted.
 
 **Tests.** `wal_damage.rs`, the unit tests of `former_files.rs`, and the simulation's fault "damaged write-ahead logs".

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
-use std::panic::{catch_unwind, resume_unwind};
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -260,12 +260,7 @@ impl Disk for FjallDisk {
     }
 
     fn sync_with_position(&self, log: &dyn Store, position: Bytes) -> io::Result<()> {
-        // In sequence, the two syncs would double the latency of a commit.
-        std::thread::scope(|scope| {
-            let write = || self.use_position_file(|file| file.write_position(position));
-            let (position_thread, result) = (std::thread::Builder::new().spawn_scoped(scope, write)?, log.sync());
-            result.and(position_thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
-        })
+        self.use_position_file(|file| file.write_position(position, || log.sync()))
     }
 
     fn read_position(&self) -> Option<StoredPosition> {

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,24 +18,39 @@ struct Record {
     position: Bytes,
 }
 
-pub struct PositionFile(SectorFile<512>);
+type Write = (Record, Sender<io::Result<()>>);
+
+/// It has its own thread, because a new one for each write would wait long for a busy CPU.
+pub struct PositionFile {
+    file: Arc<SectorFile<512>>,
+    writes: Sender<Write>,
+}
 
 impl PositionFile {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        SectorFile::open(&directory.join("position-1")).map(Self)
+        let (file, (writes, queue)) = (Arc::new(SectorFile::open(&directory.join("position-1"))?), channel::<Write>());
+        let written_file = file.clone();
+        std::thread::Builder::new().name("ledger-position".into()).spawn(move || {
+            for (record, reply) in queue {
+                let _ = reply.send(written_file.write_value(&record).and_then(|()| written_file.sync()));
+            }
+        })?;
+        Ok(Self { file, writes })
     }
 
     pub fn read_position(&self) -> Option<StoredPosition> {
-        let record: Record = self.0.read_value()?;
+        let record: Record = self.file.read_value()?;
         Some(StoredPosition {
             bytes: record.position,
             is_latest: record.boot_id.is_none_or(|boot_id| boot_id == get_boot_id()),
         })
     }
 
-    pub fn write_position(&self, position: Bytes) -> io::Result<()> {
-        self.0.write_value(&Record { boot_id: None, position })?;
-        self.0.sync()
+    /// Makes `position` durable while `sync_log` runs. In sequence, the two would double the latency of a commit.
+    pub fn write_position(&self, position: Bytes, sync_log: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let (reply, receiver) = channel();
+        let _ = self.writes.send((Record { boot_id: None, position }, reply));
+        sync_log().and(receiver.recv().map_err(io::Error::other)?)
     }
 }
 
@@ -41,8 +58,8 @@ impl PositionFile {
 fn unsynced_position_of_an_earlier_boot_does_not_count() {
     let (directory, position) = (tempfile::tempdir().unwrap(), Bytes::from("position"));
     let file = PositionFile::open(directory.path()).unwrap();
-    file.0.write_value(&Record { boot_id: Some("earlier".into()), position: position.clone() }).unwrap();
+    file.file.write_value(&Record { boot_id: Some("earlier".into()), position: position.clone() }).unwrap();
     assert!(!file.read_position().unwrap().is_latest);
-    file.write_position(position.clone()).unwrap();
+    file.write_position(position.clone(), || Ok(())).unwrap();
     assert_eq!(file.read_position(), Some(StoredPosition { bytes: position, is_latest: true }));
 }

@@ -220,7 +220,11 @@ impl Store {
             if is_new {
                 directory.sync_names()?;
             }
-            progress_file.inspect(|file| drop(file.write_range(0, &progress_frame)));
+            if let Some(file) = progress_file {
+                let _ = file
+                    .write_range(0, &progress_frame)
+                    .and_then(|()| if is_new { file.sync_content() } else { Ok(()) });
+            }
             Ok(handle)
         };
         file.handle = Some(self.local.run_write(append).await?);

@@ -6,9 +6,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use fedvar_ledger::disk::UNREADABLE_SECTOR_TIMEOUT;
 use fedvar_ledger::manifest::{WalEpoch, WalEpochId};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::files::parse_epoch_id;
 use super::progress::read_progress;
@@ -33,6 +35,8 @@ pub(super) struct Damage {
     missing_sequence_numbers: BTreeMap<ExecutorId, u64>,
     /// Why a file cannot be read, as long as it may become readable.
     pub read_error: Option<String>,
+    /// A file has been unreadable for less than [`UNREADABLE_SECTOR_TIMEOUT`].
+    pub has_recent_read_error: bool,
 }
 
 impl Damage {
@@ -57,6 +61,7 @@ struct FileContent {
 pub(super) struct FormerFile {
     size: u64,
     sector_failures: SectorFailures,
+    first_error_time: OnceLock<Instant>,
     /// Set by the first read that no later one can improve.
     content: OnceLock<Arc<FileContent>>,
 }
@@ -146,7 +151,9 @@ impl Store {
         let (mut batches, mut damage) =
             (Batches::new(), Damage { lacks_progress_file: progress_size.is_none(), ..Default::default() });
         for (name, file) in self.wal.files.list_former_files(epoch_id) {
-            let content = self.read_former_file(&name, file).await?;
+            let content = self.read_former_file(&name, file.clone()).await?;
+            damage.has_recent_read_error |= content.read_error.is_some()
+                && file.first_error_time.get_or_init(Instant::now).elapsed() < UNREADABLE_SECTOR_TIMEOUT;
             batches.extend(content.batches.clone());
             damage.has_damaged_file |= content.is_damaged;
             damage.read_error = damage.read_error.or(content.read_error.clone());

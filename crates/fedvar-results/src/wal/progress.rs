@@ -1,7 +1,7 @@
 //! The file `progress-INCARNATION`, which shows a later process what the write-ahead log of this one must have.
 //!
 //! Its name is durable before the process becomes a holder, so a disk without it is empty or an older copy. Its content
-//! is written after each sync of the log, and is never synced itself, so an old version is still a lower bound.
+//! is written after each sync of the log, but is synced only with a new file of the log. An old version is still a lower bound.
 
 use std::collections::BTreeMap;
 use std::io;

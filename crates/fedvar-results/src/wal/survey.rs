@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_ledger::disk::UNREADABLE_SECTOR_TIMEOUT;
 use fedvar_ledger::manifest::{BitSet, KeyHash, ManifestCommand, WalCommand, WalEpoch, WalEpochId, WalState};
 use fedvar_ledger::{LedgerError, LedgerResult, MAX_COMMIT_DELAY_MS, QueryId};
 use fedvar_rpc::Lane;
@@ -93,7 +94,7 @@ impl Store {
         Ok(replies.conclude_from_all_holders(&current_epoch))
     }
 
-    /// Records a loss if a whole write quorum has lost batches. Fails while that depends on an unreadable file.
+    /// Records a loss if a whole write quorum has lost batches. Fails while that may depend on an unreadable file.
     async fn check_for_loss(
         &self,
         epoch: &WalEpoch,
@@ -103,17 +104,19 @@ impl Store {
         lost_indexes.insert_all(
             &damages.iter().filter(|(_, damage)| damage.is_permanent(epoch)).map(|(index, _)| *index).collect(),
         );
-        let read_errors = damages.iter().filter_map(|(index, damage)| Some((*index, damage.read_error.as_ref()?)));
-        let suspect_indexes = BitSet::from_iter(lost_indexes.iter().chain(read_errors.clone().map(|(index, _)| index)));
-        if suspect_indexes.iter().count() < epoch.write_quorum_size {
-            return Ok(());
-        } else if let Some((index, error)) = read_errors.min() {
+        let unreadable_indexes =
+            damages.iter().filter(|(_, damage)| damage.read_error.is_some()).map(|(index, _)| *index);
+        let suspect_indexes = BitSet::from_iter(lost_indexes.iter().chain(unreadable_indexes));
+        let is_quorum_suspect = suspect_indexes.iter().count() >= epoch.write_quorum_size;
+        // After a power loss, another holder cannot tell that it has lost the end of a file.
+        let mut awaited = damages.iter().filter(|(_, damage)| is_quorum_suspect || damage.has_recent_read_error);
+        if let Some((index, error)) = awaited.find_map(|(index, damage)| Some((*index, damage.read_error.as_ref()?))) {
             let address = &epoch.holders[index as usize].0;
             return Err(LedgerError::NoQuorum(format!(
-                "coordinator {address} may have the only copy of the newest queries: {error}; repair its disk, or \
-                 remove that file and restart it"
+                "coordinator {address} may have the only copy of the newest queries: {error}; if this lasts for more \
+                 than {UNREADABLE_SECTOR_TIMEOUT:?}, repair its disk, or remove that file and restart it"
             )));
-        } else if epoch.has_loss {
+        } else if !is_quorum_suspect || epoch.has_loss {
             return Ok(());
         }
         let holders = Vec::from_iter(lost_indexes.iter().map(|index| &epoch.holders[index as usize].0));

@@ -23,10 +23,17 @@ const FAULTS: [Fault; 4] = [Fault::FlippedBit, Fault::Truncation, Fault::Removal
 
 /// Returns a cluster whose processes have crashed, a query that only the log has, and the holders of that.
 async fn crash_after_query(node_count: usize) -> (Cluster, QueryRecord, Vec<usize>) {
-    let mut cluster = start_cluster(node_count).await;
+    stop_after_query(start_cluster(node_count).await, |size| size).await
+}
+
+async fn stop_after_query(
+    mut cluster: Cluster,
+    choose_kept_size: fn(usize) -> usize,
+) -> (Cluster, QueryRecord, Vec<usize>) {
+    let node_count = cluster.segments.len();
     let record = log_uncommitted_query(&cluster, 0, Some("key")).await;
     let holder_indexes = list_wal_holders(&cluster);
-    let copy_directory = |index| (index, Arc::new(cluster.segments[&index].copy_after_power_loss(|size| size)));
+    let copy_directory = |index| (index, Arc::new(cluster.segments[&index].copy_after_power_loss(choose_kept_size)));
     let directories = Vec::from_iter((0..node_count).map(copy_directory));
     (0..node_count).for_each(|index| cluster.isolate_node(index));
     cluster.stop_all().await;
@@ -87,13 +94,36 @@ async fn loss_at_one_holder_beside_a_torn_write_at_the_others_is_no_gap() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_unreadable_file_delays_nothing() {
+async fn one_unreadable_file_is_awaited_for_a_minute_at_most() {
     let (mut cluster, record, holder_indexes) = crash_after_query(3).await;
     cluster.segments[&holder_indexes[0]].set_read_fault(|name, _| name.starts_with("wal-"));
     let start_time = Instant::now();
     cluster.start_all().await;
-    assert!(start_time.elapsed() < Duration::from_secs(10));
+    assert!(start_time.elapsed() < Duration::from_secs(65));
     cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn brief_read_error_is_awaited_beside_a_truncation_that_a_power_loss_hides() {
+    let cluster = start_cluster(3).await;
+    log_uncommitted_query(&cluster, 0, None).await;
+    let first_sizes = Vec::from_iter(cluster.segments.values().map(|directory| directory.list_files().unwrap()));
+    let (mut cluster, record, holder_indexes) = stop_after_query(cluster, |_| 0).await;
+    let [truncated, unreadable] = [0, 1].map(|position| cluster.segments[&holder_indexes[position]].clone());
+    let name = find_wal_name(&truncated);
+    truncated.damage_file(&name, |content| content.truncate(first_sizes[holder_indexes[0]][&name] as usize));
+    let end_time = Instant::now() + Duration::from_secs(10);
+    unreadable.set_read_fault(move |_, _| Instant::now() < end_time);
+    cluster.start_all().await;
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_files_are_noticed_after_a_power_loss() {
+    let (mut cluster, record, holder_indexes) = stop_after_query(start_cluster(3).await, |_| 0).await;
+    holder_indexes.into_iter().for_each(|index| inject_fault(&mut cluster, index, Fault::Removal));
+    cluster.start_all().await;
+    assert_loss_is_reported(&cluster, &record).await;
 }
 
 #[tokio::test(start_paused = true)]
