@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use fedvar_process::exit_on_panic;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::PoolKey;
@@ -190,8 +191,8 @@ impl Storage {
         let hedging = Hedging::new(self.tuning.clone()).into();
         let endpoints = EndpointCache::new(self.secrets.clone());
         let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints });
-        tokio::spawn(run_probes(Arc::downgrade(&state)));
-        tokio::spawn(keep_spare_connections(Arc::downgrade(&state)));
+        tokio::spawn(exit_on_panic("storage", run_probes(Arc::downgrade(&state))));
+        tokio::spawn(exit_on_panic("storage", keep_spare_connections(Arc::downgrade(&state))));
         SiteReader::new(state)
     }
 }
