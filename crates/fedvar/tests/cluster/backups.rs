@@ -88,7 +88,10 @@ async fn incomplete_audit_log_fails_the_restore_and_is_a_recorded_gap() {
 async fn restore_that_is_interrupted_after_any_request_never_looks_finished() {
     let (_test, _sites, path) = create_backup().await;
     let restored = TestCluster::start_with_options(create_options()).await;
-    let (admin, mut request_count, mut partial_catalog_count) = (restored.get_admin_session(0), 1, 0);
+    let (admin, mut request_count, mut partial_catalog_count) = (restored.get_admin_session(0), 2, 0);
+    // The first request only checks the format version.
+    assert!(!restore_with_request_limit(&restored, &path, 1).await);
+    assert_eq!(admin.fetch_document("GET /v1/sites", NO_BODY).await["sites"], json!([]));
     while !restore_with_request_limit(&restored, &path, request_count).await {
         let page = admin.fetch_document("GET /v1/sites/s1/audit", NO_BODY).await;
         assert!(has_gap_from_zero(&page), "after {request_count} requests: {page}");
