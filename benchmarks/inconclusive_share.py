@@ -1,4 +1,4 @@
-"""Prints how many random SNVs, indels and short regions without a hit are inconclusive on a local cluster."""
+"""Prints how many random SNVs, indels, short regions and genes without a hit are inconclusive on a local cluster."""
 
 import argparse
 import json
@@ -6,6 +6,7 @@ import random
 from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +36,7 @@ def main() -> None:
     parser.add_argument("reference", type=Path)
     parser.add_argument("region", help="CONTIG:START-END")
     parser.add_argument("--variants-file", type=Path, help="more variants, one on each line")
+    parser.add_argument("--genes-file", type=Path, help="genes for a query of lof, one on each line")
     arguments, generator = parser.parse_args(), random.Random(1)
     cluster = json.loads((arguments.cluster_directory / "cluster.json").read_text())
     url = next(node["url"] for node in cluster["nodes"] if node["role"] == "coordinator")
@@ -65,6 +67,11 @@ def main() -> None:
     regions = [f"{contig}:{position}-{position + 9}" for position in generator.sample(range(start, end), 1000)]
     with ThreadPoolExecutor(4) as executor:
         print_share("regions of 10 bases", executor.map(lambda region: run_query(region=region), regions))
+        genes = arguments.genes_file.read_text().split() if arguments.genes_file else []
+        for calls in ["all", "high_quality"] if genes else []:
+            run_gene_query = partial(run_query, calls=calls, filter={"consequences": ["lof"]})
+            futures = [executor.submit(run_gene_query, gene=gene) for gene in genes]
+            print_share(f"lof in {len(genes)} genes with calls {calls}", (future.result() for future in futures))
 
 
 if __name__ == "__main__":

@@ -40,8 +40,7 @@ impl File {
         let (base, has_blocks) = (Interval::new(position, position), self.has_blocks_for(is_structural));
         let (mut state, [mut is_uncalled, mut is_half_called, mut is_carrier]) = (BaseState::Omitted, [false; 3]);
         for record in self.records.iter().filter(|record| record.span.contains(base) && !record.is_uncounted_evidence) {
-            let call = &record.calls[column];
-            let ploidy = call.count_called_alleles() + if is_structural { call.hidden_allele_count } else { 0 };
+            let (call, ploidy) = (&record.calls[column], record.calls[column].count_called_alleles());
             state = state.max(match record.kind {
                 _ if ploidy == 0 => BaseState::Omitted,
                 RecordKind::CopyNumberBlock if !is_structural => BaseState::Omitted,

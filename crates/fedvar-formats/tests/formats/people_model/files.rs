@@ -91,8 +91,6 @@ pub struct Call {
     /// The ALTs that the sample makes present without a count.
     pub uncounted_indexes: Vec<usize>,
     has_low_quality: bool,
-    /// The called alleles that `calls: high_quality` has removed. They still count for structural variants.
-    pub hidden_allele_count: i32,
 }
 
 impl Call {
@@ -330,9 +328,7 @@ impl File {
     #[allow(dead_code, reason = "shared with the cluster's tests")]
     pub fn hide_low_quality_calls(&mut self) {
         let calls = self.records.iter_mut().filter(|record| !record.is_structural).flat_map(|record| &mut record.calls);
-        for call in calls.filter(|call| call.has_low_quality && call.count_called_alleles() > 0) {
-            *call = Call { hidden_allele_count: call.count_called_alleles(), ..Call::default() };
-        }
+        calls.filter(|call| call.has_low_quality).for_each(|call| *call = Call::default());
     }
 
     pub fn is_single_sample(&self) -> bool {

@@ -185,7 +185,7 @@ impl Dataset {
             "site": SITE_IDS[self.site_index],
             "assembly": if self.is_lifted { "old" } else { "new" },
             "max_detail": format_detail(self.max_detail),
-            "whole_genome": true,
+            "whole_genome": true, "allow_shared_names": true,
             "samples_path": format!("{id}-samples.tsv"),
             "min_cohort_size": 1, "queryable_columns": ["status"],
             "targets_path": model.dataset_targets.as_ref().map(|targets| write_targets(site, format!("{id}.bed"), targets)),

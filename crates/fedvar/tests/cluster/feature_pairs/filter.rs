@@ -30,19 +30,20 @@ pub enum Filter {
 
 /// Only substitutions have them.
 pub const TERMS: [&str; 2] = ["missense_variant", "synonymous_variant"];
-/// One gene, all of whose bases are coding.
+/// One gene, whose coding sequence has every locus.
 pub const ANNOTATION: &str = "##gff-version 3
 chr1\t.\tgene\t1\t999\t.\t+\t.\tID=g1;Name=GENE1
 chr1\t.\tmRNA\t1\t999\t.\t+\t.\tID=t1;Parent=g1
 chr1\t.\texon\t1\t999\t.\t+\t.\tParent=t1
-chr1\t.\tCDS\t1\t999\t.\t+\t0\tParent=t1
+chr1\t.\tCDS\t4\t999\t.\t+\t0\tParent=t1
 ";
 
 /// The consequence of one variant has its own tests, so the model takes it from the service's library.
 static CONSEQUENCE_FILTERS: LazyLock<[ConsequenceFilter; 2]> = LazyLock::new(|| {
     let (span, code) = (Interval::new(1, 999), GeneticCode::for_contig(&ContigKey::new("1")));
     TERMS.map(|term| {
-        let transcript = Transcript { exons: vec![span], coding_span: Some(span), ..Transcript::default() };
+        let transcript =
+            Transcript { exons: vec![span], coding_span: Some(Interval::new(4, 999)), ..Transcript::default() };
         let model = TranscriptModel::new(transcript, &*SEQUENCE, code).unwrap();
         let parts = FilterParts { transcripts: vec![(model.into(), true)], ..FilterParts::default() };
         ConsequenceFilter::new(
