@@ -25,3 +25,19 @@ A possible interval that fails FILTER is loaded with the count 0 for the same pu
 filtered answer back. They are now shared only for equal options.
 
 **Cost.** A miss under these options evaluates twice. Hits, and queries without the options, do not change.
+
+## With `max_carrier_frequency`
+
+A review broke the rule twice, because both evaluations shared the common variants of one frequency pass, and so did the oracle of `feature_pairs`.
+Hiding 300 low-quality `0/0` calls made a singleton common, and so "absent". And an artifact of half of the people had no frequency, so its hidden
+carriers made every query for rare, passing variants inconclusive.
+
+| Option | Result |
+| --- | --- |
+| Take the frequency over all calls | The rule would hold by construction. But noisy calls would make a real singleton common, which is what `calls` is there to prevent. |
+| A second frequency pass without the options | Exact, but it doubles the slowest part of such a query, and a waiting query's stored parts have room for one such pass. |
+| Bounds from the one pass | Chosen. |
+
+A variant is possibly rare if it would be with every missing person as reference. A variant that has only hidden carriers is common if those exceed the
+limit among all people. Both err towards inconclusive. One gap remains: the uncovered people of a dataset that has only hidden carriers cannot make
+a variant possibly rare, although they do without the option.

@@ -6,6 +6,8 @@
 
 **Fix.** A miss under these options is evaluated again without them, and is absent only if that is absent too ([design](../hidden-calls.md)). The guard `has_filtered_call` is deleted. Stored rows of a file's summary are filtered once.
 
+**What failed.** The first fix gave both evaluations the same common variants. A reviewer made a rare variant absent by hiding reference calls, and a miss inconclusive with a common artifact. `test_rare_variants.py` has both.
+
 **Cost.** See the design file.
 
 **Test.** `test_hidden_calls.py`, and `feature_pairs`, whose oracle now evaluates each such query twice.

@@ -1,6 +1,7 @@
 """The frequency that `max_carrier_frequency` tests."""
 
 import pytest
+from support.known_bugs import check_promise
 from support.simple_gene import (
     EXONS,
     STOP_GAINED,
@@ -71,3 +72,37 @@ def test_only_the_unexamined_people_of_a_carriers_dataset_can_make_a_variant_rar
         records = [format_record(STOP_GAINED, format_calls(*calls)), other_record]
         federation.add_dataset(federation.write_vcf(f"families{calls[1]}", list_people(40), records), "--replace")
         assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION) == expected, calls
+
+
+@pytest.mark.parametrize("options", [{"pass_only": True}, {"calls": "high_quality"}])
+def test_hidden_reference_calls_make_no_rare_variant_absent(federation, options):
+    register_gene(federation)
+    clinic = federation.write_vcf("clinic", list_people(4), [format_record(STOP_GAINED, format_calls(1, 3))])
+    federation.add_dataset(clinic)
+    records = [format_record(STOP_GAINED, " ".join(["0/0:8"] * 60), "LowQual", "GT:DP")]
+    federation.add_dataset(federation.write_vcf("biobank", list_people(60, "D"), records), dataset_id="biobank")
+    assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION) == "present"
+    assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION, **options) == ["related_variants"]
+
+
+@pytest.mark.parametrize("options", [{"pass_only": True}, {"calls": "high_quality"}])
+@pytest.mark.parametrize(("carrier_count", "expected"), [(20, "absent"), (2, ["filtered"])])
+def test_only_a_rare_hidden_variant_keeps_a_miss_open(federation, options, carrier_count, expected):
+    register_gene(federation)
+    calls = " ".join(["0/1:8"] * carrier_count + ["0/0:30"] * (40 - carrier_count))
+    records = [format_record(STOP_GAINED, calls, "LowQual", "GT:DP")]
+    federation.add_dataset(federation.write_vcf("cohort", list_people(40), records))
+    assert get_verdict(federation, **RARE_LOSS_OF_FUNCTION, **options) == expected
+
+
+@pytest.mark.known_bug("calls-122", "with people and a frequency, a contig of only unconsulted datasets is not refused")
+def test_contig_of_only_datasets_without_the_column_is_refused(federation):
+    federation.write_table("sheet.tsv", "sample status", "P0 affected")
+    clinic = federation.write_vcf("clinic", "P0", [format_record((100, "A", "G"), "0/1")])
+    federation.add_dataset(clinic, "--samples=sheet.tsv", "--queryable-columns=status", "--min-cohort-size=1")
+    biobank = federation.write_vcf("biobank", "D0", [format_record((100, "A", "G"), "0/1", contig="chr2")])
+    federation.add_dataset(biobank, dataset_id="biobank")
+    request = {"region": "chr2:50-150", "people": {"status": ["affected"]}}
+    assert federation.run_query(**request)["error"]["code"] == "no_coverage"
+    document = federation.run_query(**request, filter={"max_carrier_frequency": 0.5})
+    check_promise(document.get("error", {}).get("code") == "no_coverage", document)

@@ -70,3 +70,12 @@ def test_beacon_lifts_each_form_of_a_sequence_query(federation):
     assert query_variants(federation.service, **location | {"start": 100}, alternateBases="T")["responseSummary"][
         "exists"
     ]
+
+
+def test_overlapping_variant_of_two_assemblies_counts_once(federation):
+    chains = [(1, ("chr1", 0, 19_000), ("chr1", 1000))]
+    register_assemblies(federation, {"chr1": SEQUENCE[1000:]}, {"chr1": SEQUENCE}, chains)
+    for assembly, position in (("GRCh38", 15_001), ("GRCh37", 14_001)):
+        name = federation.write_vcf(assembly, assembly, [format_snv(position)])
+        federation.add_dataset(name, "--assembly", assembly, dataset_id=assembly.lower())
+    assert federation.get_result(assembly="GRCh37", variant="chr1:14001:A:C")["overlapping_variant_count"] == 1

@@ -158,6 +158,10 @@ pub(super) struct RecordCollector<'a> {
 
 impl<'a> RecordCollector<'a> {
     pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
+        let is_mitochondrial = !decoder.is_autosome && {
+            let key = ContigKey::new(decoder.contig_name);
+            key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
+        };
         Self {
             decoder,
             genotypes,
@@ -173,13 +177,10 @@ impl<'a> RecordCollector<'a> {
             key_without_variant: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
-            is_mitochondrial: !decoder.is_autosome && {
-                let key = ContigKey::new(decoder.contig_name);
-                key.resolve_plink_alias().unwrap_or(key).is_mitochondrial()
-            },
+            is_mitochondrial,
             call_outliner: CallOutliner::new(decoder),
             last_base_line: None,
-            judge: CallJudge::default(),
+            judge: CallJudge::new(!decoder.is_autosome && !is_mitochondrial),
             last_span_indexes: vec![usize::MAX; if decoder.keeps_spans { decoder.sample_count as usize } else { 0 }],
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use fedvar_api::query::Calls;
 use fedvar_evaluate::{RowKey, VariantCounts};
 
 use super::{Merger, VariantTotals, merge_lookups};
@@ -65,7 +66,30 @@ fn fails_frequency(plan: &Plan, alternate: &str, totals: &VariantTotals) -> bool
             || !call_sets.any(|call_set| call_set.may_be_merged()))
 }
 
+/// Returns the least number of carriers that the options of a frequency plan hide in a row without other carriers.
+pub(super) fn count_hidden_carriers(plan: &Plan, counts: &VariantCounts) -> i32 {
+    let filtered_count = if plan.echo.pass_only { counts.filtered_carrier_count } else { 0 };
+    let low_quality_count =
+        if plan.echo.calls == Some(Calls::HighQuality) { counts.low_quality_carrier_count } else { 0 };
+    if plan.max_rare_frequency.is_some() { filtered_count.max(low_quality_count) } else { 0 }
+}
+
 impl CommonVariants {
+    /// Adds a row of a region that has only hidden carriers, if those are common even among all `person_count` people.
+    /// The evaluation of all calls, which a miss needs, then leaves it out.
+    pub(super) fn add_hidden_row(
+        &mut self,
+        plan: &Plan,
+        (contig_index, key, counts): (u32, &RowKey<'_>, &VariantCounts),
+        person_count: u64,
+    ) {
+        // A hidden carrier who is not missing can be off target.
+        let carrier_count = count_hidden_carriers(plan, counts).min(counts.missing_sample_count);
+        if Some(f64::from(carrier_count) / person_count as f64) > plan.max_rare_frequency {
+            self.certain.push((contig_index, key.to_variant()));
+        }
+    }
+
     /// Adds a row of a region if it fails the limit of `plan`. It is possibly rare if it would pass with the uncovered
     /// and missing people of its carriers' datasets as reference, whom `count_unexamined_people` returns. That is slow,
     /// so it is called only if `count_people`, all people of those datasets, would change the outcome.
@@ -77,8 +101,11 @@ impl CommonVariants {
         count_unexamined_people: impl FnOnce() -> u64,
     ) {
         if fails_frequency(plan, key.alternate, totals) {
-            let is_common = exceeds_frequency(plan, totals, count_people())
-                || exceeds_frequency(plan, totals, count_unexamined_people());
+            // In any dataset, a missing call can be a reference call that an option hides.
+            let hides_calls = plan.echo.pass_only || plan.echo.calls == Some(Calls::HighQuality);
+            let hidden_count = totals.missing_sample_count.filter(|_| hides_calls).unwrap_or(0);
+            let is_common = exceeds_frequency(plan, totals, hidden_count + count_people())
+                || exceeds_frequency(plan, totals, hidden_count + count_unexamined_people());
             if is_common { &mut self.certain } else { &mut self.possibly_rare }.push((contig_index, key.to_variant()));
         }
     }

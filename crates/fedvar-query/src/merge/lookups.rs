@@ -74,7 +74,8 @@ struct VariantBuilder {
     /// The matching variants of an ALT that is not spelled out, without `baseline`.
     rows: BTreeMap<Variant, TotalsBuilder>,
     baseline: VariantCounts,
-    overlapping_variants: Vec<u64>,
+    /// The hash of each depends on its assembly, so each has the lift index of its dataset.
+    overlapping_variants: Vec<(Option<usize>, u64)>,
     /// Keyed by the lift whose assembly the variant is in, and by whether it is on the mate's contig.
     related_variants: BTreeMap<(Option<usize>, bool, Variant), RelatedTotals>,
     groups: BTreeMap<GroupValues, VariantCounts>,
@@ -223,7 +224,8 @@ impl VariantBuilder {
             }
         }
         if !result.overlapping_variants.is_empty() && planned.discloses_other_variants() {
-            self.overlapping_variants.extend(&result.overlapping_variants);
+            self.overlapping_variants
+                .extend(result.overlapping_variants.iter().map(|&hash| (planned.lift_index, hash)));
             self.overlapping_variants.sort();
             self.overlapping_variants.dedup();
         }
@@ -311,6 +313,9 @@ impl VariantBuilder {
             && TypeSet::SMALL.contains(TypeSet::for_coverage(&query.reference, &query.alternate));
         let VariantCounts { low_quality_carrier_count, unknown_quality_carrier_count, .. } = self.totals.counts;
         let quality_counts = [low_quality_carrier_count, unknown_quality_carrier_count];
+        // The highest number in one assembly counts no variant twice.
+        let overlapping_count =
+            self.overlapping_variants.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len).max().unwrap_or(0);
         VariantAnswer {
             quality_counts: Some(
                 quality_counts.map(|count| if is_judged { count.cast_unsigned().into() } else { 0 }).into(),
@@ -320,7 +325,7 @@ impl VariantBuilder {
             reasons: self.evidence.reasons,
             totals: self.totals.finish(has_unknown_ploidy),
             sample_count: self.sample_count,
-            overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
+            overlapping_variant_count: if self.totals.exists() { 0 } else { overlapping_count as u64 },
             unknown_value_carrier_count: plan.echo.people.is_some().then_some(self.unknown_value_carrier_count),
             uncounted_datasets: self.uncounted_datasets,
             uncounted_dataset_count: self.uncounted_dataset_count,

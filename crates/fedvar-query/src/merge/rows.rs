@@ -12,7 +12,7 @@ use fedvar_evaluate::{
 use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
 
-use super::frequencies::{CarrierRow, CarrierRows};
+use super::frequencies::{CarrierRow, CarrierRows, count_hidden_carriers};
 use super::totals::VariantTotals;
 use super::{Merger, TaskRows};
 use crate::MAX_PAGE_ROW_COUNT;
@@ -70,6 +70,8 @@ pub(crate) struct RowMerger<'a> {
     lacks_early_baseline: bool,
     /// The rows that all datasets together can still keep for `dataset_limit`.
     dataset_row_budget: u32,
+    /// The people of the datasets whose sites had not failed at the start.
+    person_count: u64,
     /// Empty except in a frequency plan.
     carrier_rows: CarrierRows,
     /// A frequency plan collects these, and emits no row.
@@ -78,8 +80,11 @@ pub(crate) struct RowMerger<'a> {
 
 impl<'a> RowMerger<'a> {
     pub fn new(merger: &Merger<'a>) -> Self {
-        let (plan, mut cursors) = (merger.plan, Vec::new());
+        let (plan, mut cursors, mut person_count) = (merger.plan, Vec::new(), 0);
         for (dataset_index, planned) in plan.datasets.iter().enumerate() {
+            if plan.max_rare_frequency.is_some() && !merger.has_failed(dataset_index) {
+                person_count += u64::from(planned.dataset.count_people());
+            }
             if planned.adds_counts && !planned.tasks.is_empty() && !merger.has_failed(dataset_index) {
                 cursors.push(Cursor {
                     dataset_index,
@@ -96,6 +101,7 @@ impl<'a> RowMerger<'a> {
         Self {
             plan,
             cursors,
+            person_count,
             table: RowTable::default(),
             window_rows: Vec::new(),
             next_cursor_index: 0,
@@ -165,15 +171,20 @@ impl<'a> RowMerger<'a> {
         let (rows, first_early_index) = (&mut self.window_rows, self.early_positions.len());
         rows.clear();
         self.table.visit_entries(|entry_index, totals| {
-            if totals.site_count == 0 {
+            let exists = totals.site_count > 0;
+            if !exists && count_hidden_carriers(self.plan, &totals.counts) == 0 {
                 return;
             }
             let position = (contig_index, self.table.get_key(entry_index).span.start);
             while self.loci.len() > 1 && (self.loci[0].contig_index, self.loci[0].interval.end) < position {
                 self.loci = &self.loci[1..];
             }
-            self.early_positions.extend((position.1 < self.loci[0].interval.start).then_some(position));
-            rows.push((entry_index, totals));
+            // Only an existing row gets a baseline before its region.
+            let is_early = position.1 < self.loci[0].interval.start;
+            self.early_positions.extend((is_early && exists).then_some(position));
+            if exists || !is_early {
+                rows.push((entry_index, totals));
+            }
         });
         // The rows are discarded, and the merge goes on only to find all early ones.
         if self.lacks_early_baseline {
@@ -200,6 +211,10 @@ impl<'a> RowMerger<'a> {
             let totals = VariantTotals::new(counts, *site_count, ploidy.is_unknown(key.span.start));
             if self.plan.max_rare_frequency.is_none() {
                 emit(contig_index, &key, totals);
+                continue;
+            }
+            if *site_count == 0 {
+                self.common_variants.add_hidden_row(self.plan, (contig_index, &key, counts), self.person_count);
                 continue;
             }
             let iter_datasets = || {

@@ -15,7 +15,7 @@ use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
 use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
 use super::filter::has_same_type;
 use super::flanks::Flank;
-use super::people_model::{Predicate, is_structural};
+use super::people_model::{Model, Predicate, is_structural};
 use super::question::{Question, Target};
 
 const MAX_RELATED_VARIANT_COUNT: usize = 20;
@@ -177,7 +177,20 @@ impl<'a> Oracle<'a> {
             .collect::<Vec<_>>()
         {
             let mut counts = oracle.sum_counts(&locus, &|other| *other == variant, Count);
-            if compute_carrier_frequency(&counts) > question.max_carrier_frequency {
+            let hidden_count = (counts.filtered_carrier_count * i32::from(question.pass_only))
+                .max(oracle.count_low_quality_carriers(&variant))
+                .min(counts.missing_sample_count);
+            let starts_in_region = matches!(&question.target, Target::Regions(regions)
+                if overlaps_any(regions, Interval::new(variant.position, variant.position)));
+            if starts_in_region
+                && !counts.exists()
+                && Some(f64::from(hidden_count) / person_count as f64) > question.max_carrier_frequency
+            {
+                oracle.common_variants.insert(variant);
+            } else if compute_carrier_frequency(&counts) > question.max_carrier_frequency {
+                if !is_lookup && (question.pass_only || question.is_high_quality) {
+                    counts.unlisted_sample_count += counts.missing_sample_count;
+                }
                 for cohort in oracle.list_counted_cohorts(Count).filter(|_| !is_lookup) {
                     let own_counts = cohort.look_up_variant(&locus, &|other| *other == variant).counts;
                     if own_counts.carrier_count > own_counts.off_target_carrier_count {
@@ -200,6 +213,16 @@ impl<'a> Oracle<'a> {
             }
         }
         oracle
+    }
+
+    /// Returns the people who would carry `variant`, which has no carrier, without `calls`.
+    fn count_low_quality_carriers(&self, variant: &Variant) -> i32 {
+        let count_own = |cohort: &Cohort| {
+            let model = &cohort.dataset.unfiltered.as_ref()?.model;
+            let model = Model { pass_only: self.question.pass_only, ..model.clone() };
+            Some(model.count_people(&cohort.people, variant, &|other| other == variant).carrier_count)
+        };
+        self.cohorts.iter().filter(|_| self.question.is_high_quality).filter_map(count_own).sum()
     }
 
     /// Returns whether a dataset is consulted for `query`, or for the regions if it is `None`.
