@@ -96,6 +96,8 @@ def test_directories_open_whole(deployment, is_interrupted):
     expected = json.loads((deployment.directory / "expected.json").read_text())
     # The summary of version 1 is ignored.
     expected["responses"]["/v1/datasets"]["datasets"][0]["is_summarized"] = False
+    # The upgrade rewrites each dataset without the exact positions of its files, which raises its version.
+    versions = [dataset.pop("version") for dataset in expected["responses"]["/v1/datasets"]["datasets"]]
     if is_interrupted:
         kill_during_upgrade(deployment)
     deployment.start_coordinators()
@@ -105,6 +107,8 @@ def test_directories_open_whole(deployment, is_interrupted):
             if "/audit?cursor=" in path:
                 path = replace_audit_cursor(path, body, expected)
             assert_superset(call_api("GET", path, index=index), body, path)
+        datasets = call_api("GET", "/v1/datasets", index=index)["datasets"]
+        assert all(dataset["version"] >= version for dataset, version in zip(datasets, versions, strict=True))
         assert send_request("GET", f"/v1/queries/{expected['expired_id']}", index=index)[0] == 410
         options = {"token": expected["token"], "index": index}
         assert submit_query(QUERIES[1], headers={"Idempotency-Key": "1"}, **options) == expected["ids"][1]
