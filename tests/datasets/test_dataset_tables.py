@@ -50,7 +50,7 @@ def test_targets_without_a_covered_locus_do_not_block_a_withdrawal(
     options = ["--samples", "samples.tsv", *([] if has_file_targets else ["--targets", "depths.bed"])]
 
     def register_withdrawals(people):
-        federation.write_table("samples.tsv", "sample withdrawn", "C no", *(f"{person} yes" for person in people))
+        federation.write_table("samples.tsv", "sample withdrawn", *(f"{person} {person in people}" for person in "ABC"))
         source, messages = ["--manifest", "files.tsv"], ""
         if has_summary:
             process = federation.run_command("summarize", *source, "--output", name, *options[:2], check=False)

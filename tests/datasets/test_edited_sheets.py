@@ -9,8 +9,8 @@ from support.polling import wait_until
 PEOPLE = [f"P{index}" for index in range(6)]
 
 
-def write_sheet(federation, withdrawn_cell):
-    rows = [f"{person} {withdrawn_cell if person == 'P0' else 0} female" for person in PEOPLE]
+def write_sheet(federation, withdrawn_cell, people=PEOPLE, sex="female"):
+    rows = [f"{person} {withdrawn_cell if person == 'P0' else 0} {sex}" for person in people]
     federation.write_table("samples.tsv", "sample withdrawn sex", *rows)
 
 
@@ -29,9 +29,19 @@ def count_females(federation):
     return federation.run_query(variant="chr1:100:A:G", people={"sex": ["female"]})
 
 
-def test_edited_sheet_gives_unknown_ploidies(federation):
+def test_withdrawal_and_added_row_keep_the_ploidies(federation):
     path = register_cohort(federation, "--sex-column", "sex")
-    write_sheet(federation, "yes")
+    write_sheet(federation, 0, sex="male")
+    federation.add_dataset(path)
+    write_sheet(federation, "yes", [*PEOPLE, "P6"], "male")
+    assert federation.get_result(variant="chrY:5000000:A:G")["allele_number"] == 6
+    assert federation.is_refused(path, "missing.vcf.gz")
+    assert federation.get_result(variant="chrY:5000000:A:G")["allele_number"] == 5
+
+
+def test_reordered_sheet_gives_unknown_ploidies(federation):
+    path = register_cohort(federation, "--sex-column", "sex")
+    write_sheet(federation, "yes", PEOPLE[::-1])
     assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 2
     assert federation.is_refused(path, "missing.vcf.gz")
     assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 1

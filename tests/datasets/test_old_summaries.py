@@ -17,6 +17,7 @@ def federation(tmp_path_factory):
 
 
 def register_summary(federation, name, *withdrawn_people, source=SUMMARY_SOURCE):
+    federation.forget_withdrawals()
     federation.run_command("dataset", "remove", "lab", check=False)
     shutil.rmtree(federation.directory / "summary", ignore_errors=True)
     shutil.copytree(FIXTURE_DIRECTORY / "summaries-0.2" / name, federation.directory / "summary")
@@ -134,6 +135,7 @@ def test_summary_of_0_3_has_an_indel_throughout_its_repeat(tmp_path):
 
 def test_contig_with_two_spellings_in_a_summary_of_0_3_is_not_answered_from_one(federation):
     """`fedvar summarize` of 0.3 made it from one file with `chr2 100 A G`, and one with `chr02 200 A G`."""
+    federation.forget_withdrawals()
     federation.run_command("dataset", "remove", "lab", check=False)
     shutil.copytree(FIXTURE_DIRECTORY / "padded-summary-0.3", federation.directory / "padded")
     federation.add_dataset("--summary", "padded")

@@ -81,7 +81,8 @@ def test_refused_registration_after_a_restore_withdraws(source, is_summary):
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
 
 
-def test_restored_files_withdraw_each_kind_of_person_while_new_data_is_refused(source):
+@pytest.mark.parametrize("lacks_manifest", [False, True])
+def test_restored_files_withdraw_each_kind_of_person_while_new_data_is_refused(source, lacks_manifest):
     """Only the person with index `index` in `names` carries the variant at position `index + 1`."""
     names = ["J1", "J2", "lab-J1", "patient", "owner", "dropped", "kept"]
     source.write_vcf("joint", "J1 J2", [format_snv(1, "0/1 0/0"), format_snv(2, "0/0 0/1")])
@@ -107,8 +108,11 @@ def test_restored_files_withdraw_each_kind_of_person_while_new_data_is_refused(s
             return restored.add_dataset("--manifest", manifest, "--samples", "sheet.tsv", check=False).stderr
 
         # Without a manifest, the names that it gives are unknown, and a name of two people is not guessed.
-        for name in ("patient", "J1"):
-            assert "may not be in force" in withdraw_person(name, "missing.tsv")
+        if lacks_manifest:
+            for name in ("patient", "J1"):
+                assert "may not be in force" in withdraw_person(name, "missing.tsv")
+                assert "withheld" in restored.run_query(variant="chr1:4:A:G")["incomplete_reasons"]["a"]
+            restored.add_dataset("--manifest", "files.tsv", "--samples", "none")
             assert list_present_people(restored) == names
         for index, name in enumerate(names[:-1]):
             assert "are in force" in withdraw_person(name, "refused.tsv"), name

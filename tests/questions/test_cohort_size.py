@@ -21,6 +21,7 @@ def shared_federation(tmp_path_factory):
 @pytest.fixture
 def federation(shared_federation):
     yield shared_federation
+    shared_federation.forget_withdrawals()
     shared_federation.run_command("dataset", "remove", "lab", check=False)
 
 

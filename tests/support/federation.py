@@ -82,10 +82,14 @@ class Federation:
         return self.run_command("dataset", "add", dataset_id, *options, *arguments, check=check)
 
     def forget_withdrawals(self):
-        """Removes the dataset if it has a withdrawal, which would outlast a replacement."""
+        """Removes the dataset and renews its site if it has a withdrawal, which would outlast the dataset."""
         datasets = self.service.administer("GET", "/v1/datasets", None)["datasets"]
         if any(dataset["id"] == "lab" and dataset.get("withdrawn_count") for dataset in datasets):
             self.run_command("dataset", "remove", "lab")
+            site = self.service.administer("GET", "/v1/sites/a", None)
+            self.run_command("admin", "site", "remove", "a")
+            body = {name: site[name] for name in ("url", "max_concurrent_reads", "cache_ttl_s")}
+            self.service.register_resource("sites/a", body)
 
     def is_refused(self, *arguments, **options):
         """Registers a dataset, and returns whether that failed."""

@@ -101,6 +101,9 @@ def test_summaries_of_0_3_keep_every_count_and_support_no_absence(tmp_path):
 @pytest.mark.parametrize("release", RELEASES)
 def test_rebuilt_summary_and_files_become_current_and_keep_their_withdrawals(tmp_path, release):
     with start_upgraded_cluster(tmp_path, release) as (deployment, _):
+        # Beside a withdrawal, a sites-only file without a person makes every miss inconclusive.
+        for path in (tmp_path / "site/summary.tsv", tmp_path / "site/files.tsv"):
+            path.write_text(path.read_text().replace("/sites.vcf.gz\t", "/sites.vcf.gz\taggregate"))
         options = ["--manifest", "summary.tsv", "--output", "summary/versions", "--reference", "reference.fa"]
         assert "5 people" in deployment.run_command("summarize", *options).stdout
         assert get_result("summary", variant="chr1:15001:A:G")["verdict"] == "inconclusive"

@@ -74,18 +74,19 @@ def test_repeat_genotyper_covers_no_deletion(federation, site):
 def test_mate_without_a_record_is_inconclusive(federation, site):
     """The dataset has no record on the mate's contig, which another dataset covers."""
     records = [format_snv(100, contig="chr9"), "chr9 15000 . A <INV> . PASS END=16000 GT 0/1"]
-    federation.add_dataset(federation.write_vcf("other", "P", records), dataset_id="other")
-    names = [federation.write_vcf("cohort", "A B", [f"chr22 8000 . A {site} GT 0/1 0/0"])]
-    expected = dict.fromkeys(["chr9:500-1500", "chr9:900:C:<BND>", "chr9:300:C:<INV> END=850"], "inconclusive")
-    expected |= dict.fromkeys(["chr9:901-1500", "chr9:1001:C:<BND>", "chr9:900:C:T"], "absent")
-    check_verdicts(federation, names, expected)
-    federation.write_table("samples.tsv", "sample withdrawn", "A yes")
-    for source in (names, [*names, "--summaries"], ["--summary", "summary"]):
-        for options, verdict in [([], "inconclusive"), (["--samples", "samples.tsv"], "absent")]:
-            assert register_source(federation, source, *options).returncode == 0
-            for variant_type, expected in {"BND": verdict, "SNV": "absent", "DEL": "absent"}.items():
-                result = federation.get_result(region="chr9:500-1500", filter={"variant_types": [variant_type]})
-                assert result["verdict"] == expected, (source, options, variant_type)
+    with federation.start_site("b"):
+        federation.add_dataset(federation.write_vcf("other", "P", records), dataset_id="other", site_id="b")
+        names = [federation.write_vcf("cohort", "A B", [f"chr22 8000 . A {site} GT 0/1 0/0"])]
+        expected = dict.fromkeys(["chr9:500-1500", "chr9:900:C:<BND>", "chr9:300:C:<INV> END=850"], "inconclusive")
+        expected |= dict.fromkeys(["chr9:901-1500", "chr9:1001:C:<BND>", "chr9:900:C:T"], "absent")
+        check_verdicts(federation, names, expected)
+        federation.write_table("samples.tsv", "sample withdrawn", "A yes")
+        for source in (names, [*names, "--summaries"], ["--summary", "summary"]):
+            for options, verdict in [([], "inconclusive"), (["--samples", "samples.tsv"], "absent")]:
+                assert register_source(federation, source, *options).returncode == 0
+                for variant_type, expected in {"BND": verdict, "SNV": "absent", "DEL": "absent"}.items():
+                    result = federation.get_result(region="chr9:500-1500", filter={"variant_types": [variant_type]})
+                    assert result["verdict"] == expected, (source, options, variant_type)
 
 
 def test_region_before_the_higher_breakend_is_inconclusive(federation):

@@ -22,6 +22,11 @@ pub struct ApiError {
 pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
+    pub fn append_note(mut self, note: &str) -> Self {
+        self.message += note;
+        self
+    }
+
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
         let is_temporary = matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
         Self { status, code: code.into(), message: message.to_string(), retry_after_s: is_temporary.then_some(1) }

@@ -32,12 +32,13 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// Holds everything but the unfinished registrations.
+    /// Holds everything but the unfinished registrations, and the hashes of the names that withdrew from removed datasets.
     pub fn new(catalog: &Catalog) -> Self {
         let Catalog {
             version: _,
             registrations: _,
             url_reservations: _,
+            former_withdrawals: _,
             recent_deletions: _,
             site_or_recovery_version: _,
             is_recovery_pending: _,

@@ -9,6 +9,7 @@ use crate::dataset::{Dataset, DatasetFiles, Registration};
 use crate::dataset_upgrade::upgrade_dataset;
 use crate::grants::PoolKey;
 use crate::network::are_urls_overlapping;
+use crate::person_directory::FormerWithdrawals;
 use crate::request_order::RecentDeletions;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
@@ -150,10 +151,10 @@ impl Principal {
     /// The user of the admin token that the configuration holds.
     pub const FIRST_ADMIN_USER: &str = "admin";
 
-    /// Returns whether the user can have a token that the catalog lacks.
+    /// Returns whether the user can have a token that the catalog lacks. The configured admin token has no groups.
     pub fn has_external_token(&self) -> bool {
         self.user.starts_with(Self::PROVIDER_PREFIX)
-            || (self.role == Role::Admin && self.user == Self::FIRST_ADMIN_USER)
+            || (self.role == Role::Admin && self.user == Self::FIRST_ADMIN_USER && self.groups.is_empty())
     }
 }
 
@@ -217,6 +218,10 @@ pub enum CatalogChange {
     DeleteColumn(Name),
     /// Makes every coordinator remove the values that this and earlier commits have replaced or deleted from its files.
     PurgeHistory,
+    /// A request has read a sheet with withdrawals from this dataset. Only [`Catalog::recent_deletions`] records it.
+    ConfirmWithdrawals(Name),
+    /// By site. An empty list deletes the entry.
+    PutFormerWithdrawals(Name, Arc<[FormerWithdrawals]>),
 }
 
 impl CatalogChange {
@@ -237,6 +242,8 @@ impl CatalogChange {
             Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
             Self::SetRecoveryPending(is_pending) => ("recovery", &[][..], !is_pending),
             Self::PurgeHistory => ("history", &[][..], true),
+            Self::ConfirmWithdrawals(id) => ("withdrawals/", id.as_bytes(), true),
+            Self::PutFormerWithdrawals(site, list) => ("former_withdrawals/", site.as_bytes(), list.is_empty()),
             Self::SetRestoreStage(..) => ("restore", &[][..], false),
             Self::RemoveUser(user, _) => ("removed_user/", user.as_bytes(), false),
             Self::PutSecretOrigins(source, _) => ("secret/", source.as_bytes(), false),
@@ -276,6 +283,9 @@ pub struct Catalog {
     pub url_reservations: BTreeMap<Name, UrlReservation>,
     #[serde(default)]
     pub columns: ColumnDeclarations,
+    /// By site, until that is removed.
+    #[serde(default)]
+    pub former_withdrawals: BTreeMap<Name, Arc<[FormerWithdrawals]>>,
     #[serde(skip)]
     pub recent_deletions: RecentDeletions,
     /// The last version that wrote a site or began a recovery.
@@ -354,7 +364,23 @@ impl Catalog {
             CatalogChange::PutSecretOrigins(source, origins) => drop(self.secret_origins.insert(source, origins)),
             CatalogChange::PutUrlReservation(id, reservation) => drop(self.url_reservations.insert(id, reservation)),
             CatalogChange::DeleteUrlReservation(id) => drop(self.url_reservations.remove(&id)),
-            CatalogChange::PurgeHistory => {}
+            CatalogChange::PurgeHistory | CatalogChange::ConfirmWithdrawals(_) => {}
+            CatalogChange::PutFormerWithdrawals(site, list) if list.is_empty() => {
+                drop(self.former_withdrawals.remove(&site))
+            }
+            CatalogChange::PutFormerWithdrawals(site, list) => drop(self.former_withdrawals.insert(site, list)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn groups_of_a_stored_token_named_admin_need_that_token() {
+        let admin = Principal { user: Principal::FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() };
+        assert!(admin.has_external_token());
+        assert!(!Principal { groups: vec!["cardiology".into()], ..admin }.has_external_token());
     }
 }

@@ -130,9 +130,15 @@ pub struct Dataset {
     /// The people whom the sample sheet withdraws.
     #[serde(default)]
     pub withdrawn_count: u32,
-    /// The summary holds a withdrawn person's file without genotypes, whose records it cannot tell from the others.
+    /// The records of a file without genotypes can be a withdrawn person's, and cannot be told from the others.
     #[serde(default)]
     pub has_withdrawn_owner: bool,
+    /// A withdrawal could not be applied, so the dataset answers nothing until a registration is accepted.
+    #[serde(default)]
+    pub is_withheld: bool,
+    /// A worker has seen a file change since the registration. Each worker confirms all files before it answers.
+    #[serde(default)]
+    pub has_changed_file: bool,
     /// The size of the files that this registration read whole.
     #[serde(default)]
     pub scanned_size: u64,
@@ -218,6 +224,9 @@ pub struct PinnedSheet {
     pub digest: Digest,
     /// For each row of the sheet, the number of its person, if the dataset has them.
     pub person_numbers: Vec<Option<u32>>,
+    /// One hash of all samples with their [`Dataset::sex_column`]. It shows whether an edit has kept them.
+    #[serde(default)]
+    pub sexes_digest: Option<Digest>,
 }
 
 /// The kinds of answer, in order of increasing disclosure.

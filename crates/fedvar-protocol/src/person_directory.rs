@@ -1,7 +1,11 @@
 //! What a coordinator stores to withdraw people from a registered dataset without reading its files.
 
+use std::collections::BTreeSet;
+
 use fedvar_people::withdrawal::Withdrawals;
 use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Name};
 
 /// A hash of a person's name or of a path, under the key of the dataset's registration record.
 pub type Pseudonym = [u8; 8];
@@ -32,7 +36,22 @@ pub struct FileOwner {
     pub file_index: Option<u32>,
 }
 
+/// The withdrawals from a removed dataset.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerWithdrawals {
+    pub dataset: Name,
+    /// That of the dataset's registration record.
+    pub key: Digest,
+    pub people: BTreeSet<Pseudonym>,
+}
+
 impl PersonDirectory {
+    /// Returns whether a sites-only file without `person` can be that of a withdrawn person.
+    pub fn may_have_withdrawn_owner(&self) -> bool {
+        let has_withdrawal = !self.withdrawals.is_empty() || !self.summary_withdrawals.is_empty();
+        has_withdrawal && !self.ownerless_files.is_empty() && !self.lists_every_path
+    }
+
     /// Can repeat a person.
     pub fn iter_withdrawn_people(&self) -> impl Iterator<Item = Pseudonym> {
         self.withdrawals.people.iter().chain(&self.summary_withdrawals).copied()

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Name;
 use crate::catalog::Assembly;
 use crate::dataset::{Dataset, DatasetFiles, DatasetVersion};
+use crate::file::PinnedObject;
 use crate::method::Method;
 use crate::monitoring::SiteCondition;
 use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
@@ -102,4 +103,17 @@ pub enum FetchDatasetError {
 impl Method for FetchDataset {
     const NAME: &'static str = "fetch_dataset";
     type Response = Result<DatasetPage, FetchDatasetError>;
+}
+
+/// Commits that the site no longer has `file`, a data file of `dataset`. Unary; served by every coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportChangedFile {
+    pub dataset: Name,
+    pub file: PinnedObject,
+}
+
+impl Method for ReportChangedFile {
+    const NAME: &'static str = "report_changed_file";
+    /// After an error, the worker repeats the report.
+    type Response = Result<(), String>;
 }

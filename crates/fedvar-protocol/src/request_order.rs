@@ -34,7 +34,7 @@ impl RequestArrival {
     }
 }
 
-/// The latest deletions that this node has applied. An entry that is added and deleted leaves no other trace.
+/// The latest deletions and confirmed withdrawals that this node has applied. An entry that is added and deleted leaves no other trace.
 #[derive(Clone, Debug, Default)]
 pub struct RecentDeletions {
     /// Deletions up to this catalog version can be missing.
@@ -45,9 +45,14 @@ pub struct RecentDeletions {
 
 impl RecentDeletions {
     pub fn record_change(&mut self, version: u64, change: &CatalogChange) {
-        use CatalogChange::{DeleteAssembly, DeleteColumn, DeleteDataset, DeleteSite};
-        if matches!(change, DeleteSite(_) | DeleteAssembly(_) | DeleteColumn(_) | DeleteDataset(_)) {
-            self.entries.push_back((version, change.get_key().0));
+        use CatalogChange::{ConfirmWithdrawals, DeleteAssembly, DeleteColumn, DeleteDataset, DeleteSite};
+        if matches!(
+            change,
+            DeleteSite(_) | DeleteAssembly(_) | DeleteColumn(_) | DeleteDataset(_) | ConfirmWithdrawals(_)
+        ) {
+            let key = change.get_key().0;
+            self.entries.retain(|entry| entry.1 != key);
+            self.entries.push_back((version, key));
         }
         if self.entries.len() > MAX_DELETION_COUNT {
             self.start_version = self.entries.pop_front().map_or(version, |(version, _)| version);

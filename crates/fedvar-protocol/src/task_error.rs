@@ -93,6 +93,8 @@ pub enum DataFailure {
     InvalidSummaryPath(Box<DataFailure>),
     #[error("cannot use a summary of dataset {dataset}: {cause}")]
     InvalidSummary { dataset: String, cause: String },
+    #[error("dataset {dataset} is withheld until its steward's next registration is accepted")]
+    DatasetWithheld { dataset: String },
     #[error("dataset {dataset} lacks contig {contig}")]
     MissingContig { dataset: String, contig: ContigKey },
     #[error("column {name:?} is not queryable")]

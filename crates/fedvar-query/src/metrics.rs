@@ -89,7 +89,8 @@ impl QueryMetrics {
                 "complete"
             }
             Ok(Some(site)) => {
-                tracing::info!(query_id = %id, class, duration_ms, site = %site.id, reason = site.failure, "query partial");
+                let reason = site.failure.as_deref().map(fedvar_protocol::redaction::redact_quoted_values);
+                tracing::info!(query_id = %id, class, duration_ms, site = %site.id, reason, "query partial");
                 "partial"
             }
             Err(failure) => {

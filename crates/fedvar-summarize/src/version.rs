@@ -1,6 +1,7 @@
 //! The output directory: immutable versions `00000001.fvs` and so on, and `latest`, which names the newest.
 
 use fedvar_process::sync_parent_directory;
+use std::collections::HashSet;
 use std::fs::{DirBuilder, File, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -191,6 +192,21 @@ impl VersionDirectory {
         numbers.find_map(|number| Version::open(&self.locate_version(number), number).ok())
     }
 
+    /// Returns whether the second newest version has the data of a person whom the newest withdraws.
+    fn has_earlier_withdrawn_data(&self) -> Result<bool> {
+        let [.., earlier_number, number] = self.list_numbers()?[..] else { return Ok(false) };
+        let open_version = |number| Version::open(&self.locate_version(number), number);
+        let withdrawn_people: HashSet<_> = open_version(number)?.description.iter_withdrawn_people().copied().collect();
+        if withdrawn_people.is_empty() {
+            return Ok(false);
+        }
+        // An unreadable version can have anybody's data, and is of no use.
+        let Ok(Version { description, .. }) = open_version(earlier_number) else { return Ok(true) };
+        let earlier_withdrawals: HashSet<_> = description.iter_withdrawn_people().collect();
+        let mut people = description.people.iter().chain(&description.ungenotyped_people);
+        Ok(people.any(|person| withdrawn_people.contains(person) && !earlier_withdrawals.contains(person)))
+    }
+
     pub fn find_next_number(&self) -> Result<u64> {
         Ok(self.list_numbers()?.pop().map_or(1, |number| number + 1))
     }
@@ -225,12 +241,19 @@ impl VersionDirectory {
     }
 
     /// Fails if `latest` names a deleted version that is newer than all others, and so can have had more withdrawals.
-    pub fn require_pointer_target(&self) -> Result<()> {
-        let Some(number) = self.read_pointer()? else { return Ok(()) };
+    /// A rebuild also fails if `latest` itself is missing.
+    pub fn require_pointer_target(&self, rebuilds: bool) -> Result<()> {
+        let Some(number) = self.read_pointer()? else {
+            ensure!(
+                !rebuilds || self.list_numbers()?.is_empty(),
+                "the file `latest` is missing, so a newer version can have had more withdrawals; pass --samples",
+            );
+            return Ok(());
+        };
         ensure!(
             number < self.find_next_number()?,
-            "the previous version {} is missing, so its withdrawals are unknown; pass --samples, or delete the file \
-             `latest` if nobody has withdrawn",
+            "the previous version {} is missing, so its withdrawals are unknown; pass --samples, with only the \
+             title sample if nobody has withdrawn",
             self.locate_version(number),
         );
         Ok(())
@@ -265,7 +288,8 @@ pub struct RegisteredVersion {
     pub path: Option<PathBuf>,
 }
 
-/// Deletes all versions in `directory` but the newest two and the `registered` ones.
+/// Deletes all versions in `directory` but the newest two and the `registered` ones. The second newest goes too if
+/// it has the data of a person whom the newest withdraws.
 ///
 /// Returns the path of each older version, with the dataset for which it stays. The site can serve a copy of
 /// `directory` under any path, so a version is identified by its content, and by its name if it cannot be read.
@@ -291,7 +315,8 @@ pub fn prune_versions(directory: &Path, registered: &[RegisteredVersion]) -> Res
         "this token sees no dataset with a version in {}; register it, and use its steward's token",
         directory.0,
     );
-    versions.truncate(versions.len().saturating_sub(KEPT_VERSION_COUNT));
+    let kept_count = if directory.has_earlier_withdrawn_data()? { 1 } else { KEPT_VERSION_COUNT };
+    versions.truncate(versions.len().saturating_sub(kept_count));
     versions.iter().filter(|(_, dataset)| dataset.is_none()).try_for_each(|(location, _)| location.delete_file())?;
     Ok(versions.into_iter().map(|(location, dataset)| (location.to_path(), dataset)).collect())
 }

@@ -7,14 +7,16 @@ use std::time::Duration;
 use fedvar_api::admin::RegistrationProgress;
 use fedvar_ledger::ExecutorId;
 use fedvar_protocol::Name;
+use fedvar_protocol::protocol::ReportChangedFile;
 use fedvar_rpc::{Lane, Method, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::changed_files::commit_changed_file;
 use super::file_contigs::{FileContigBudget, FileContigReservation};
 use crate::budget::{Budget, Reservation};
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::state::{Coordinator, SharedState};
 
 const MEMORY_BUDGET_SIZE: usize = 1 << 30;
@@ -48,6 +50,8 @@ impl RunningAttempts {
 pub struct Attempt {
     pub id: u64,
     pub file_contigs: FileContigReservation,
+    /// Says which withdrawals are in force so far.
+    pub withdrawal_note: Mutex<String>,
     state: SharedState,
     reservation: Mutex<Reservation<Name>>,
 }
@@ -59,7 +63,18 @@ impl Attempt {
         let id = rand::random();
         state.attempts.progress_by_attempt.lock().insert(id, RegistrationProgress::default());
         let file_contigs = FileContigReservation::new(&state.attempts.file_contig_budget);
-        Ok(Arc::new(Self { id, file_contigs, state: state.clone(), reservation: Mutex::new(reservation) }))
+        let withdrawal_note = Mutex::default();
+        Ok(Arc::new(Self {
+            id,
+            file_contigs,
+            withdrawal_note,
+            state: state.clone(),
+            reservation: Mutex::new(reservation),
+        }))
+    }
+
+    pub fn describe_refusal(&self, error: ApiError) -> ApiError {
+        error.append_note(&self.withdrawal_note.lock())
     }
 
     pub fn set_file_count(&self, file_count: usize) -> ApiResult<()> {
@@ -89,8 +104,12 @@ impl Method for FetchProgress {
 }
 
 pub fn build_rpc_router(state: &SharedState) -> Router {
-    let state = state.clone();
+    let (state, reported_state) = (state.clone(), state.clone());
     Router::new()
+        .add_unary(move |report: ReportChangedFile| {
+            let state = reported_state.clone();
+            async move { commit_changed_file(&state, report).await.map_err(|error| error.message) }
+        })
         .add_unary(move |request: FetchProgress| std::future::ready(state.attempts.get_progress(request.attempt)))
 }
 

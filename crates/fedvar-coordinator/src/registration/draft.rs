@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use fedvar_coverage::survey::DatasetSurvey;
 use fedvar_genome::contig::ContigKey;
-use fedvar_people::withdrawal::{ConsentSheet, Release};
+use fedvar_people::withdrawal::{Consent, ConsentSheet, Release};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Assembly, Catalog};
 use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
+use fedvar_protocol::person_directory::{FormerWithdrawals, PersonDirectory, Pseudonym};
 
 use super::active::{ActivePeople, ActiveRegistration};
 use super::coverage::{CoverageChecker, CoverageFault};
 use super::exclusivity::SourceHashes;
+use super::former_withdrawals::check_former_withdrawals;
 use super::positions::store_record;
 use super::record::RegistrationRecord;
 use super::sheet::SampleSheet;
@@ -37,6 +38,7 @@ pub struct DatasetDraft {
     pub previous_people: ActivePeople,
     /// See [`fedvar_formats::description::DatasetDescription::earlier_head_digests`].
     pub earlier_head_digests: Vec<Digest>,
+    former_withdrawals: Arc<[FormerWithdrawals]>,
 }
 
 impl DatasetDraft {
@@ -55,6 +57,7 @@ impl DatasetDraft {
         let record = RegistrationRecord::new(previous_record.as_ref(), &catalog.sites[&dataset.site].url);
         let consents = sheet.as_ref().map(|sheet| sheet.index_consents(&record)).unwrap_or_default();
         let (files, sources) = Default::default();
+        let former_withdrawals = catalog.former_withdrawals.get(&dataset.site).cloned().unwrap_or_default();
         Self {
             assembly,
             dataset,
@@ -68,6 +71,7 @@ impl DatasetDraft {
             previous_record,
             earlier_head_digests: Vec::new(),
             consents,
+            former_withdrawals,
             previous_people,
         }
     }
@@ -148,6 +152,21 @@ impl DatasetDraft {
             self.previous_people.directory.withdrawals.accept_release(&self.consents, previous_release, &release);
         directory.withdrawals = withdrawals
             .map_err(|error| reject_dataset(error.format_message(|ids| describe_first(&self.record, ids))))?;
+        if !self.former_withdrawals.is_empty() {
+            let withdrawn_people: HashSet<_> = directory.iter_withdrawn_people().collect();
+            let is_added_without_consent = |person: &&NameHash| {
+                let pseudonym = self.record.create_pseudonym(*person);
+                !self.previous_people.release.people.contains(&pseudonym)
+                    && !withdrawn_people.contains(&pseudonym)
+                    && self.consents.get(&pseudonym).is_none_or(|row| row.consent == Consent::Unstated)
+            };
+            let people = Vec::from_iter(self.sources.people.iter().chain(owners).filter(is_added_without_consent));
+            check_former_withdrawals(&self.former_withdrawals, &self.record, &people, |ids| {
+                describe_first(&self.record, ids)
+            })
+            .map_err(reject_dataset)?;
+        }
+        self.dataset.has_withdrawn_owner |= directory.may_have_withdrawn_owner();
         directory.uncounted_numbers.extend(&self.files.withdrawn);
         directory.uncounted_numbers.sort_unstable();
         self.dataset.sample_count = people.len() as u32;

@@ -8,6 +8,7 @@
 mod active;
 mod attempts;
 mod call_sets;
+mod changed_files;
 mod clusters;
 mod coverage;
 mod definition;
@@ -16,6 +17,7 @@ mod dry_run;
 mod exclusivity;
 mod file_contigs;
 mod files;
+mod former_withdrawals;
 mod identification;
 mod inspection;
 mod outdated;
@@ -41,6 +43,7 @@ use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
 use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::person_directory::{PersonDirectory, Pseudonym};
+use fedvar_protocol::redaction::redact_quoted_values;
 use fedvar_protocol::request_order::RequestArrival;
 use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
@@ -56,6 +59,7 @@ pub use self::dry_run::estimate_registration;
 pub use self::exclusivity::SourceComparer;
 use self::exclusivity::{DatasetKey, SourceHashes};
 use self::file_contigs::FileContigLimit;
+pub use self::former_withdrawals::retain_withdrawals;
 pub use self::outdated::read_outdated_datasets;
 pub use self::positions::create_purge;
 use self::readers::SiteReaders;
@@ -65,7 +69,8 @@ use self::sheet::SampleSheet;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
 pub use self::warnings::list_warnings;
-use self::withdrawal::{WithdrawalOutcome, commit_withdrawals};
+pub use self::withdrawal::NO_WITHDRAWAL_NOTE;
+use self::withdrawal::{UNCERTAIN_WITHDRAWAL_NOTE, commit_withdrawals};
 use crate::audit_events::{record_registration_outcome, record_withdrawal};
 use crate::auth::Caller;
 use crate::catalog::{Commit, check_not_superseded, resolve_site};
@@ -97,6 +102,8 @@ struct ValidatedDataset {
     inherited_restrictions: Restrictions,
     /// Those of the replaced dataset, when its files began to be validated.
     inherited_withdrawals: BTreeSet<Pseudonym>,
+    /// A confirmation of withdrawals after this catalog version can come from a newer sheet. `None` if there is one.
+    sheet_version: Option<u64>,
     /// Accounts for the memory of `files`.
     _attempt: Arc<Attempt>,
 }
@@ -187,7 +194,7 @@ async fn validate_dataset(
     let inherited_restrictions = get_restrictions(&catalog, &definition.dataset.id);
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
     let Dataset { id, samples_path, queryable_columns, .. } = &definition.dataset;
-    let (mut sheet, mut withdrawals) = (None, WithdrawalOutcome::default());
+    let (mut sheet, mut sheet_version, mut withdrawal_version) = (None, Some(catalog.version), None);
     if let Some(path) = samples_path {
         let types =
             state.references.open_columns(&catalog.select_columns(|name| queryable_columns.contains(name))).await;
@@ -196,11 +203,15 @@ async fn validate_dataset(
             "the coordinator cannot read the ontology of one of queryable_columns; tell the operator".to_owned()
         });
         let sheet = sheet.insert(Arc::new(SampleSheet::read(&readers, path, &definition.dataset, types).await?));
-        (catalog, withdrawals) = commit_withdrawals(&state, catalog, id, sheet, &definition.source).await?;
-    }
-    if let Some(version) = withdrawals.version {
-        tracing::info!(dataset = %id, version, "committed withdrawals");
-        tokio::spawn(record_withdrawal(state.clone(), catalog.datasets[id].clone(), arrival));
+        *attempt.withdrawal_note.lock() = UNCERTAIN_WITHDRAWAL_NOTE.into();
+        let outcome = commit_withdrawals(&state, catalog, id, sheet, &definition.source).await?;
+        (catalog, *attempt.withdrawal_note.lock()) = (outcome.catalog, outcome.note);
+        sheet_version = (!outcome.is_overtaken).then_some(catalog.version);
+        if outcome.is_new_version {
+            withdrawal_version = Some(catalog.version);
+            tracing::info!(dataset = %id, version = catalog.version, "committed withdrawals");
+            tokio::spawn(record_withdrawal(state.clone(), catalog.datasets[id].clone(), arrival));
+        }
     }
     let inherited_withdrawals = collect_withdrawals(catalog.dataset_files.get(id));
     let file_contig_limit = FileContigLimit::new(&catalog, &definition.dataset);
@@ -213,11 +224,8 @@ async fn validate_dataset(
         attempt: &attempt,
         file_contig_limit,
     };
-    let (dataset, files, sources) = validator.validate_definition(definition, sheet).await.map_err(|mut error| {
-        error.message += withdrawals.get_refusal_note();
-        error
-    })?;
-    if let Some(version) = withdrawals.version {
+    let (dataset, files, sources) = validator.validate_definition(definition, sheet).await?;
+    if let Some(version) = withdrawal_version {
         state.watches.wait_for_evaluations(version).await;
     }
     let files = Arc::new(DatasetFiles { arrival, ..files });
@@ -237,6 +245,7 @@ async fn validate_dataset(
         assembly,
         inherited_restrictions,
         inherited_withdrawals,
+        sheet_version,
         _attempt: attempt,
     })
 }
@@ -280,6 +289,17 @@ impl ValidatedDataset {
             && RegistrationRecord::decode(&files.registration_record).is_some_and(has_same_people)
     }
 
+    /// Returns whether a commit could end a withdrawal that a later request has found in force, and has relied on.
+    fn may_undo_withdrawal(&self, catalog: &Catalog) -> bool {
+        let (id, confirmation) = (&self.dataset.id, CatalogChange::ConfirmWithdrawals(self.dataset.id.clone()));
+        let Some((active, files)) = catalog.datasets.get(id).zip(catalog.dataset_files.get(id)) else { return false };
+        self.sheet_version.is_none_or(|version| catalog.recent_deletions.may_contain(&confirmation, version))
+            && (active.is_withheld
+                || files.person_directory.as_ref().is_none_or(|directory| directory.is_incomplete)
+                    && self.dataset.withdrawn_count < active.withdrawn_count
+                || !collect_withdrawals(Some(files)).is_subset(&collect_withdrawals(Some(&self.files))))
+    }
+
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
         let Self { dataset, files, sources, site, assembly, inherited_restrictions, inherited_withdrawals, .. } = self;
@@ -293,7 +313,8 @@ impl ValidatedDataset {
                 return Err(ApiError::conflict("catalog_changed", message));
             }
             let is_current = get_restrictions(catalog, &dataset.id) == *inherited_restrictions
-                && collect_withdrawals(catalog.dataset_files.get(&dataset.id)).is_subset(inherited_withdrawals);
+                && collect_withdrawals(catalog.dataset_files.get(&dataset.id)).is_subset(inherited_withdrawals)
+                && !self.may_undo_withdrawal(catalog);
             if !is_current && !self.equals_active(catalog) {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
@@ -317,20 +338,37 @@ impl ValidatedDataset {
 pub async fn register_dataset(
     state: &SharedState,
     caller: &Caller,
-    mut definition: Definition,
+    definition: Definition,
     wait: Duration,
 ) -> ApiResult<RegistrationOutcome> {
-    let Dataset { id, site, assembly, .. } = definition.dataset.clone();
-    let check_request = |catalog: &Catalog| {
-        caller.require_site_manager(&site)?;
-        check_ownership(catalog, &id, caller)?;
-        resolve_site(catalog, &site)?;
-        resolve_assembly(catalog, &assembly)?;
-        check_site_quota(catalog, &site, &id, None)
-    };
-    check_request(&caller.catalog)?;
+    let Dataset { id, site, samples_path, .. } = &definition.dataset;
+    let note = if samples_path.is_some() && caller.catalog.datasets.contains_key(id) { NO_WITHDRAWAL_NOTE } else { "" };
+    let attempt = check_request(&caller.catalog, caller, &definition.dataset)
+        .and_then(|()| Attempt::start(state, site, definition.request_size))
+        .map_err(|error| error.append_note(note))?;
+    *attempt.withdrawal_note.lock() = note.into();
+    run_attempt(state, caller, definition, attempt.clone(), wait).await.map_err(|error| attempt.describe_refusal(error))
+}
+
+fn check_request(catalog: &Catalog, caller: &Caller, Dataset { id, site, assembly, .. }: &Dataset) -> ApiResult<()> {
+    caller.require_site_manager(site)?;
+    check_ownership(catalog, id, caller)?;
+    resolve_site(catalog, site)?;
+    resolve_assembly(catalog, assembly)?;
+    check_site_quota(catalog, site, id, None)
+}
+
+async fn run_attempt(
+    state: &SharedState,
+    caller: &Caller,
+    mut definition: Definition,
+    attempt: Arc<Attempt>,
+    wait: Duration,
+) -> ApiResult<RegistrationOutcome> {
+    let requested = definition.dataset.clone();
+    let Dataset { id, site, assembly, .. } = requested.clone();
+    let check_request = |catalog: &Catalog| check_request(catalog, caller, &requested);
     let request = std::mem::take(&mut definition.stored_request);
-    let attempt = Attempt::start(state, &site, definition.request_size)?;
     let mut validation =
         validate_dataset(state.clone(), caller.catalog.clone(), definition, attempt.clone(), Some(caller.arrival))
             .boxed();
@@ -425,8 +463,9 @@ async fn finish_registration(state: SharedState, id: Name, attempt: Arc<Attempt>
                 record_registration_outcome(&state, &id, arrival, Ok(commit.version)).await;
             }
             Err(error) => {
+                let error = attempt.describe_refusal(error);
                 if retry_commit(|| commit_rejection(&state, &id, attempt.id, &error)).await.is_ok() {
-                    tracing::warn!(dataset = %id, %error, "rejected a dataset");
+                    tracing::warn!(dataset = %id, error = redact_quoted_values(&error.message), "rejected a dataset");
                     record_registration_outcome(&state, &id, arrival, Err(&error)).await;
                 }
             }

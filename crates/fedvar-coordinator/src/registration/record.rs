@@ -26,7 +26,7 @@ const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
 #[serde(default)]
 pub struct RegistrationRecord {
     /// Drawn at the dataset's first registration.
-    key: Digest,
+    pub key: Digest,
     /// The URL at which the files were inspected.
     pub site_url: String,
     /// Without the withdrawn people.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
-use fedvar_formats::tables::{QueryableColumns, Sheet, SheetRow, check_misplaced_withdrawals, parse_sheet};
+use fedvar_formats::tables::{QueryableColumns, Sheet, SheetRow, check_misplaced_withdrawals};
 use fedvar_people::column::MAX_VALUE_COUNT;
 use fedvar_people::withdrawal::{ConsentRow, ConsentSheet};
 use fedvar_people::{ColumnType, ColumnTypes};
@@ -23,7 +23,10 @@ const MAX_DIGIT_COUNT: usize = 20;
 pub struct SampleSheet {
     object: PinnedObject,
     digest: Digest,
+    sexes_digest: Option<Digest>,
     rows: Vec<(NameHash, ConsentRow)>,
+    /// See [`Sheet::skipped_line_numbers`].
+    pub skipped_line_numbers: Vec<u64>,
     /// Refuses the registration, but not the withdrawals.
     fault: Option<String>,
     /// `None` with a `fault`.
@@ -45,8 +48,8 @@ impl SampleSheet {
         let (pinned_path, has_sheet_columns) = (path.to_owned(), dataset.has_sheet_columns());
         let (queryable_columns, sex_column) = (dataset.queryable_columns.clone(), dataset.sex_column.clone());
         let parse = move |bytes: Bytes| {
-            let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
-            let columns = check_misplaced_withdrawals(&sheet)
+            let sheet = Sheet::parse_despite_faults(&bytes).map_err(|error| error.to_string())?;
+            let columns = (sheet.fault.clone().map_or_else(|| check_misplaced_withdrawals(&sheet), Err))
                 .map_err(|error| error.to_string())
                 .and_then(|()| sex_column.iter().try_for_each(|name| check_sex_column(&sheet, name)))
                 .and_then(|()| parse_queryable_columns(&sheet, &queryable_columns, &types?));
@@ -55,6 +58,8 @@ impl SampleSheet {
                 object: PinnedObject { path: pinned_path, version },
                 digest: blake3::hash(&bytes).into(),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.to_consent_row())).collect(),
+                sexes_digest: sex_column.as_ref().and_then(|name| sheet.hash_column(name, sheet.rows.len())),
+                skipped_line_numbers: sheet.skipped_line_numbers,
                 fault: columns.as_ref().err().cloned(),
                 columns: columns.ok(),
                 numeric_rows: (sheet.rows.iter().filter(|_| has_sheet_columns))
@@ -75,8 +80,8 @@ impl SampleSheet {
         self.fault.as_ref().map_or(Ok(()), |cause| Err(reject_file("samples_path", &self.object.path, cause)))
     }
 
-    pub fn has_withdrawals(&self) -> bool {
-        self.rows.iter().any(|(_, row)| row.consent.is_withdrawn())
+    pub fn count_withdrawals(&self) -> usize {
+        self.rows.iter().filter(|(_, row)| row.consent.is_withdrawn()).count()
     }
 
     pub fn index_consents(&self, record: &RegistrationRecord) -> ConsentSheet<Pseudonym> {
@@ -118,7 +123,12 @@ impl SampleSheet {
             }
         }
         let person_numbers = self.rows.iter().map(|(person, _)| *numbers.get(person)?).collect();
-        Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers })
+        Ok(PinnedSheet {
+            object: self.object.clone(),
+            digest: self.digest,
+            person_numbers,
+            sexes_digest: self.sexes_digest,
+        })
     }
 }
 

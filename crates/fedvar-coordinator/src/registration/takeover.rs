@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::attempts::Attempt;
+use super::withdrawal::UNCERTAIN_WITHDRAWAL_NOTE;
 use super::{Definition, check_attempt, commit_rejection, finish_registration, validate_dataset};
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
@@ -96,7 +97,8 @@ async fn monitor_registrations(state: &SharedState) {
             if crash_count >= MAX_CRASH_COUNT {
                 let message =
                     format!("a coordinator crashed {crash_count} times during this registration; tell the operator");
-                let error = ApiError::conflict(TOO_MANY_ATTEMPTS_CODE, message);
+                let error = ApiError::conflict(TOO_MANY_ATTEMPTS_CODE, message)
+                    .append_note(describe_interruption(&catalog, id));
                 if commit_rejection(state, id, registration.attempt, &error).await.is_ok() {
                     tracing::error!(dataset = %id, %error, "gave up a registration");
                 }
@@ -107,6 +109,15 @@ async fn monitor_registrations(state: &SharedState) {
                 }
             }
         }
+    }
+}
+
+/// The interrupted attempt can have ended before its commit of withdrawals.
+fn describe_interruption(catalog: &Catalog, id: &Name) -> &'static str {
+    if catalog.datasets.get(id).is_some_and(|dataset| dataset.samples_path.is_some()) {
+        UNCERTAIN_WITHDRAWAL_NOTE
+    } else {
+        ""
     }
 }
 
@@ -126,6 +137,7 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
         .commit_checked_changes(vec![change], |catalog| check_attempt(catalog, id, previous.attempt))
         .await?
         .previous;
+    *attempt.withdrawal_note.lock() = describe_interruption(&catalog, id).into();
     let validation = {
         let (state, id, attempt, request) = (state.clone(), id.clone(), attempt.clone(), request.to_owned());
         async move {

@@ -1,7 +1,9 @@
 //! What a steward should check about a dataset that was accepted.
 
+use fedvar_people::withdrawal::AGGREGATE_OWNER;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Targets};
+use fedvar_protocol::person_directory::PersonDirectory;
 
 use super::call_sets::suggest_declaration;
 
@@ -9,6 +11,17 @@ use super::call_sets::suggest_declaration;
 pub fn list_warnings(catalog: &Catalog, dataset: &Dataset, files: Option<&DatasetFiles>) -> Vec<String> {
     let mut warnings = describe_empty_targets(dataset, files);
     warnings.extend(dataset.call_sets.iter().filter_map(suggest_declaration));
+    if dataset.is_withheld {
+        warnings.push(
+            "a withdrawal could not be applied, so the dataset is withheld until a registration is accepted".into(),
+        );
+    }
+    if files.and_then(|files| files.person_directory.as_ref()).is_some_and(PersonDirectory::may_have_withdrawn_owner) {
+        warnings.push(format!(
+            "a sites-only file without person can be that of a withdrawn person, so no evidence without genotypes is \
+             shown and no miss is absent; set each such file's person to its owner, or to {AGGREGATE_OWNER}"
+        ));
+    }
     for (id, count) in dataset.shared_person_counts.iter().filter(|(id, _)| catalog.datasets.contains_key(*id)) {
         warnings.push(format!(
             "dataset {id} has the names of {count} of the added people; a person who is in both datasets counts twice"

@@ -1,12 +1,12 @@
 //! The first step of a replacement: it commits the sheet's withdrawals against the active registration.
 //!
 //! It needs no file of the request, so nothing that refuses the new data can keep a withdrawn person counted.
-//! Only where the catalog lacks pseudonyms, it reads the headers of the active files.
+//! Only where the catalog lacks pseudonyms, it reads the headers of the active files. If that fails, it withholds the dataset.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use fedvar_people::withdrawal::ConsentSheet;
+use fedvar_people::withdrawal::{Consent, ConsentSheet};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
@@ -26,83 +26,126 @@ use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
 
-#[derive(Clone, Copy, Default)]
+const MAX_NAMED_LINE_COUNT: usize = 100;
+
+/// These notes end the message of a refused registration.
+pub const NO_WITHDRAWAL_NOTE: &str = "\nThis request has put no withdrawal in force; the earlier ones stay.";
+pub const UNCERTAIN_WITHDRAWAL_NOTE: &str =
+    "\nThe sheet's withdrawals may not be in force: send the request again, or pause the site.";
+const WITHHOLDING_NOTE: &str = "\nSome withdrawals of the sheet may not be in force, so the dataset is withheld from \
+     all queries until a registration is accepted. Since a restore or an upgrade, the people of an active file are \
+     unknown if it has changed, or if this request does not list it.";
+
 pub struct WithdrawalOutcome {
-    /// The catalog version that committed the withdrawals, unless they were in force already.
-    pub version: Option<u64>,
-    /// A withdrawn name was not found, and can be that of a person whose name is unknown.
-    has_unidentified_name: bool,
+    /// The catalog of the request, or a later one with the withdrawals.
+    pub catalog: Arc<Catalog>,
+    /// The withdrawals have changed the dataset.
+    pub is_new_version: bool,
+    /// Another request has confirmed withdrawals meanwhile, possibly from a newer sheet.
+    pub is_overtaken: bool,
+    /// Says which withdrawals are in force.
+    pub note: String,
 }
 
-impl WithdrawalOutcome {
-    /// Returns what the steward must know if the rest of the registration is refused.
-    pub fn get_refusal_note(self) -> &'static str {
-        if self.has_unidentified_name {
-            "\nSome withdrawals of the sheet may not be in force: since a restore or an upgrade, the people of an active \
-             file are unknown if it has changed, or if this request does not list it. To withdraw now, register the active \
-             files unchanged with this sheet, or pause the site."
-        } else if self.version.is_some() {
-            "\nThe sheet's withdrawals of people in the active registration are in force."
-        } else {
-            ""
-        }
-    }
-}
-
-/// Commits the withdrawals of `sheet` for dataset `id`, and returns a catalog with them. `catalog` is that of the request.
+/// Commits the withdrawals of `sheet` for dataset `id`. `catalog` is from before the read of `sheet`.
+///
+/// If they are in force already, it commits only a confirmation, which keeps an earlier validation from ending them.
 pub async fn commit_withdrawals(
     state: &Coordinator,
     mut catalog: Arc<Catalog>,
     id: &Name,
     sheet: &Arc<SampleSheet>,
     source: &FileSource,
-) -> ApiResult<(Arc<Catalog>, WithdrawalOutcome)> {
+) -> ApiResult<WithdrawalOutcome> {
     let get_site = |catalog: &Catalog| catalog.datasets.get(id).map(|dataset| dataset.site.clone());
     let get_version = |catalog: &Catalog| catalog.datasets.get(id).map(|dataset| dataset.version);
     let report_conflict =
         || ApiError::conflict("catalog_changed", format!("another request has changed or deleted dataset/{id}"));
-    let (authorized_site, mut outcome) = (get_site(&catalog), WithdrawalOutcome::default());
-    while sheet.has_withdrawals() {
+    let (authorized_site, start_version) = (get_site(&catalog), catalog.version);
+    while sheet.count_withdrawals() > 0 {
         let Some(active) = ActiveRegistration::load(state, &catalog, id).await? else { break };
         let readers = SiteReaders::new(state, resolve_site(&catalog, &active.dataset.site)?);
         let identified = identify_people(&readers, &active, source).await?;
         let (assembly, sheet) = (catalog.assemblies[&active.dataset.assembly].clone(), sheet.clone());
-        let apply_sheet = move || {
-            let has_unidentified_name = identified.is_incomplete && !has_every_name(&active, &identified, &sheet);
-            (has_unidentified_name, withdraw_people(active, &identified, &assembly, &sheet))
-        };
-        let (has_unidentified_name, registration) = spawn_blocking(apply_sheet).await?;
-        outcome.has_unidentified_name = has_unidentified_name;
-        let Some((dataset, files)) = registration else { break };
+        let (note, registration) = spawn_blocking(move || apply_sheet(active, &identified, &assembly, &sheet)).await?;
+        let change = registration.map(|(dataset, files)| CatalogChange::PutDataset(dataset.into(), files.into()));
+        let confirmation = CatalogChange::ConfirmWithdrawals(id.clone());
+        let changes = Vec::from_iter(change.iter().cloned().chain([confirmation.clone()]));
         let expected_version = get_version(&catalog);
-        let change = CatalogChange::PutDataset(dataset.into(), files.into());
         let check_version =
             |catalog: &Catalog| if get_version(catalog) == expected_version { Ok(()) } else { Err(report_conflict()) };
-        match state.commit_urgent_changes(vec![change.clone()], check_version).await {
+        match state.commit_urgent_changes(changes.clone(), check_version).await {
             Ok(commit) => {
+                let is_overtaken = commit.previous.recent_deletions.may_contain(&confirmation, start_version);
                 let mut catalog = Catalog::clone(&commit.previous);
-                catalog.apply_change(commit.version, change);
-                return Ok((catalog.into(), WithdrawalOutcome { version: Some(commit.version), ..outcome }));
+                changes.into_iter().for_each(|change| catalog.apply_change(commit.version, change));
+                return Ok(WithdrawalOutcome {
+                    catalog: catalog.into(),
+                    is_new_version: change.is_some(),
+                    is_overtaken,
+                    note,
+                });
             }
             Err(error) if error.code == "catalog_changed" => catalog = state.ledger.read_catalog().await?,
-            Err(mut error) => {
-                error.message +=
-                    "\nThe sheet's withdrawals may not be in force: send the request again, or pause the site.";
-                return Err(error);
-            }
+            Err(error) => return Err(error),
         }
         if get_site(&catalog) != authorized_site {
             return Err(report_conflict());
         }
     }
-    Ok((catalog, outcome))
+    let note = if authorized_site.is_some() { NO_WITHDRAWAL_NOTE } else { "" };
+    Ok(WithdrawalOutcome { catalog, is_new_version: false, is_overtaken: false, note: note.into() })
 }
 
-/// Returns whether each person whom `sheet` withdraws is in `active` or in `identified`.
-fn has_every_name(active: &ActiveRegistration, identified: &IdentifiedPeople, sheet: &SampleSheet) -> bool {
-    let Some(record) = &active.record else { return false };
-    let people: HashSet<_> = identified.iter_pseudonyms().chain(active.people.release.people.iter().copied()).collect();
-    sheet.index_consents(record).iter().all(|(person, row)| !row.consent.is_withdrawn() || people.contains(person))
+/// Returns the note for a refusal, and the registration that must replace `active`, if any.
+fn apply_sheet(
+    active: ActiveRegistration,
+    identified: &IdentifiedPeople,
+    assembly: &Assembly,
+    sheet: &SampleSheet,
+) -> (String, Option<(Dataset, DatasetFiles)>) {
+    let unknown_line_numbers = list_unknown_withdrawals(&active, identified, sheet);
+    let has_unapplied_name =
+        identified.is_incomplete && unknown_line_numbers.as_ref().is_none_or(|lines| !lines.is_empty());
+    let (dataset, files) = (active.dataset.clone(), active.files.clone());
+    let mut registration = withdraw_people(active, identified, assembly, sheet);
+    if has_unapplied_name && !dataset.is_withheld {
+        registration.get_or_insert_with(|| (Dataset::clone(&dataset), DatasetFiles::clone(&files))).0.is_withheld =
+            true;
+    }
+    if registration.as_ref().map_or(&*dataset, |(dataset, _)| dataset).is_withheld {
+        return (WITHHOLDING_NOTE.into(), registration);
+    }
+    let (unknown_line_numbers, count) = (unknown_line_numbers.unwrap_or_default(), sheet.count_withdrawals());
+    let mut note =
+        format!("\nOf the sheet's {count} withdrawals, {} are in force.", count - unknown_line_numbers.len());
+    for (line_numbers, cause) in [
+        (&unknown_line_numbers, "names nobody in the active registration"),
+        (&sheet.skipped_line_numbers, "is invalid"),
+    ] {
+        if !line_numbers.is_empty() {
+            let lines = line_numbers.iter().take(MAX_NAMED_LINE_COUNT).join(", ");
+            note += &format!(" The row of line {lines} {cause}, and withdraws nobody.");
+        }
+    }
+    (note, registration)
+}
+
+/// Returns the sorted line numbers of the withdrawals whose people are neither in `active` nor in `identified`, or
+/// `None` if `active` has no pseudonyms. An erased name needs no person, unless some people are unidentified.
+fn list_unknown_withdrawals(
+    active: &ActiveRegistration,
+    identified: &IdentifiedPeople,
+    sheet: &SampleSheet,
+) -> Option<Vec<u64>> {
+    let ActivePeople { directory, release } = &active.people;
+    let known_people = release.people.iter().chain(&directory.withdrawals.people).copied();
+    let people: HashSet<_> = identified.iter_pseudonyms().chain(known_people).collect();
+    let needs_person =
+        |consent| consent == Consent::Withdrawn || (consent == Consent::Erased && identified.is_incomplete);
+    let rows = sheet.index_consents(active.record.as_ref()?).into_iter();
+    let unknown_rows = rows.filter(|(person, row)| needs_person(row.consent) && !people.contains(person));
+    Some(unknown_rows.map(|(_, row)| row.line_number).sorted().collect())
 }
 
 /// Returns `active` without the people whom `sheet` withdraws, or `None` if it has no new withdrawal.
@@ -138,7 +181,9 @@ fn withdraw_people(
         return None;
     }
     let (mut dataset, mut files) = (Arc::unwrap_or_clone(active.dataset), Arc::unwrap_or_clone(active.files));
-    mask_people(&mut dataset, &mut files, &mut record, &mut directory, counted_people)?;
+    if mask_people(&mut dataset, &mut files, &mut record, &mut directory, counted_people).is_none() {
+        return Some((Dataset { is_withheld: true, ..dataset }, files));
+    }
     remove_owned_records(&mut dataset, &mut files, &mut record, &directory, &counted_owners);
     if files.summary.is_none() {
         update_gaps(&mut dataset, &mut files, assembly, &record.measurements);

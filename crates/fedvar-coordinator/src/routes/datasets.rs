@@ -218,7 +218,9 @@ async fn put_dataset(
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let dataset_id = parse_id("dataset id", &id)?;
     let previous = caller.catalog.datasets.get(&dataset_id).cloned();
-    let definition = spawn_blocking(move || Definition::parse(dataset_id, body, previous.as_deref())).await??;
+    let note = if previous.is_some() { registration::NO_WITHDRAWAL_NOTE } else { "" };
+    let definition = spawn_blocking(move || Definition::parse(dataset_id, body, previous.as_deref())).await?;
+    let definition = definition.map_err(|error| error.append_note(note))?;
     let requested = describe_active_dataset(&definition.dataset, &caller);
     Ok(match registration::register_dataset(&state, &caller, definition, wait).await? {
         RegistrationOutcome::Active { dataset, files, was_present } => {
@@ -303,7 +305,8 @@ async fn delete_dataset(
             return Err(ApiError::not_found("dataset", &id));
         }
         let changes = [CatalogChange::DeleteDataset(id.clone()), CatalogChange::DeleteRegistration(id.clone())];
-        Ok(changes.into_iter().chain(registration::create_purge(catalog, &id)).collect())
+        let changes = changes.into_iter().chain(registration::retain_withdrawals(catalog, &id));
+        Ok(changes.chain(registration::create_purge(catalog, &id)).collect())
     };
     let commit = state.commit_deletion(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "deleted a dataset");

@@ -188,6 +188,7 @@ async fn delete_site(
         let registrations = catalog.registrations.iter().filter(|(_, registration)| registration.site == id);
         let mut changes = bind_secrets(catalog, site, true)?;
         changes.push(CatalogChange::DeleteSite(site.id.clone()));
+        changes.push(CatalogChange::PutFormerWithdrawals(site.id.clone(), Default::default()));
         changes.extend(tokens.map(|(digest, _)| CatalogChange::DeleteToken(*digest)));
         changes.extend(registrations.map(|(dataset, _)| CatalogChange::DeleteRegistration(dataset.clone())));
         Ok(changes)

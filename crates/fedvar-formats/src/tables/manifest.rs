@@ -73,11 +73,18 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
         }
         let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
         for (cell, &index) in row.cells.iter().zip(&column_indexes) {
-            cells[index] = (!is_missing_value(cell)).then(|| cell.clone());
+            cells[index] = (!is_missing_value(cell) || (index == 0 && cell == "missing")).then(|| cell.clone());
         }
         let [path, index_path, summary_path, person, sample_prefix, targets_path, targets_format, call_set, assay] =
             cells;
         let path = path.ok_or_else(|| row.describe_error("has no path"))?;
+        // A later error would quote a person's name as a path, and the catalog would store it.
+        let is_index =
+            |path: &String| [".tbi", ".csi"].iter().any(|suffix| path.to_ascii_lowercase().ends_with(suffix));
+        if delimiter.is_none() && !index_path.iter().all(is_index) {
+            let cause = "has a second cell that is no .tbi or .csi file; name the columns in a first row, such as path and person";
+            return Err(row.describe_error(cause));
+        }
         if person.iter().chain(&sample_prefix).any(|name| name.contains(" # ")) {
             return Err(row.describe_error("has a comment after a name; put it on a line of its own"));
         }

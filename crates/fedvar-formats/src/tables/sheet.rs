@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 
-use fedvar_genome::Name;
+use fedvar_genome::{Digest, Name};
 use fedvar_people::withdrawal::{Consent, ConsentRow};
 
 use super::misplaced_withdrawals::{
@@ -125,6 +125,16 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
 }
 
 impl Sheet {
+    /// Returns a hash of the samples and the column `name` of the first `row_count` rows, if the sheet has those.
+    pub fn hash_column(&self, name: &str, row_count: usize) -> Option<Digest> {
+        let (index, mut hasher) = (self.find_column(name)?, blake3::Hasher::new());
+        for row in self.rows.get(..row_count)? {
+            let cells = [&row.sample, "\n", row.get_value(index).unwrap_or_default(), "\n"];
+            cells.iter().for_each(|text| _ = hasher.update(text.as_bytes()));
+        }
+        Some(hasher.finalize().into())
+    }
+
     /// As [`parse_sheet`], but a faulty row only sets [`Self::fault`], so that the withdrawals can still be applied.
     pub fn parse_despite_faults(bytes: &[u8]) -> Result<Self, TableError> {
         let text = decode_table(bytes)?;

@@ -13,6 +13,7 @@ use crate::catalog::Assembly;
 use crate::dataset::{Dataset, DatasetContig, DatasetFiles};
 use crate::evidence_version::EvidenceVersion;
 use crate::file::FileContig;
+use crate::person_directory::PersonDirectory;
 use crate::task::MIN_RIGHT_MARGIN;
 
 /// Depends only on its arguments, and changes nothing in an entry that it has already upgraded.
@@ -29,6 +30,8 @@ pub(crate) fn upgrade_dataset(dataset: &mut Dataset, files: &mut Arc<DatasetFile
         let file_versions = files.files.iter().map(|file| file.evidence_version);
         dataset.evidence_version = file_versions.min().unwrap_or(record.summary_version);
     }
+    dataset.has_withdrawn_owner |=
+        files.person_directory.as_ref().is_some_and(PersonDirectory::may_have_withdrawn_owner);
     if dataset.evidence_version > EvidenceVersion::BEFORE_0_3 {
         return;
     }

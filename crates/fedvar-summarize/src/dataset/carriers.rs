@@ -111,6 +111,7 @@ pub fn list_carriers(options: &DatasetOptions<'_>, variant_text: &str) -> Result
         version.location,
     );
     let withdrawals = VersionWithdrawals::new(Some(&version.description), invocation.sheet.take());
+    withdrawals.check_sheet()?;
     let mut unnamed_carriers = HashMap::<_, Vec<_>>::new();
     for (hash, carrier) in find_carriers(&version, Assembly(options.reference), variant_text)? {
         if !withdrawals.names.contains(&hash) {

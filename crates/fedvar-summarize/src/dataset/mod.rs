@@ -110,7 +110,7 @@ impl<'a> Invocation<'a> {
 
     fn open_previous_version(&mut self) -> Result<()> {
         if self.sheet.is_none() {
-            self.directory.require_pointer_target()?;
+            self.directory.require_pointer_target(self.options.rebuilds)?;
         }
         // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
         self.previous = match self.pool.install(|| self.directory.open_newest()) {

@@ -77,18 +77,30 @@ impl VersionWithdrawals {
             |hash: &NameHash| previous_release.is_some_and(|release| release.ownerless_files.contains(hash));
         release.ownerless_files = ownerless_files.iter().map(|file| file.select_hash(is_previous)).collect();
 
-        let has_person = |name: &str| release.people.contains(&hash_person_name(name));
-        if let Some(row) = self.sheet.iter().flat_map(|sheet| &sheet.rows).find(|row| row.is_ambiguous(has_person)) {
-            return Err(row.describe_wrong_delimiter()).context("invalid sample sheet");
-        }
         let describe_first = |hashes: &HashSet<NameHash>| {
             iter_files().find_map(|(definition, file)| {
                 describe_listed_file(&definition.path, &list_people(file), |hash| hashes.contains(hash))
             })
         };
-        match self.previous_withdrawals.accept_release(&self.consents, previous_release, &release) {
-            Ok(_) => Ok(ownerless_files),
-            Err(error) => Err(anyhow!(error.format_message(describe_first))),
+        self.check_release(previous_release, &release, describe_first).map(|()| ownerless_files)
+    }
+
+    /// Fails if a row of the sheet may be a withdrawal that misses its person in the previous version.
+    pub fn check_sheet(&self) -> Result<()> {
+        self.previous_release.iter().try_for_each(|release| self.check_release(None, release, |_| None))
+    }
+
+    fn check_release(
+        &self,
+        previous: Option<&Release<NameHash>>,
+        release: &Release<NameHash>,
+        describe_first: impl Fn(&HashSet<NameHash>) -> Option<String>,
+    ) -> Result<()> {
+        let has_person = |name: &str| release.people.contains(&hash_person_name(name));
+        if let Some(row) = self.sheet.iter().flat_map(|sheet| &sheet.rows).find(|row| row.is_ambiguous(has_person)) {
+            return Err(row.describe_wrong_delimiter()).context("invalid sample sheet");
         }
+        let withdrawals = self.previous_withdrawals.accept_release(&self.consents, previous, release);
+        withdrawals.map(drop).map_err(|error| anyhow!(error.format_message(describe_first)))
     }
 }

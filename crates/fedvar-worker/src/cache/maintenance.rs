@@ -7,6 +7,8 @@ use fedvar_lease::LeaseKeeper;
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::placement::ReaderPlacement;
+use fedvar_protocol::protocol::ReportChangedFile;
+use fedvar_protocol::redaction::redact_quoted_values;
 use fedvar_protocol::task::TaskError;
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -116,7 +118,7 @@ async fn maintain_dataset(
         }
         let mut load = Some(load);
         while let Err(error) = prefetch_indexes(&worker, version).await {
-            tracing::debug!(version, %error, "cannot prefetch indexes");
+            tracing::debug!(version, error = redact_quoted_values(&error.to_string()), "cannot prefetch indexes");
             load = None;
             if let TaskError::InvalidData(_) = error {
                 break;
@@ -143,7 +145,26 @@ async fn maintain_dataset(
             }
         }
     };
-    tokio::join!(recheck, load_data);
+    tokio::join!(recheck, load_data, report_first_change(&worker, version));
+}
+
+/// Every query confirms a sole file or a dataset's summary, so only a change among several files must be committed.
+async fn report_first_change(worker: &Arc<Worker>, version: DatasetVersion) {
+    let dataset = loop {
+        match worker.datasets.get_dataset(version).await {
+            Ok(dataset) if dataset.files.files.len() <= 1 || dataset.definition.has_changed_file => return,
+            Ok(dataset) => break dataset,
+            Err(_) => sleep(REOPEN_DELAY).await,
+        }
+    };
+    // A purged dataset must not stay in memory meanwhile.
+    let (id, changed_objects) = (dataset.definition.id.clone(), dataset.versions.changed_objects.clone());
+    drop(dataset);
+    let file_number = changed_objects.wait_for_changed_file().await;
+    let Ok(dataset) = worker.datasets.get_dataset(version).await else { return };
+    let file = dataset.get_file(file_number).data.clone();
+    // The report also applies to a version that replaces this one and keeps the file.
+    tokio::spawn(worker.datasets.clone().report_changed_file(ReportChangedFile { dataset: id, file }));
 }
 
 async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<DatasetAccess, TaskError> {
@@ -213,7 +234,9 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
     let is_unconfirmed =
         |kind: ObjectKind, file_number| is_too_old(dataset.versions.get_age(kind.identify(file_number)));
     match key {
-        CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } => false,
+        CacheKey::Index { .. } | CacheKey::SummaryHead { .. } | CacheKey::RemainingStrata { .. } | CacheKey::Sexes => {
+            false
+        }
         // A change of the sheet clears its confirmation.
         CacheKey::Sheet { .. } => dataset.versions.get_age(ObjectKind::Sheet.identify(0)) == Duration::MAX,
         CacheKey::CommonSums { .. } => {

@@ -64,6 +64,8 @@ pub(crate) enum CacheKey {
     RemainingStrata {
         contig_number: u32,
     },
+    /// Identifies only a load, whose result the dataset keeps.
+    Sexes,
     Sheet {
         min_cohort_size: u32,
         columns_hash: u64,

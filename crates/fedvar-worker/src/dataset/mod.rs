@@ -98,6 +98,8 @@ pub(crate) struct LoadedDataset {
     pub contigs: Vec<LoadedContig>,
     pub has_interval_links: bool,
     pub versions: FileVersions,
+    /// The males and the females, once X or Y was queried.
+    pub sexes: OnceLock<[SampleSet; 2]>,
     pub resident: Arc<ResidentData>,
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
@@ -182,6 +184,7 @@ impl LoadedDataset {
                 if files.summary.is_some() { ObjectKind::Summary } else { ObjectKind::Data },
             ),
             interpolation_credit: AtomicI32::new(0),
+            sexes: OnceLock::new(),
             resident: Arc::default(),
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),

@@ -13,8 +13,8 @@ use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::method::Method;
 use fedvar_protocol::placement::{FetchPlacement, ReaderPlacement};
-use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
-use fedvar_protocol::task::{TaskError, WorkerFailure};
+use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError, ReportChangedFile};
+use fedvar_protocol::task::{DataFailure, TaskError, WorkerFailure};
 use fedvar_reference::{Reference, ReferenceStore};
 use fedvar_rpc::{Lane, Transport};
 use foldhash::HashMap;
@@ -60,13 +60,20 @@ pub(crate) fn needs_reload(dataset: &LoadedDataset) -> bool {
     dataset.reference.as_ref().is_some_and(|reference| reference.is_known_stale())
 }
 
+fn check_not_withheld(dataset: Arc<LoadedDataset>) -> Result<Arc<LoadedDataset>, TaskError> {
+    match dataset.definition.is_withheld {
+        true => Err(DataFailure::DatasetWithheld { dataset: dataset.definition.id.to_string() }.into()),
+        false => Ok(dataset),
+    }
+}
+
 /// The loaded datasets. None is purged while it exists, so its holder must not wait.
 pub(crate) struct DatasetsGuard<'a>(RwLockReadGuard<'a, StoreState>);
 
 impl DatasetsGuard<'_> {
     #[inline]
     pub fn get_dataset(&self, version: DatasetVersion) -> Option<&Arc<LoadedDataset>> {
-        self.0.datasets.get(&version).filter(|dataset| !needs_reload(dataset))
+        self.0.datasets.get(&version).filter(|dataset| !needs_reload(dataset) && !dataset.definition.is_withheld)
     }
 
     pub fn compile_site(&self, contig: &ContigKey, versions: &[DatasetVersion]) -> CompiledSite {
@@ -110,13 +117,13 @@ impl DatasetStore {
         {
             let state = self.state.read();
             if let Some(dataset) = state.datasets.get(&version).filter(|dataset| !needs_reload(dataset)) {
-                return Ok(dataset.clone());
+                return check_not_withheld(dataset.clone());
             }
             if is_retired(&state.catalog, version) {
                 return Err(TaskError::DatasetRetired(version));
             }
         }
-        self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+        self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await.and_then(check_not_withheld)
     }
 
     pub fn read_datasets(&self) -> DatasetsGuard<'_> {
@@ -246,7 +253,11 @@ impl DatasetStore {
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));
         }
-        dataset.versions.changed_objects = state.changed_objects.entry(version).or_default().clone();
+        let create_changes = || match dataset.definition.has_changed_file {
+            true => ChangedObjects::for_all_files(dataset.get_file_count()).into(),
+            false => Arc::default(),
+        };
+        dataset.versions.changed_objects = state.changed_objects.entry(version).or_insert_with(create_changes).clone();
         let is_stale = state.datasets.get(&version).is_some_and(|loaded| needs_reload(loaded));
         let stale_dataset = is_stale.then(|| state.datasets.remove(&version)).flatten();
         state.compiled_sites.get_mut().remove_datasets(stale_dataset.as_slice());
@@ -263,6 +274,14 @@ impl DatasetStore {
 
     pub async fn fetch_placement(&self) -> Result<ReaderPlacement, String> {
         self.call_coordinators(&FetchPlacement, Ok).await
+    }
+
+    /// Returns once a coordinator has committed `report`, or has found it outdated.
+    pub async fn report_changed_file(self: Arc<Self>, report: ReportChangedFile) {
+        while let Err(cause) = self.call_coordinators(&report, |response| response).await {
+            tracing::debug!(cause, "cannot report a changed file");
+            tokio::time::sleep(FETCH_STAGGER).await;
+        }
     }
 
     async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {

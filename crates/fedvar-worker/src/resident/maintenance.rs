@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_protocol::placement::ReaderPlacement;
+use fedvar_protocol::redaction::redact_quoted_values;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use futures::TryFutureExt;
 use tokio::sync::watch;
@@ -115,7 +116,11 @@ async fn repeat_loads(
                     }
                 };
                 if let Err(error) = &outcome {
-                    tracing::debug!(version = dataset.definition.version, %error, "cannot load resident data");
+                    tracing::debug!(
+                        version = dataset.definition.version,
+                        error = redact_quoted_values(&error.to_string()),
+                        "cannot load resident data"
+                    );
                     end_load();
                 }
                 loaded_assignment = assignment.filter(|_| outcome.is_ok());

@@ -114,7 +114,7 @@ impl DatasetAccess {
             "Y" => Some([1, 0]),
             _ => None,
         };
-        let sexes = if sex_ploidies.is_some() { Box::pin(super::sheet::get_sexes(self)).await? } else { None };
+        let sexes = if sex_ploidies.is_some() { Box::pin(super::sexes::get_sexes(self)).await? } else { None };
         let ploidies = Vec::from_iter(sex_ploidies.into_iter().flatten().zip(sexes.into_iter().flatten()));
         let dataset = self.dataset.clone();
         let derive_people = move || {

@@ -2,6 +2,7 @@
 
 pub(crate) mod file;
 pub(crate) mod indexes;
+mod sexes;
 pub(crate) mod sheet;
 pub(crate) mod site_access;
 mod stale;

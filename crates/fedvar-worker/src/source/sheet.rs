@@ -7,9 +7,8 @@ use std::time::Instant;
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::tables::{QueryableColumns, parse_sheet};
 use fedvar_people::{ColumnTypes, PeopleTable};
-use fedvar_protocol::catalog::{ColumnDeclaration, ColumnDeclarations};
-use fedvar_protocol::dataset::SEXES;
-use fedvar_protocol::task::{DataFailure, PeopleQuery, TaskError, WorkClass};
+use fedvar_protocol::catalog::ColumnDeclarations;
+use fedvar_protocol::task::{PeopleQuery, TaskError, WorkClass};
 use fedvar_protocol::{Name, codec};
 
 use crate::cache::CacheKey;
@@ -93,34 +92,6 @@ pub(crate) async fn get_sheet(
         check.await?;
     }
     Ok(sheet)
-}
-
-/// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
-/// give a ploidy, and never select people.
-///
-/// If the sheet was edited before this worker has read it, both sets are empty, so every ploidy is unknown.
-pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
-    let Some(column) = &access.dataset.definition.sex_column else { return Ok(None) };
-    let declaration = ColumnDeclaration::Category { values: SEXES.map(String::from).into() };
-    let declarations = [(column.clone(), declaration.into())].into();
-    let view = SheetView { columns: vec![column.clone()], declarations, min_cohort_size: 1 };
-    // An edit is then no failure of the site.
-    let mut access = access.clone();
-    access.site.reader = access.site.reader.for_registration();
-    let sheet = match access.site.worker.cache.get_value(&access.dataset, view.compute_key()) {
-        Some(sheet) => sheet,
-        None => match load_view(&access, view).await {
-            Err(TaskError::InvalidData(DataFailure::FileChanged { path, .. } | DataFailure::FileNotFound { path }))
-                if path == access.get_object(ObjectKind::Sheet.identify(0)).path =>
-            {
-                return Ok(Some(Default::default()));
-            }
-            outcome => outcome?,
-        },
-    };
-    let groups = sheet.table.group_classes(&Vec::from_iter(0..sheet.table.count_classes()), &[column.to_string()]);
-    let list_classes = |sex: &str| groups.get(&vec![Some(sex.to_owned())]).map_or(&[][..], Vec::as_slice);
-    Ok(Some(SEXES.map(|sex| sheet.collect_people(list_classes(sex)))))
 }
 
 async fn load_view(access: &DatasetAccess, view: SheetView) -> Result<Arc<SheetColumns>, TaskError> {

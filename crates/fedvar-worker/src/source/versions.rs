@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::sync::Notify;
 
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
@@ -54,9 +55,27 @@ pub(crate) struct ChangedObjects {
     objects: Mutex<BTreeMap<ObjectId, bool>>,
     /// Whether `objects` has an entry. Every task and every probe reads it.
     has_object: AtomicBool,
+    new_change: Notify,
 }
 
 impl ChangedObjects {
+    /// Returns the state of a dataset of which the catalog knows that a file has changed, but not which ones.
+    pub fn for_all_files(file_count: u32) -> Self {
+        let objects = (0..file_count).map(|number| (ObjectKind::Data.identify(number), true)).collect();
+        Self { objects: Mutex::new(objects), has_object: AtomicBool::new(true), new_change: Notify::new() }
+    }
+
+    /// Returns the number of a data file whose own change was seen, once there is one. It serves one caller.
+    pub async fn wait_for_changed_file(&self) -> u32 {
+        loop {
+            let is_changed_file = |&(id, &is_seen): &(&ObjectId, &bool)| is_seen && id.kind == ObjectKind::Data;
+            if let Some((id, _)) = self.objects.lock().iter().find(is_changed_file) {
+                return id.file_number;
+            }
+            self.new_change.notified().await;
+        }
+    }
+
     fn update_objects(&self, update: impl FnOnce(&mut BTreeMap<ObjectId, bool>)) {
         let objects = &mut *self.objects.lock();
         update(objects);
@@ -161,6 +180,7 @@ impl FileVersions {
                     }
                     objects.insert(id, true);
                 });
+                self.changed_objects.new_change.notify_one();
             }
             Err(_) => {}
         }

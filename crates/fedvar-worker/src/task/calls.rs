@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
+use fedvar_protocol::redaction::redact_quoted_values;
 use fedvar_protocol::task::{
     DataFailure, Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
 };
@@ -104,7 +105,11 @@ impl CallScheduler {
                 for result in &results {
                     if let Err(error) = &result.outcome {
                         metrics.failed_tasks[class as usize].inc();
-                        tracing::debug!(query_id = format_args!("{query_id:032x}"), %error, "task failed");
+                        tracing::debug!(
+                            query_id = format_args!("{query_id:032x}"),
+                            error = redact_quoted_values(&error.to_string()),
+                            "task failed"
+                        );
                     }
                     is_pending[result.task_index as usize] = false;
                 }

@@ -46,7 +46,8 @@ pub struct Arguments {
     /// Writes nothing, and fails if a file was added, changed or removed since the newest version
     #[arg(long, conflicts_with_all = ["prune", "rebuild"])]
     check: bool,
-    /// Then deletes all versions but the newest two and the registered ones. It needs a steward's or an admin's token
+    /// Then deletes all versions but the newest, the registered ones, and the second newest unless it has a person who has
+    /// since withdrawn. It needs a steward's or an admin's token
     #[arg(long)]
     prune: bool,
     /// Reads every file, whether or not it has changed

@@ -13,6 +13,7 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion, RegistrationState};
 use fedvar_protocol::grants::PoolKey;
 use fedvar_protocol::inspection::InspectionOptions;
+use fedvar_protocol::redaction::redact_quoted_values;
 use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -96,7 +97,7 @@ pub async fn read_outdated_datasets(state: &SharedState) {
             _ = catalogs.wait_for(|catalog| is_validating(catalog, id)) => continue,
         };
         if let Err(error) = outcome {
-            tracing::warn!(dataset = %id, %error, "an outdated dataset stays unverified; register it again");
+            tracing::warn!(dataset = %id, error = redact_quoted_values(&error.to_string()), "an outdated dataset stays unverified; register it again");
             let delay = update.retry_delay.map_or(FIRST_RETRY_DELAY, |delay| MAX_RETRY_DELAY.min(2 * delay));
             (update.retry_delay, update.next_attempt_time) = (Some(delay), Some(Instant::now() + delay));
             update.is_refused = error.code == "invalid_dataset";

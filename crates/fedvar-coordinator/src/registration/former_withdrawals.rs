@@ -1,0 +1,50 @@
+//! Keeps the withdrawals of a removed dataset, so that no later dataset of its site counts those people unnoticed.
+//!
+//! Another cohort can have the same names, so a match withdraws nobody: the new sheet must decide.
+
+use std::collections::{BTreeSet, HashSet};
+
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::person_directory::{FormerWithdrawals, Pseudonym};
+
+use super::record::RegistrationRecord;
+
+/// Returns the change that must accompany the removal of dataset `id`, if anybody has withdrawn from it.
+pub fn retain_withdrawals(catalog: &Catalog, id: &str) -> Option<CatalogChange> {
+    let (dataset, files) = (catalog.datasets.get(id)?, &catalog.dataset_files[id]);
+    let people: BTreeSet<_> = files.person_directory.as_ref()?.iter_withdrawn_people().collect();
+    if people.is_empty() {
+        return None;
+    }
+    let key = RegistrationRecord::decode(&files.registration_record)?.key;
+    let earlier_entries =
+        catalog.former_withdrawals.get(&dataset.site).into_iter().flat_map(|list| list.iter().cloned());
+    let entries = earlier_entries.chain([FormerWithdrawals { dataset: dataset.id.clone(), key, people }]);
+    Some(CatalogChange::PutFormerWithdrawals(dataset.site.clone(), entries.collect()))
+}
+
+/// Fails if one of `entries` withdraws one of `people`, who are added to the dataset of `record` without a stated
+/// consent. `describe_first` names the first file with one of some people.
+pub fn check_former_withdrawals(
+    entries: &[FormerWithdrawals],
+    record: &RegistrationRecord,
+    people: &[&NameHash],
+    describe_first: impl Fn(&HashSet<Pseudonym>) -> Option<String>,
+) -> Result<(), String> {
+    for FormerWithdrawals { dataset, key, people: withdrawn_people } in entries {
+        let former_record = RegistrationRecord { key: *key, ..RegistrationRecord::default() };
+        let matches =
+            people.iter().filter(|person| withdrawn_people.contains(&former_record.create_pseudonym(**person)));
+        let pseudonyms: HashSet<_> = matches.map(|person| record.create_pseudonym(*person)).collect();
+        if !pseudonyms.is_empty() {
+            let location = describe_first(&pseudonyms).map_or(String::new(), |location| format!("; first: {location}"));
+            return Err(format!(
+                "added people have the names of people who withdrew from the removed dataset {dataset} (count: \
+                 {}{location}); write yes or no for each in the column withdrawn of the sheet of --samples",
+                pseudonyms.len()
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! Reads the sexes of a dataset's people, also from a sheet that was edited after its registration.
+
+use std::sync::Arc;
+
+use fedvar_evaluate::SampleSet;
+use fedvar_formats::tables::{MAX_TEXT_SIZE, Sheet};
+use fedvar_protocol::dataset::SEXES;
+use fedvar_protocol::task::{DataFailure, TaskError, WorkClass};
+
+use crate::cache::CacheKey;
+use crate::error::FileError;
+use crate::source::sheet::read_sheet;
+use crate::source::versions::{DatasetAccess, ObjectKind};
+
+/// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
+/// give a ploidy, and never select people.
+///
+/// If an edit has changed the sexes or the order of the rows before this worker has read them, both sets are empty.
+pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
+    if access.dataset.definition.sex_column.is_none() {
+        return Ok(None);
+    }
+    let load_sexes = |mut access: DatasetAccess| async move {
+        // An edit is no failure of the site.
+        access.site.reader = access.site.reader.for_registration();
+        let sexes = match read_sexes(&access).await {
+            Err(TaskError::InvalidData(DataFailure::FileChanged { .. } | DataFailure::FileNotFound { .. })) => None,
+            outcome => outcome?,
+        };
+        Ok(Arc::new(access.dataset.sexes.get_or_init(|| sexes.unwrap_or_default()).clone()))
+    };
+    match access.dataset.sexes.get() {
+        Some(sexes) => Ok(Some(sexes.clone())),
+        None => Ok(Some(Arc::unwrap_or_clone(access.join_load(CacheKey::Sexes, load_sexes).await?))),
+    }
+}
+
+async fn read_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
+    let dataset = access.dataset.clone();
+    let Some(pin) = &access.dataset.files.sheet else { return Ok(None) };
+    let (content, is_edited) = match read_sheet(access).await {
+        Err(TaskError::InvalidData(DataFailure::FileChanged { .. })) if pin.sexes_digest.is_some() => {
+            (read_edited_sheet(access).await.map_err(|error| error.into_task_error(&pin.object.path))?, true)
+        }
+        outcome => (outcome?, false),
+    };
+    let select_people = move || {
+        let (column, pin) = dataset.definition.sex_column.as_ref().zip(dataset.files.sheet.as_ref())?;
+        let sheet = Sheet::parse_despite_faults(&content).ok()?;
+        if is_edited && sheet.hash_column(column, pin.person_numbers.len()) != pin.sexes_digest {
+            return None;
+        }
+        let index = sheet.find_column(column)?;
+        Some(SEXES.map(|sex| {
+            let rows = sheet.rows.iter().zip(&pin.person_numbers);
+            let rows =
+                rows.filter(|(row, _)| row.get_value(index).is_some_and(|value| value.eq_ignore_ascii_case(sex)));
+            rows.filter_map(|(_, number)| *number).collect()
+        }))
+    };
+    let sexes = access.with_class(WorkClass::Batch).site.run_job(move || Ok(select_people())).await;
+    sexes.map_err(|error| error.into_task_error(&pin.object.path))
+}
+
+/// Returns no bytes if the sheet has become too large.
+async fn read_edited_sheet(access: &DatasetAccess) -> Result<Vec<u8>, FileError> {
+    let (site, path) = (&access.site, &access.get_object(ObjectKind::Sheet.identify(0)).path);
+    let object = site.reader.pin_size(path, site.context).await?;
+    let size = if object.version.size > MAX_TEXT_SIZE { 0 } else { object.version.size };
+    Ok(site.read_range(&object, 0..size).await?.to_vec())
+}

@@ -1,0 +1,176 @@
+"""A withdrawal holds beside faults, restores, earlier validations and removals, and each refusal says which do."""
+
+import pytest
+import urllib3
+from support.federation import format_snv
+from support.polling import wait_until
+from support.recoveries import begin_recovery
+
+# Only P2 carries it.
+VARIANT = "chr1:200:A:G"
+
+
+def write_sheet(federation, *rows):
+    federation.write_table("samples.tsv", "sample withdrawn", *rows)
+
+
+def register_cohort(federation, *rows):
+    path = federation.write_vcf("cohort", "P1 P2 P3", [format_snv(100, "0/1 0/0 0/0"), format_snv(200, "0/0 0/1 0/0")])
+    write_sheet(federation, *rows)
+    federation.add_dataset(path, "--samples", "samples.tsv")
+    return path
+
+
+def get_verdict(federation):
+    return federation.get_result(variant=VARIANT)["verdict"]
+
+
+def get_dataset(federation):
+    return federation.service.administer("GET", "/v1/datasets/lab", None)
+
+
+def summarize_files(federation, *options, check=True):
+    return federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary", *options, check=check)
+
+
+@pytest.mark.parametrize("rows", [["P3 pending"], ["P3 no note"], [" no"], ['P3 "no'], ["P3 no", "P3 no x"], ["P2 no"]])
+def test_fault_of_another_row_keeps_no_withdrawal_out(federation, rows):
+    path = register_cohort(federation)
+    write_sheet(federation, *rows, "P2 yes")
+    assert "Of the sheet's 1 withdrawals, 1 are in force." in federation.add_dataset(path, check=False).stderr
+    assert get_verdict(federation) == "absent"
+
+
+def test_every_refusal_says_which_withdrawals_are_in_force(federation):
+    path = register_cohort(federation)
+    write_sheet(federation, "P2 yes", "p3 yes", "P1 maybe")
+    body = {"site": "a", "assembly": "GRCh38", "files": [{"path": path}], "whole_genome": True}
+
+    def get_refusal(wait_s=50, **fields):
+        service = federation.service
+        response = service.send_request("PUT", f"/v1/datasets/lab?wait={wait_s}", body | fields, service.admin_token)
+        if response.status != 202:
+            return response.json()["error"]["message"]
+        wait_until(lambda: get_dataset(federation)["state"] == "rejected")
+        return get_dataset(federation)["error"]["message"]
+
+    for fields in [{"files": []}, {"assembly": "other"}, {"samples_path": "missing.tsv"}]:
+        for wait_s in (0, 50):
+            assert "has put no withdrawal in force" in get_refusal(wait_s, **fields), fields
+    assert get_verdict(federation) == "present"
+    for wait_s in (0, 50):
+        message = get_refusal(wait_s)
+        assert "Of the sheet's 2 withdrawals, 1 are in force" in message
+        assert "line 3 names nobody" in message and "line 4 is invalid" in message
+    assert get_verdict(federation) == "absent"
+
+
+def test_dataset_is_withheld_if_a_withdrawal_cannot_be_applied_after_a_restore(federation):
+    path = federation.write_vcf("cohort", "P1 P2", [format_snv(200, "0/0 0/1")])
+    federation.write_table("files.tsv", "path sample_prefix", f"{path} lab-")
+    federation.write_table("refused.tsv", "path sample_prefix batch", f"{path} lab- 1")
+    federation.add_dataset("--manifest", "files.tsv")
+    write_sheet(federation, "lab-P2 yes")
+    with begin_recovery(federation) as restored:
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        wait_until(lambda: restored.run_query(variant=VARIANT)["state"] == "complete")
+        refusal = restored.add_dataset("--manifest", "refused.tsv", "--samples", "samples.tsv", check=False)
+        assert "the dataset is withheld" in refusal.stderr
+        assert "withheld" in get_dataset(restored)["warnings"][0]
+        for kind in ("exists", "count", "records"):
+            document = restored.run_query(kind=kind, variant=VARIANT)
+            assert (document["state"], document["result"]["verdict"] == "present") == ("partial", False)
+            assert "dataset lab is withheld" in document["incomplete_reasons"]["a"]
+        restored.add_dataset("--manifest", "files.tsv", "--samples", "samples.tsv")
+        assert get_verdict(restored) == "absent"
+
+
+def test_earlier_validation_reinstates_nobody_whom_a_later_request_withdraws(federation):
+    path, service = register_cohort(federation, "P2 yes"), federation.service
+    files = [{"path": path}, {"path": federation.write_vcf("new", "P4", [format_snv(100)])}]
+    fault = {"kind": "unavailable", "path_suffix": "new.vcf.gz"}
+    assert urllib3.request("PUT", f"{federation.control_urls['a']}/fault", json=fault).status < 300
+    write_sheet(federation, "P2 no", "P4 no")
+    body = {"site": "a", "assembly": "GRCh38", "files": files, "whole_genome": True}
+    assert service.send_request("PUT", "/v1/datasets/lab?wait=0", body, service.admin_token).status == 202
+    wait_until(lambda: get_dataset(federation)["progress"]["file_count"])
+    write_sheet(federation, "P2 yes", "P4 no")
+    body["targets_path"] = "missing.bed"
+    assert service.send_request("PUT", "/v1/datasets/lab?wait=50", body, service.admin_token).status == 422
+    assert get_dataset(federation)["state"] == "validating"
+    federation.clear_fault()
+    wait_until(lambda: get_dataset(federation)["state"] != "validating")
+    assert (get_verdict(federation), get_dataset(federation)["error"]["code"]) == ("absent", "catalog_changed")
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_file_without_an_owner_shows_nothing_beside_a_withdrawal(federation, is_summary, is_refused):
+    federation.write_vcf("cohort", "P1 P2", [format_snv(100, "0/1 0/1")])
+    federation.write_vcf("sites", "", ["chr1 200 . A G . PASS ."])
+
+    def register_files(owner, *options):
+        federation.write_table("files.tsv", "path person", "cohort.vcf.gz ", f"sites.vcf.gz {owner}")
+        summarize_files(federation)
+        source = ["--summary", "summary"] if is_summary else ["--manifest", "files.tsv"]
+        return federation.add_dataset(*source, "--samples", "samples.tsv", *options, check=False)
+
+    write_sheet(federation)
+    register_files("")
+    assert get_verdict(federation) == "present"
+    write_sheet(federation, "P2 yes")
+    assert bool(register_files("", *["--targets", "missing.bed"] * is_refused).returncode) == is_refused
+    assert get_verdict(federation) == "inconclusive"
+    assert any("aggregate" in warning for warning in get_dataset(federation)["warnings"])
+    assert federation.get_result(variant="chr1:100:A:G")["carrier_count"] == 1
+    assert register_files("aggregate").returncode == 0
+    assert get_verdict(federation) == "present"
+
+
+@pytest.mark.parametrize("dataset_id", ["lab", "renamed"])
+def test_removal_of_a_dataset_forgets_no_withdrawal(federation, dataset_id):
+    path = register_cohort(federation, "P2 yes")
+    federation.run_command("dataset", "remove", "lab")
+    write_sheet(federation, "P1 no", "P2 ")
+    for options in [[], ["--samples", "samples.tsv"]]:
+        refusal = federation.add_dataset(path, *options, dataset_id=dataset_id, check=False)
+        assert "withdrew from the removed dataset lab (count: 1" in refusal.stderr
+    for cell, expected_verdict in [("yes", "absent"), ("no", "present"), ("", "present")]:
+        write_sheet(federation, f"P2 {cell}")
+        federation.add_dataset(path, "--samples", "samples.tsv", dataset_id=dataset_id)
+        assert get_verdict(federation) == expected_verdict
+
+
+def test_rebuild_without_the_newest_version_needs_the_sheet(federation):
+    federation.write_table("files.tsv", register_cohort(federation, "P2 yes"))
+    summarize_files(federation)
+    summarize_files(federation, "--samples", "samples.tsv")
+    for name in ("00000002.fvs", "latest"):
+        (federation.directory / "summary" / name).unlink()
+        assert "pass --samples" in summarize_files(federation, "--rebuild", check=False).stderr
+
+
+def test_prune_deletes_the_version_before_a_withdrawal(federation):
+    def run_weekly_update(*rows):
+        federation.write_table("files.tsv", *(f"{row[:2]}.vcf.gz" for row in rows))
+        write_sheet(federation, *rows)
+        summarize_files(federation, "--samples", "samples.tsv")
+        federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
+        summarize_files(federation, "--prune")
+        return sorted(int(path.stem) for path in (federation.directory / "summary").glob("*.fvs"))
+
+    for name in ("P1", "P2", "P3"):
+        federation.write_vcf(name, name, [format_snv(100)])
+    assert run_weekly_update("P1 no", "P2 no") == [1]
+    assert run_weekly_update("P1 no", "P2 yes") == [2]
+    assert run_weekly_update("P1 no", "P2 yes", "P3 no") == [2, 3]
+
+
+@pytest.mark.parametrize("row", ["P2,yes", "p2 yes"])
+def test_carriers_refuses_a_sheet_whose_withdrawal_misses_its_person(federation, row):
+    federation.write_table("files.tsv", register_cohort(federation))
+    summarize_files(federation)
+    write_sheet(federation, row)
+    options = ["--summary", "summary", "--manifest", "files.tsv", "--samples", "samples.tsv"]
+    process = federation.run_command("carriers", VARIANT, *options, check=False)
+    assert (process.returncode, process.stdout, "line 2" in process.stderr) == (1, "", True)
