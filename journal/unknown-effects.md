@@ -18,6 +18,10 @@ The last was chosen. It needs no second description of a transcript: the model s
 After a real gap in the coding sequence its frame is wrong, which adds possible matches; its own bases are unmapped anyway, and shared ones are read in the placed transcript's frame.
 A transcript that has both a real gap and another frame in shared bases can still be missed.
 
+As first built, an incomplete transcript's own exon was unmapped too. A tester showed that one common silent SNV there made rare `lof`, and even `splice_donor_variant`, inconclusive, and on the synthetic
+hospitals 41 of 41 misses were, against 2 before. A transcript that only lacks its start, and translates without a stop, has a known frame, so its bases now count as placed. Splice terms need no frame.
+The synthetic genes' second transcript is random sequence with stops, so it is marked `pseudo`, as RefSeq marks a coding sequence that is not translated, and such a further transcript is not searched.
+
 ## Types
 
 The types that a condition implies were a part of the variant filter, which made them both a condition and the rule for coverage. "Only a substitution gives p.Val20Lys" is right for coverage.

@@ -10,7 +10,7 @@ without a base that supports "absent" was not searched.
 
 ## Fix
 
-- A transcript that does not map is searched as if it had no gap, and gives only possible matches. Every coding base that no placed transcript has is unmapped, so any variant there is possible.
+- A transcript that does not map is searched as if it had no gap, and gives only possible matches. Every coding base that no transcript with a known frame has is unmapped, so any variant there is possible.
 - CDS lines without exon lines are their own exons, so such a gene has hits, and `c.` positions.
 - A contig is kept if it has a searched base. The query is refused only if no contig has a required one.
 
@@ -19,7 +19,7 @@ The third fix first gave a partial answer: the merger expected a coverage from t
 
 ## Cost
 
-Incomplete coding transcripts are translated too. They do not count toward the limit of 10,000 transcripts. A miss is inconclusive beside any variant in an exon that only they have.
+Incomplete coding transcripts are translated too. They do not count toward the limit of 10,000 transcripts. A miss is inconclusive beside any variant in an exon that only a transcript with gaps has.
 
 ## Tests
 

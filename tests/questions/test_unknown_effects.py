@@ -63,6 +63,21 @@ def test_coding_bases_of_an_unmappable_transcript_are_searched(federation, stran
 
 
 @each_strand
+def test_silent_variant_is_related_only_if_its_frame_is_unknown(federation, strand):
+    gene = Gene(strand, CODONS)
+    for attributes, expected in [
+        (";partial=true", ["inconclusive", "absent"]),
+        (";tag=cds_start_NF", ["absent", "absent"]),
+        (";partial=true;pseudo=true", ["absent", "absent"]),
+    ]:
+        lines = gene.format_transcript("NM_2.1", attributes, OPTIONAL_PARTS)
+        register_genes(federation, [gene], gene.format_annotation() + lines)
+        register_records(federation, [gene.format_record(OPTIONAL_EXON[0] + 14, 1, "A")])
+        filters = [LOSS, {"consequences": ["splice_donor"]}]
+        assert [get_verdict(federation, gene="GENE1", filter=each) for each in filters] == expected, attributes
+
+
+@each_strand
 def test_making_a_transcript_unmappable_makes_no_miss_absent(federation, strand):
     """The other transcript has an exon of its own, another donor, and so another frame in the last exon."""
     gene, generator = (

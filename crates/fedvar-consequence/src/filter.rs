@@ -18,7 +18,7 @@ use crate::protein_edit::{CodingEffect, ProteinEdit};
 use crate::protein_target::ProteinTarget;
 use crate::residue::GeneticCode;
 use crate::term::Consequence::*;
-use crate::term::{CODON_CHANGE, ConsequenceSet, LENGTH_CHANGE, LOSS_OF_FUNCTION};
+use crate::term::{CODON_CHANGE, ConsequenceSet, LENGTH_CHANGE, LOSS_OF_FUNCTION, SPLICE_SITE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Match {
@@ -93,9 +93,9 @@ impl Condition {
         self.protein_change.is_none() || self.find_target(model).is_some()
     }
 
-    /// Returns whether a change of any coding base or splice site can meet it.
+    /// Returns whether a change of any coding base can meet it.
     pub fn keeps_coding_changes(&self) -> bool {
-        let terms = CODON_CHANGE | LENGTH_CHANGE | LOSS_OF_FUNCTION | CodingSequence;
+        let terms = CODON_CHANGE | LENGTH_CHANGE | (LOSS_OF_FUNCTION - SPLICE_SITE) | CodingSequence;
         self.protein_change.is_none() && !self.terms.is_disjoint(terms)
     }
 

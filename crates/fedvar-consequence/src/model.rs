@@ -8,7 +8,7 @@ use fedvar_genome::transcript::Transcript;
 
 use crate::edit::{Span, convert_to_interval, orient_positions, touches_site};
 use crate::protein_target::FRAMESHIFT_MARGIN;
-use crate::residue::GeneticCode;
+use crate::residue::{GeneticCode, UNKNOWN};
 use crate::term::Consequence::*;
 use crate::term::{CODON_CHANGE, Consequence, ConsequenceSet, LENGTH_CHANGE, SPLICE_SITE};
 use crate::translation::{Translation, TranslationError};
@@ -95,6 +95,11 @@ impl TranscriptModel {
     /// Returns the residues as one-letter codes, with `*` for the stop and `?` for an unknown one.
     pub fn get_protein(&self) -> Option<&[u8]> {
         self.coding.as_ref().map(|coding| &coding.translation.protein[..])
+    }
+
+    /// Returns whether a codon has an ambiguous base, or is a stop within the coding sequence.
+    pub fn has_unknown_residue(&self) -> bool {
+        self.get_protein().is_some_and(|protein| protein.contains(&UNKNOWN))
     }
 
     pub fn estimate_size(&self) -> usize {

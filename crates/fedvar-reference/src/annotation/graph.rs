@@ -139,23 +139,30 @@ impl FeatureGraph {
         let coding_parts = node.coding_parts.iter();
         let first_coding_part = if is_reverse { coding_parts.max() } else { coding_parts.min() };
         let phase = first_coding_part.map_or(0, |&(_, phase)| u64::from(phase));
-        let is_approximate = attributes.has_gaps
+        let has_gaps = attributes.has_gaps
             || self.gapped_transcripts.contains(&(node.key.0.clone(), id.clone()))
-            || phase > 0
             || exons.windows(2).any(|pair| pair[1].start <= pair[0].end + MAX_FRAMESHIFT_INTRON_LENGTH + 1);
         let mut transcript = Transcript {
-            exons: if is_approximate { merge_intervals(exons) } else { exons },
+            exons: if has_gaps { merge_intervals(exons) } else { exons },
             is_reverse,
             coding_span: node.coding_parts.iter().map(|part| part.0).reduce(Interval::enclose),
             has_stop_codon: node.has_stop_codon && !attributes.lacks_stop_codon,
             has_incomplete_end: attributes.lacks_stop_codon,
             has_recoded_stop: attributes.has_recoded_stop || attributes.has_selenocysteine,
             has_selenocysteine: attributes.has_selenocysteine,
-            is_approximate,
+            is_approximate: has_gaps || attributes.lacks_start_codon || phase > 0,
         };
         transcript.skip_coding_bases(phase);
         let layout = (is_reverse || node.strand == Strand::Forward).then_some(transcript);
-        AnnotatedTranscript { id, gene: Name::default(), contig: node.key.0.clone(), rank: attributes.rank, layout }
+        AnnotatedTranscript {
+            id,
+            gene: Name::default(),
+            contig: node.key.0.clone(),
+            rank: attributes.rank,
+            layout,
+            has_gaps,
+            is_pseudo: attributes.is_pseudo,
+        }
     }
 }
 
@@ -254,6 +261,8 @@ impl Node {
         }
         attributes.rank = TranscriptRank::max(attributes.rank, other.rank);
         attributes.has_gaps |= other.has_gaps;
+        attributes.lacks_start_codon |= other.lacks_start_codon;
+        attributes.is_pseudo |= other.is_pseudo;
         attributes.lacks_stop_codon |= other.lacks_stop_codon;
         attributes.has_recoded_stop |= other.has_recoded_stop;
         attributes.has_selenocysteine |= other.has_selenocysteine;

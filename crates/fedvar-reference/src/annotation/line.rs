@@ -47,8 +47,10 @@ pub(super) struct LineAttributes {
     pub transcript_version: Option<Name>,
     pub exon_number: Option<u32>,
     pub rank: TranscriptRank,
-    /// The transcript is incomplete, or has bases that the contig lacks or the reverse.
+    /// The transcript has bases that the contig lacks, or the reverse.
     pub has_gaps: bool,
+    pub lacks_start_codon: bool,
+    pub is_pseudo: bool,
     pub lacks_stop_codon: bool,
     pub has_recoded_stop: bool,
     pub has_selenocysteine: bool,
@@ -152,7 +154,9 @@ impl LineAttributes {
             (b"tag", "Ensembl_canonical" | "RefSeq Select" | "RefSeq_Select" | "canonical") => {
                 self.rank = self.rank.max(TranscriptRank::Canonical);
             }
-            (b"tag", "cds_start_NF") | (b"partial", "true") => self.has_gaps = true,
+            (b"tag", "cds_start_NF") => self.lacks_start_codon = true,
+            (b"pseudo", "true") => self.is_pseudo = true,
+            (b"partial", "true") => self.has_gaps = true,
             // GENCODE's lifted annotation: bases of the feature were not lifted, or the contig has an insertion in it.
             (b"remap_status", "partial" | "full_fragment") => self.has_gaps = true,
             (b"tag", "cds_end_NF") => self.lacks_stop_codon = true,

@@ -67,6 +67,10 @@ pub struct AnnotatedTranscript {
     pub rank: TranscriptRank,
     /// `None` if the transcript has no strand.
     pub layout: Option<Transcript>,
+    /// It has bases that the contig lacks, or the reverse, so its frame can change within `layout`.
+    pub has_gaps: bool,
+    /// The annotation states that its coding sequence is not translated.
+    pub is_pseudo: bool,
 }
 
 impl AnnotatedTranscript {

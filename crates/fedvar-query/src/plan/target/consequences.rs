@@ -255,10 +255,12 @@ impl TargetResolver<'_> {
                 continue;
             };
             let is_main = is_exact && (is_stated(transcript) || std::mem::take(&mut needs_main));
-            if is_exact {
+            let is_untranslated = transcript.is_pseudo && !is_exact && index > 0;
+            // A transcript that only lacks its start has a known frame.
+            if is_exact || is_untranslated || !transcript.has_gaps && !model.has_unknown_residue() {
                 placed_intervals.extend(model.list_coding_intervals());
             }
-            let is_searched = is_main || model.get_protein().is_some() || index == 0 && !is_exact;
+            let is_searched = is_main || model.get_protein().is_some() && !is_untranslated || index == 0 && !is_exact;
             if is_searched && condition.fits_transcript(&model) {
                 parts.transcripts.push((model, is_main));
             }
