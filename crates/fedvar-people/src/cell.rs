@@ -86,8 +86,10 @@ impl Column {
             let number = OrderedFloat(parse_number(text)?);
             return Some(self.insert_cell(Cell::Interval { min: number, max: number }));
         }
-        let values = split_cell(text).map(|value| self.column_type.resolve_value(value)).collect_vec();
-        if values.iter().any(Vec::is_empty) || !is_category && split_cell(text).any(is_missing_value) {
+        // R joins an empty further code as `NA`.
+        let values = split_cell(text).filter(|value| is_category || !is_missing_value(value));
+        let values = values.map(|value| self.column_type.resolve_value(value)).collect_vec();
+        if values.iter().any(Vec::is_empty) {
             return None;
         }
         let indexes = self.insert_values(values.concat());

@@ -19,7 +19,31 @@ struct ClassCell {
     person_count: usize,
 }
 
-pub(crate) fn generalize_classes(columns: &mut [Column], mut classes: Classes, min_size: usize) -> Classes {
+/// `strata` divide the people by what their files can show. The result has, in each class, none or at least `min_size`
+/// people of each stratum that is large enough. The people of the other strata share one class with some of each.
+pub(crate) fn generalize_strata(columns: &mut [Column], strata: Vec<Classes>, min_size: usize) -> Classes {
+    let count_members = |classes: &Classes| classes.values().map(Vec::len).sum::<usize>();
+    let (large_strata, small_strata): (Vec<_>, Vec<_>) =
+        strata.into_iter().partition(|classes| count_members(classes) >= min_size);
+    let small_classes = small_strata.into_iter().flatten();
+    let mut shared_class = small_classes.reduce(|(key, mut members), (other_key, other_members)| {
+        members.extend(other_members);
+        (intersect_keys(&key, &other_key), members)
+    });
+    let mut all_classes = Classes::new();
+    for classes in large_strata {
+        let mut classes = generalize_classes(columns, classes, min_size);
+        // Wherever a large stratum is covered, the shared class then has enough people too.
+        if let Some((key, members)) = &mut shared_class {
+            members.extend(take_donors(&mut classes, key, min_size, min_size));
+        }
+        classes.into_iter().for_each(|(key, members)| all_classes.entry(key).or_default().extend(members));
+    }
+    shared_class.into_iter().for_each(|(key, members)| all_classes.entry(key).or_default().extend(members));
+    all_classes
+}
+
+fn generalize_classes(columns: &mut [Column], mut classes: Classes, min_size: usize) -> Classes {
     let mut true_keys = HashMap::new();
     for (key, members) in classes.iter().filter(|(_, members)| members.len() < min_size) {
         true_keys.extend(members.iter().map(|&member| (member, key.clone())));
@@ -46,8 +70,9 @@ pub(crate) fn generalize_classes(columns: &mut [Column], mut classes: Classes, m
     let remainder = classes.extract_if(.., |_, members| members.len() < min_size).flat_map(|(_, members)| members);
     let remainder = remainder.collect_vec();
     let keys = remainder.iter().map(|member| true_keys[member].clone());
-    if let Some(common_key) = keys.reduce(|left, right| intersect_keys(&left, &right)) {
-        fill_last_class(&mut classes, common_key, remainder, min_size);
+    if let Some(mut common_key) = keys.reduce(|left, right| intersect_keys(&left, &right)) {
+        let donors = take_donors(&mut classes, &mut common_key, min_size - remainder.len(), min_size);
+        classes.entry(common_key).or_default().extend(remainder.into_iter().chain(donors));
     }
     classes
 }
@@ -56,27 +81,30 @@ fn intersect_keys(left: &[CellIndex], right: &[CellIndex]) -> Vec<CellIndex> {
     left.iter().zip(right).map(|(left, right)| if left == right { *left } else { UNKNOWN_CELL_INDEX }).collect()
 }
 
-/// Completes the fewer than `min_size` `members` who are in no class with people of another class. Both keep the cells
-/// that they share. `common_key` has the true cells that `members` share.
-fn fill_last_class(classes: &mut Classes, mut common_key: Vec<CellIndex>, mut members: Vec<u32>, min_size: usize) {
-    let missing_count = min_size - members.len();
+/// Removes and returns at least `missing_count` people of one class, to complete a class that is too small. That has
+/// `common_key`, which keeps the cells that both share.
+fn take_donors(
+    classes: &mut Classes,
+    common_key: &mut Vec<CellIndex>,
+    missing_count: usize,
+    min_size: usize,
+) -> Vec<u32> {
     let count_taken_people = |size: usize| if size - missing_count >= min_size { missing_count } else { size };
     let rank_donor = |&index: &usize| {
         let (key, people) = classes.get_index(index).expect("the index is below the length");
-        let merged_key = intersect_keys(key, &common_key);
+        let merged_key = intersect_keys(key, common_key);
         let lost_count = key.iter().zip(&merged_key).filter(|(cell, merged_cell)| cell != merged_cell).count();
         let unknown_flags = merged_key.iter().map(|&cell| cell == UNKNOWN_CELL_INDEX).collect_vec();
         (lost_count * count_taken_people(people.len()), unknown_flags, Reverse(people.len()))
     };
-    if let Some(index) = (0..classes.len()).min_by_key(rank_donor) {
-        let (key, people) = classes.get_index_mut(index).expect("the index is below the length");
-        common_key = intersect_keys(key, &common_key);
-        // The first rows of a sheet rarely change, so its next version takes the same people.
-        people.sort_unstable();
-        members.extend(people.drain(..count_taken_people(people.len())));
-    }
+    let Some(index) = (0..classes.len()).min_by_key(rank_donor) else { return Vec::new() };
+    let (key, people) = classes.get_index_mut(index).expect("the index is below the length");
+    *common_key = intersect_keys(key, common_key);
+    // The first rows of a sheet rarely change, so its next version takes the same people.
+    people.sort_unstable();
+    let donors = people.drain(..count_taken_people(people.len())).collect();
     classes.retain(|_, people| !people.is_empty());
-    classes.entry(common_key).or_default().extend(members);
+    donors
 }
 
 struct CellGeneralizer<'a> {

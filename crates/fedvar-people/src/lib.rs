@@ -8,7 +8,7 @@
 //! for (person, ancestry) in (0..).zip(["AFR", "AFR", "EAS", "EUR"]) {
 //!     table.add_person(person, ["female", ancestry]);
 //! }
-//! let (table, changed_counts) = table.generalize(2);
+//! let (table, changed_counts) = table.generalize(2, |_| ());
 //! assert_eq!(changed_counts, [0, 2]);
 //! assert!(table.iter_values(1).eq(["AFR"]));
 //! ```

@@ -1,6 +1,7 @@
 //! The queryable columns of a dataset, as classes of people whom no query can tell apart.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 
 use indexmap::IndexMap;
 use itertools::Itertools;
@@ -8,7 +9,7 @@ use itertools::Itertools;
 use crate::cell::{Cell, CellIndex, Column, UNKNOWN_CELL_INDEX};
 use crate::column::ColumnTypes;
 use crate::condition::{Condition, Truth};
-use crate::generalize::generalize_classes;
+use crate::generalize::generalize_strata;
 
 /// By a cell of each column, the positions in [`PeopleTable::people`] of those who have these cells.
 pub(crate) type Classes = IndexMap<Vec<CellIndex>, Vec<u32>>;
@@ -58,9 +59,23 @@ impl PeopleTable {
 
     /// Returns a table in which each class has at least `min_cohort_size` people, or everybody. It keeps no value
     /// that it hides. For each column, it also returns the number of people whose cell has changed.
-    pub fn generalize(mut self, min_cohort_size: u32) -> (Self, Vec<u32>) {
-        let true_classes = self.classes.clone();
-        let classes = generalize_classes(&mut self.columns, self.classes, min_cohort_size as usize);
+    ///
+    /// A locus can be covered in only some strata, such as the males or the people with genomes. So a class also has
+    /// none or enough people of each stratum, unless that is itself too small. `find_stratum` takes a person number.
+    pub fn generalize<Stratum: Ord + Hash>(
+        mut self,
+        min_cohort_size: u32,
+        find_stratum: impl Fn(u32) -> Stratum,
+    ) -> (Self, Vec<u32>) {
+        let (true_classes, mut strata) = (self.classes, BTreeMap::<_, Classes>::new());
+        for (key, members) in &true_classes {
+            for (stratum, members) in
+                members.iter().copied().into_group_map_by(|&member| find_stratum(self.people[member as usize]))
+            {
+                strata.entry(stratum).or_default().insert(key.clone(), members);
+            }
+        }
+        let classes = generalize_strata(&mut self.columns, strata.into_values().collect(), min_cohort_size as usize);
         let min_size = self.people.len().min(min_cohort_size as usize);
         assert!(classes.values().all(|members| members.len() >= min_size), "a class is below min_cohort_size");
 

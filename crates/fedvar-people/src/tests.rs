@@ -65,7 +65,7 @@ fn list_groups(table: &PeopleTable, names: &[&str]) -> BTreeMap<GroupValues, BTr
 
 /// Returns the size and the values of each group after a generalization to 5 people.
 fn generalize_rows(names: &[&str], rows: &[(u32, &str)]) -> Vec<String> {
-    let groups = list_groups(&create_table(names, rows).generalize(5).0, names).into_iter();
+    let groups = list_groups(&create_table(names, rows).generalize(5, |_| ()).0, names).into_iter();
     let format_values = |values: GroupValues| values.into_iter().map(|value| value.unwrap_or("?".into())).join(",");
     groups.map(|(values, people)| format!("{} {}", people.len(), format_values(values))).collect()
 }
@@ -80,8 +80,8 @@ fn evaluate_people(table: &PeopleTable, conditions: &[(usize, Condition)]) -> BT
 fn rare_combinations_lose_their_last_columns_first() {
     let rows = [(9, "f,affected"), (3, "m,affected"), (2, "m,unaffected"), (2, "x,affected"), (3, "y,")];
     assert_eq!(generalize_rows(&["sex", "status"], &rows), ["5 ?,?", "9 f,Affected", "5 m,?"]);
-    assert_eq!(create_table(&["sex", "status"], &rows).generalize(5).1, [5, 7]);
-    assert_eq!(create_table(&["sex", "status"], &rows).generalize(1).1, [0, 0]);
+    assert_eq!(create_table(&["sex", "status"], &rows).generalize(5, |_| ()).1, [5, 7]);
+    assert_eq!(create_table(&["sex", "status"], &rows).generalize(1, |_| ()).1, [0, 0]);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn rare_terms_become_their_common_ancestors() {
 #[test]
 fn class_excludes_the_terms_that_none_of_its_people_can_have_and_shows_no_rare_one() {
     let rows = [(3, "E11.9;I21.0"), (2, "E11.2"), (5, "I21.4"), (5, "I25.1")];
-    let table = create_table(&["codes"], &rows).generalize(5).0;
+    let table = create_table(&["codes"], &rows).generalize(5, |_| ()).0;
     for (code, expected) in [
         ("E11", Truth::True),
         ("I21", Truth::Unknown),
@@ -152,7 +152,7 @@ fn obsolete_term_is_its_merged_term_or_can_be_any() {
     assert_eq!(format_truths(&table, &[], &["HP:3"]), "FUFT");
     for count in [1, 5] {
         let rows = [(count, "HP:70;HP:7"), (4, "HP:70;HP:6"), (1, "HP:70;HP:3"), (5, "HP:5")];
-        let table = create_table(&["phenotypes"], &rows).generalize(5).0;
+        let table = create_table(&["phenotypes"], &rows).generalize(5, |_| ()).0;
         assert_eq!(format_truths(&table, &["HP:9"], &[]), "U".repeat(5 + count as usize) + "FFFFF");
     }
 }
@@ -164,6 +164,8 @@ fn text_for_a_missing_value_excludes_nobody() {
         let table = create_table(&[column], &rows);
         assert_eq!([format_truths(&table, &[value], &[]), format_truths(&table, &[], &[value])], ["UUUUUU"; 2]);
     }
+    let table = create_table(&["codes"], &[(1, "G40;NA")]);
+    assert_eq!([format_truths(&table, &["G40"], &[]), format_truths(&table, &["N"], &[])], ["T", "F"]);
     let table = create_table(&["undeclared"], &[(1, "none"), (1, "+"), (1, "-"), (1, "+;NA")]);
     assert_eq!(format_truths(&table, &["none"], &[]), "TFUU");
     assert_eq!(format_truths(&table, &["+"], &[]), "UTFT");
@@ -243,8 +245,11 @@ fn no_selection_group_or_difference_isolates_people_and_no_condition_changes_its
             let cells = names.iter().map(draw_cell).collect_vec();
             assert_eq!(true_table.add_person(3 * person, cells.iter().map(String::as_str)), None);
         }
-        let (table, _) = true_table.clone().generalize(min_size);
-        assert_eq!(list_groups(&table, &names), list_groups(&true_table.clone().generalize(min_size).0, &names));
+        let (table, _) = true_table.clone().generalize(min_size, |_| ());
+        assert_eq!(
+            list_groups(&table, &names),
+            list_groups(&true_table.clone().generalize(min_size, |_| ()).0, &names)
+        );
 
         let mut sets = vec![(0..person_count).map(|person| 3 * person).collect::<BTreeSet<_>>()];
         for _ in 0..10 {
@@ -269,5 +274,37 @@ fn no_selection_group_or_difference_isolates_people_and_no_condition_changes_its
                 assert!(size == 0 || size >= min_size || size == person_count, "seed {seed}: {size} of {person_count}");
             }
         }
+    }
+}
+
+#[test]
+fn no_selection_isolates_people_among_those_who_are_covered() {
+    let types = create_types();
+    for seed in 0..300 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (names, min_size) = (COLUMNS.sample(random, 2).copied().collect_vec(), random.random_range(2..=6));
+        let stratum_sizes = [(); 4].map(|()| *[0, 1, 3, 6, 40].choose(random).unwrap());
+        let strata = (0..4).flat_map(|stratum| std::iter::repeat_n(stratum, stratum_sizes[stratum])).collect_vec();
+        let mut true_table = PeopleTable::new(names.iter().copied(), &types);
+        for person in 0..strata.len() as u32 {
+            let cells = names.iter().map(|column| draw_values(random, column, 1).concat()).collect_vec();
+            true_table.add_person(person, cells.iter().map(String::as_str));
+        }
+        let (table, _) = true_table.clone().generalize(min_size, |person| strata[person as usize]);
+        for covered_strata in (0..4).powerset() {
+            let is_covered = |person: &u32| covered_strata.contains(&strata[*person as usize]);
+            let covered_count = (0..strata.len() as u32).filter(is_covered).count();
+            for class_index in 0..table.count_classes() {
+                let count = table.iter_people(class_index).filter(is_covered).count();
+                assert!(count == 0 || count >= min_size as usize || count == covered_count, "seed {seed}: {count}");
+            }
+        }
+        let conditions = [(0, draw_condition(random, names[0], &types))];
+        let (true_truths, truths) = (evaluate_people(&true_table, &conditions), evaluate_people(&table, &conditions));
+        assert!(truths.keys().eq(true_truths.keys()), "seed {seed}");
+        assert!(
+            truths.iter().all(|(person, truth)| [Truth::Unknown, true_truths[person]].contains(truth)),
+            "seed {seed}"
+        );
     }
 }

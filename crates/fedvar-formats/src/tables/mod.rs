@@ -1,5 +1,6 @@
 //! The tables that a member writes: manifests, sample sheets and targets.
 
+mod coverage_strata;
 mod manifest;
 mod misplaced_withdrawals;
 mod queryable_columns;
@@ -10,6 +11,7 @@ use std::io::Read;
 
 use fedvar_people::column::is_missing_value;
 
+pub use self::coverage_strata::CoverageStrata;
 pub use self::manifest::parse_manifest;
 pub use self::queryable_columns::QueryableColumns;
 pub use self::sheet::{Sheet, SheetRow, check_misplaced_withdrawals, parse_new_sheet, parse_sheet};

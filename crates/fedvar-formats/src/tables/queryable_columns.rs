@@ -1,10 +1,14 @@
 //! The queryable columns of a sample sheet.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use fedvar_evaluate::SampleSet;
 use fedvar_genome::Name;
 use fedvar_people::{ColumnTypes, PeopleTable};
+use fedvar_protocol::dataset::SEXES;
 
-use super::Sheet;
+use super::{CoverageStrata, Sheet};
 
 /// The true values by row, before the rows have person numbers. It holds no sample name.
 #[derive(Clone)]
@@ -12,6 +16,9 @@ pub struct QueryableColumns {
     pub table: PeopleTable,
     /// The line number and the index of the column of the first cell that its type does not allow. It is unknown.
     pub invalid_cell: Option<(u64, usize)>,
+    /// By row, an index into [`SEXES`]. It is empty without a `sex_column`.
+    sexes: Vec<Option<u8>>,
+    coverage: Arc<CoverageStrata>,
 }
 
 impl Sheet {
@@ -32,7 +39,21 @@ impl QueryableColumns {
             let invalid_column = table.add_person(row_index, texts);
             invalid_cell = invalid_cell.or(invalid_column.map(|index| (row.line_number, index)));
         }
-        Self { table, invalid_cell }
+        Self { table, invalid_cell, sexes: Vec::new(), coverage: Arc::default() }
+    }
+
+    /// Makes `min_cohort_size` hold for each sex, because only males have Y, and are hemizygous on X.
+    pub fn with_sexes(mut self, sheet: &Sheet, sex_column: Option<&str>) -> Self {
+        if let Some(index) = sex_column.and_then(|name| sheet.find_column(name)) {
+            let find_sex = |value: &str| (0..).zip(SEXES).find(|(_, sex)| value.eq_ignore_ascii_case(sex));
+            self.sexes = sheet.rows.iter().map(|row| Some(find_sex(row.get_value(index)?)?.0)).collect();
+        }
+        self
+    }
+
+    /// Makes `min_cohort_size` hold for each kind of `coverage`.
+    pub fn with_coverage(self, coverage: CoverageStrata) -> Self {
+        Self { coverage: coverage.into(), ..self }
     }
 
     /// Returns the table of `counted_people` that queries see, and for each column how many of them lose their value.
@@ -43,14 +64,15 @@ impl QueryableColumns {
         counted_people: SampleSet,
         min_cohort_size: u32,
     ) -> (PeopleTable, Vec<u32>) {
-        let mut people_without_row = counted_people;
+        let (mut people_without_row, mut sexes) = (counted_people, HashMap::new());
         self.table.renumber_people(|row_index| {
             let person =
                 (*person_numbers.get(row_index as usize)?).filter(|&person| people_without_row.contains(person))?;
             people_without_row.remove(person);
+            sexes.extend(self.sexes.get(row_index as usize).copied().flatten().map(|sex| (person, sex)));
             Some(person)
         });
         people_without_row.as_members().for_each(|person| _ = self.table.add_person(person, []));
-        self.table.generalize(min_cohort_size)
+        self.table.generalize(min_cohort_size, |person| (sexes.get(&person), self.coverage.find_stratum(person)))
     }
 }

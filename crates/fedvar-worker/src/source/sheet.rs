@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use fedvar_evaluate::SampleSet;
-use fedvar_formats::tables::{QueryableColumns, parse_sheet};
+use fedvar_formats::tables::{CoverageStrata, QueryableColumns, parse_sheet};
 use fedvar_people::{ColumnTypes, PeopleTable};
 use fedvar_protocol::catalog::ColumnDeclarations;
 use fedvar_protocol::task::{PeopleQuery, TaskError, WorkClass};
@@ -148,12 +148,24 @@ async fn read_table(access: &DatasetAccess, view: SheetView) -> Result<PeopleTab
         access.site.worker.datasets.open_columns(&view.declarations),
         list_counted_people(access),
     )?;
+    let needs_strata = view.min_cohort_size > 1;
+    let summary = match needs_strata && dataset.has_dataset_summary() {
+        true => Some(access.get_summary_head(0).await?),
+        false => None,
+    };
     access.site.worker.metrics.sheet_loads.inc();
     let class = if content.len() > MAX_INTERACTIVE_SHEET_SIZE { WorkClass::Batch } else { access.site.context.class };
     let generalize_sheet = move || {
         let sheet = parse_sheet(&content).map_err(|error| FileError::Invalid(error.to_string()))?;
         let person_numbers = dataset.files.sheet.as_ref().map_or(&[][..], |pin| &pin.person_numbers);
-        let columns = QueryableColumns::new(&sheet, &view.columns, &types);
+        let (definition, mut columns) = (&dataset.definition, QueryableColumns::new(&sheet, &view.columns, &types));
+        if needs_strata {
+            let coverage = match &summary {
+                Some(summary) => CoverageStrata::from_summary(definition, summary),
+                None => CoverageStrata::from_files(definition, &dataset.files),
+            };
+            columns = columns.with_sexes(&sheet, definition.sex_column.as_deref()).with_coverage(coverage);
+        }
         Ok(columns.generalize(person_numbers, counted_people, view.min_cohort_size).0)
     };
     let table = access.with_class(class).site.run_job(generalize_sheet).await;
