@@ -62,15 +62,18 @@ def test_variant_shows_its_quality_and_the_form_selects_high_quality_calls(feder
         expect(search_target(page, "chr1:1-200")).to_contain_text("1 carrier")
 
 
-def test_mistyped_value_of_an_undeclared_column_is_named_as_a_possible_cause(federation, browser):
+def test_mistyped_value_of_an_undeclared_column_is_refused(federation, browser):
     path = federation.write_vcf("cohort", "p1", ["chr1 100 . A G . PASS . GT 0/1"])
     federation.write_table("sheet.tsv", "sample clinic", "p1 north")
     federation.add_dataset(path, "--samples=sheet.tsv", "--queryable-columns=clinic")
     process = federation.run_command("query", "count", "chr1:100:A:G", "--people=clinic=nroth", check=False)
-    assert process.returncode == 4 and "check their spelling" in process.stdout
+    assert (
+        process.returncode != 0 and "nobody in the consulted datasets has the value" in process.stdout + process.stderr
+    )
     with browser.new_page() as page:
         page.goto(federation.service.url)
         sign_in(page, federation.service.token)
         page.get_by_text("Filters and groups").click()
         page.get_by_label("Only people whose clinic is").fill("nroth")
-        expect(search_target(page, "chr1:100:A:G")).to_contain_text("check their spelling")
+        search_target(page, "chr1:100:A:G")
+        expect(page.locator("body")).to_contain_text("nobody in the consulted datasets has the value")

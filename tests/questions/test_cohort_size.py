@@ -43,7 +43,11 @@ def write_cohort(federation, rows, extra_records=()):
 
 def select_people(federation, person_count, people):
     """Returns the selected people, and those whom only unknown values keep out."""
-    entries = federation.get_result(variants=list_variants(person_count), people=people)["variants"]
+    document = federation.run_query(variants=list_variants(person_count), people=people)
+    if document.get("error", {}).get("code") == "unknown_value":
+        return [frozenset(), frozenset()]
+    assert document["state"] == "complete", document
+    entries = document["result"]["variants"]
     for entry in entries:
         assert ("unknown_values" in entry.get("verdict_reasons", [])) == (entry["unknown_value_carrier_count"] == 1)
     fields = ("carrier_count", "unknown_value_carrier_count")
@@ -169,3 +173,57 @@ def test_withdrawn_and_removed_people_fill_no_class(federation):
         groups = federation.get_result(variant="chr1:100:A:G", group_by=["ancestry"])["groups"]
         expected = {"EAS": 5, "EUR": 9} if last_row == "case f EAS" else {None: 5, "EUR": 8}
         assert {group["values"]["ancestry"]: group["sample_count"] for group in groups} == expected
+
+
+def test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it(federation):
+    path = write_cohort(federation, ["case f EUR"] * 2 + ["control f EUR"] * 10)
+    federation.add_dataset(path, *SHEET_OPTIONS)
+    for target in ({"variant": "chr1:1200:A:G"}, {"region": "chr1:1100-1200"}):
+        for condition in (["contrl"], {"none": ["contrl"]}):
+            assert federation.run_query(**target, people={"status": condition})["error"]["code"] == "unknown_value"
+    for target in ({"variant": "chr1:100:A:G"}, {"region": "chr1:1-200"}):
+        result = federation.get_result(**target, people={"status": ["case"]})
+        assert result["verdict_reasons"] == ["unknown_values"]
+    output = federation.run_command(
+        "query", "count", "chr1:100:A:G", "--people=status=case", "--by-site", check=False
+    ).stdout
+    assert "Nobody selected in" in output and "not covered" not in output.lower()
+
+
+def list_group_sizes(federation, variant, field="sample_count"):
+    groups = federation.get_result(variant=variant, group_by=["status"])["groups"]
+    return {group["values"]["status"]: group[field] for group in groups if group[field]}
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_no_group_has_one_genome_among_panels(federation, is_summary):
+    """One case and 15 controls have genomes. Ten cases have panels, with their own but nearly equal targets."""
+    rows = ["case "] + ["control "] * 15 + [f"case panel{index}.bed" for index in range(10)]
+    lines = []
+    for index, (_, targets) in enumerate(row.split(" ") for row in rows):
+        if targets:
+            federation.write_table(targets, f"chr1 0 {1000 + index}")
+        records = [format_snv(500), *([] if targets else [format_snv(5000)])]
+        lines.append(f"{federation.write_vcf(f'P{index}', f'P{index}', records)} {targets}")
+    federation.write_table("files.tsv", "path targets_path", *lines)
+    federation.write_table("samples.tsv", "sample status", *(f"P{i} {row.split()[0]}" for i, row in enumerate(rows)))
+    source = ["--manifest", "files.tsv"]
+    if is_summary:
+        federation.run_command("summarize", *source, "--output", "panel-summary")
+        source = ["--summary", "panel-summary"]
+    federation.add_dataset(*source, "--samples", "samples.tsv", "--queryable-columns", "status")
+    assert list_group_sizes(federation, "chr1:5000:A:G") == {None: 5, "control": 11}
+    assert list_group_sizes(federation, "chr1:500:A:G") == {None: 5, "control": 11, "case": 10}
+    result = federation.get_result(variant="chr1:5000:A:G", people={"status": ["case"]})
+    assert (result["verdict"], result["unknown_value_carrier_count"]) == ("inconclusive", 5)
+
+
+def test_no_group_has_one_male(federation):
+    rows = ["case male"] + ["case female"] * 9 + ["control male"] * 10 + ["control female"] * 10
+    names = " ".join(f"P{index}" for index in range(len(rows)))
+    calls = " ".join("1/1" if row.endswith(" male") else "0/0" for row in rows)
+    path = federation.write_vcf("cohort", names, [format_snv(5_000_000, calls, "chrX")])
+    federation.write_table("samples.tsv", "sample status sex", *(f"P{index} {row}" for index, row in enumerate(rows)))
+    federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status", "--sex-column", "sex")
+    assert list_group_sizes(federation, "chrX:5000000:A:G", "hemizygous_count") == {None: 5, "control": 6}
+    assert list_group_sizes(federation, "chrX:5000000:A:G") == {None: 5, "case": 9, "control": 16}

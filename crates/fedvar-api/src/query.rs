@@ -446,7 +446,12 @@ impl QueryResult {
     pub fn set_decision(&mut self, decision: Decision) {
         self.verdict = decision.into();
         self.exists = decision.to_exists();
-        self.verdict_reasons = decision.get_reasons().iter().collect();
+        let mut reasons = decision.get_reasons();
+        // The carriers with unknown values are genotyped, even if nobody else is selected.
+        if reasons.contains(VerdictReason::UnknownValues) {
+            reasons -= VerdictReason::NoGenotypes;
+        }
+        self.verdict_reasons = reasons.iter().collect();
     }
 
     pub fn get_decision(&self) -> Decision {

@@ -255,6 +255,10 @@ async fn check_people_values(
             if answer.sites.iter().any(|site| site.id == *id && site.failure.is_some()) {
                 return Ok(());
             }
+            // Without any known value, the answer is about nobody, and misleads nobody.
+            let (values, all_unknown) = (plan.people.list_unchecked_values(), unknown_values.clone());
+            let count_unknown = |column_index| all_unknown.iter().filter(|indexes| indexes.0 == column_index).count();
+            unknown_values.retain(|&(column_index, _)| count_unknown(column_index) < values[column_index].len());
             message = format!(
                 "nobody at the sites that answered has the value, and site {id} did not answer; correct or remove it"
             );

@@ -13,9 +13,9 @@ use super::{Plan, Planner};
 impl Planner<'_> {
     /// Returns an existence query of one base in each dataset for which `plan` has no task.
     ///
-    /// Returns `None` if no undeclared column has several values, or if one of those datasets cannot be queried.
+    /// Returns `None` if `people` has no undeclared column, or if one of those datasets cannot be queried.
     pub(super) fn build_value_plan(&self, plan: &Plan, scope: &Arc<Scope>) -> Option<Plan> {
-        plan.people.list_unchecked_values().iter().find(|values| values.len() > 1)?;
+        plan.people.list_unchecked_values().iter().find(|values| !values.is_empty())?;
         let (mut ids, mut contigs) = (BTreeSet::new(), BTreeMap::new());
         for planned in plan.datasets.iter().filter(|planned| planned.tasks.is_empty()) {
             ids.insert(&planned.dataset.id);

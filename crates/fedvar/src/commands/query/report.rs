@@ -32,7 +32,7 @@ pub fn format_document(document: &QueryDocument, include_sites: bool) -> String 
         unlisted_failures.map(|(id, reason)| [id, "incomplete", "", "", "", "", "", reason].map(str::to_owned).into());
     append_table(
         &["SITE", "ANSWER", "CARRIERS", "PEOPLE", "ALLELES", "AF", "HOMOZYGOUS", "REASON"],
-        sites.map(list_site_cells).chain(failure_rows).collect(),
+        sites.map(|site| list_site_cells(site, document.query.people.is_some())).chain(failure_rows).collect(),
     );
     let Some(result) = &document.result else { return text };
     let groups = result.groups.iter().flatten().filter(|_| result.exists.is_some());
@@ -101,7 +101,7 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
                 && result.sample_count == 0
                 && result.verdict_reasons.contains(&VerdictReason::NoGenotypes)
             {
-                lines.push(("Reason", "no covered person has the values of --people; check their spelling".into()));
+                lines.push(("Reason", "no covered person shows the values of --people; rare values are hidden".into()));
             }
             lines.extend(list_counts(result));
             lines.extend(
@@ -125,8 +125,11 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
 }
 
 fn list_dataset_notes(result: &QueryResult) -> Vec<SummaryLine> {
+    // Its genotyped people can have other, unknown or hidden values.
+    let uncovered_title =
+        if result.unknown_value_carrier_count.is_some() { "Nobody selected in" } else { "Not covered by" };
     let lists: [(_, &[String], _); 6] = [
-        ("Not covered by", result.uncovered_datasets.as_deref().unwrap_or_default(), result.uncovered_dataset_count),
+        (uncovered_title, result.uncovered_datasets.as_deref().unwrap_or_default(), result.uncovered_dataset_count),
         ("Partly covered by", &result.partly_covered_datasets, result.partly_covered_dataset_count),
         ("Uncounted hit in", result.uncounted_datasets.as_deref().unwrap_or_default(), result.uncounted_dataset_count),
         ("Outdated or unverified", &result.unverified_datasets, result.unverified_dataset_count),
@@ -179,11 +182,12 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
     lines.filter_map(|(name, value)| Some((name, value?))).collect()
 }
 
-fn list_site_cells(site: &SiteResult) -> Vec<String> {
+fn list_site_cells(site: &SiteResult, selects_people: bool) -> Vec<String> {
     // Only the whole answer has a verdict.
     let finding = match (site.state, site.exists) {
         (SiteState::Complete, Some(true)) => "present",
         (SiteState::Complete, None) if site.carrier_count == Some(None) => "filtered",
+        (SiteState::Complete, None) if site.sample_count == 0 && selects_people => "nobody selected",
         (SiteState::Complete, None) if site.sample_count == 0 => "not covered",
         (SiteState::Complete, _) => "no hit",
         _ => "incomplete",

@@ -88,7 +88,8 @@ pub fn build_verdict_fields(evidence: Evidence, is_complete: bool) -> Value {
     let mut reasons = Vec::new();
     if !evidence.has_hit {
         reasons.extend((!is_complete).then_some("incomplete_sites"));
-        reasons.extend(((evidence.lacks_genotypes || evidence.is_uncalled) && is_complete).then_some("no_genotypes"));
+        let lacks_genotypes = (evidence.lacks_genotypes || evidence.is_uncalled) && !evidence.has_unknown_values;
+        reasons.extend((lacks_genotypes && is_complete).then_some("no_genotypes"));
         reasons.extend(evidence.has_related_variants.then_some("related_variants"));
         reasons.extend(evidence.is_filtered.then_some("filtered"));
         reasons.extend(evidence.has_unknown_values.then_some("unknown_values"));

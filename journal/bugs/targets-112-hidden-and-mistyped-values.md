@@ -1,0 +1,12 @@
+# Hidden values looked like a typing error, and a real one was not refused
+
+Found by independent testers of 0.4. With the default `min_cohort_size`, a query for the affected said "nobody is genotyped", "check their spelling" and "Not covered by" beside 70 carriers whose values were hidden.
+A lone `status=afected` in an undeclared column gave the same answer, and `status!=afected` counted everybody.
+
+A value that no sheet shows was refused only beside one that a sheet does show. A lone one is now refused too, unless a site has not answered or a carrier has unknown values. The refusal cannot tell a
+hidden value from a wrong one, which would disclose it, and says so.
+
+Beside `unknown_values`, an answer omits `no_genotypes`. With `people`, an uncovered dataset is one in which no selected person is covered, and the command line now says that. The reason is dropped only when the answer is rendered: `combine: all` removes
+`unknown_values` from its entries' reasons, so dropping it earlier could have left none, and given "absent".
+
+Test: `test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it`.
