@@ -1,6 +1,6 @@
 //! The related composites of some people of a dataset, by docs/reference/verdicts.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{LazyLock, Mutex};
 
 use fedvar_genome::ambiguity::compute_certain_interval;
@@ -40,30 +40,46 @@ struct Cluster {
     person: Option<u32>,
 }
 
-fn is_carried(model: &Model, person: u32, variant: &Variant) -> bool {
-    model.count_person(person, variant, &|other| other == variant).0.carrier_count > 0
+/// The people who carry each small variant.
+struct Carriers(BTreeMap<Variant, BTreeSet<u32>>);
+
+impl Carriers {
+    fn new(model: &Model) -> Self {
+        let mut carriers = BTreeMap::<_, BTreeSet<_>>::new();
+        for (file, record) in model.list_lines(&|variant| !is_structural(variant)) {
+            for (index, variant) in &record.variants {
+                let calls =
+                    file.people.iter().zip(&record.calls).filter(|(_, call)| call.alleles.contains(&Some(*index)));
+                carriers.entry(variant.clone()).or_default().extend(calls.map(|(&person, _)| person));
+            }
+        }
+        Self(carriers)
+    }
+
+    fn is_carried(&self, person: u32, variant: &Variant) -> bool {
+        self.0.get(variant).is_some_and(|people| people.contains(&person))
+    }
 }
 
 /// Returns the small variants in `interval`, and their clusters in those of `people` who do not carry `query`.
 fn list_clusters(
-    model: &Model,
+    (model, carriers): (&Model, &Carriers),
     people: &[u32],
     interval: Interval,
     query: Option<&Variant>,
 ) -> (Vec<NearbyVariant>, Vec<Cluster>) {
-    let count_people = |variant: &Variant| model.count_people(people, variant, &|other| other == variant);
-    let variants = model.list_variants().into_iter();
-    let variants = variants.filter(|variant| !is_structural(variant) && variant.span().overlaps(interval));
-    let variants = variants.map(|variant| NearbyVariant::new(variant, &RepeatReference)).collect_vec();
-    let has_hit = query.is_some_and(|query| count_people(query).exists());
+    let variants = carriers.0.keys().filter(|variant| variant.span().overlaps(interval));
+    let variants = variants.map(|variant| NearbyVariant::new(variant.clone(), &RepeatReference)).collect_vec();
+    let has_hit = query.is_some_and(|query| model.count_people(people, query, &|other| other == query).exists());
     let is_uncounted = |NearbyVariant { variant, .. }: &NearbyVariant| {
-        count_people(variant).has_uncounted_evidence()
-            || model.has_withdrawn_evidence(people, &|other| other == variant)
+        let is_match = |other: &Variant| other == variant;
+        let mut lines = model.list_lines(&is_match);
+        lines.any(|(file, record)| record.is_uncounted_evidence && (file.people.is_empty() || file.has_person(people)))
     };
     let uncounted_indexes = variants.iter().positions(|variant| !has_hit && is_uncounted(variant)).collect_vec();
     let mut index_lists = vec![(uncounted_indexes.clone(), None)];
-    for &person in people.iter().filter(|&&person| !query.is_some_and(|query| is_carried(model, person, query))) {
-        let indexes = variants.iter().positions(|nearby| is_carried(model, person, &nearby.variant)).collect_vec();
+    for &person in people.iter().filter(|&&person| !query.is_some_and(|query| carriers.is_carried(person, query))) {
+        let indexes = variants.iter().positions(|nearby| carriers.is_carried(person, &nearby.variant)).collect_vec();
         if !uncounted_indexes.is_empty() {
             index_lists.push((indexes.iter().merge(&uncounted_indexes).copied().dedup().collect(), None));
         }
@@ -92,11 +108,10 @@ fn list_run_subsets<'a>(
 }
 
 /// No naive model equals the graph that decides for a long run, so this uses the service's own.
-fn may_be_related_to_run(model: &Model, person: u32, query: &Variant) -> bool {
-    let variants = model.list_variants().into_iter();
-    let variants = variants.filter(|variant| !is_structural(variant) && is_carried(model, person, variant));
+fn may_be_related_to_run(carriers: &Carriers, person: u32, query: &Variant) -> bool {
+    let variants = carriers.0.keys().filter(|variant| carriers.is_carried(person, variant));
     let create_allele = |variant: &Variant| Allele::new(variant, Some(&*SEQUENCE)).unwrap();
-    let (query, alleles) = (create_allele(query), variants.map(|variant| create_allele(&variant)).collect_vec());
+    let (query, alleles) = (create_allele(query), variants.map(create_allele).collect_vec());
     let mut search = CompositeSearch::new(Target::Variant(&query), &alleles, Some(&*SEQUENCE));
     let members = (0..alleles.len()).map(|allele_index| CarriedAllele { allele_index, phase: None });
     search.find_related_alleles(members.collect(), Owner::Person);
@@ -110,7 +125,8 @@ pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> 
     let (edit, neighborhood) =
         (Edit::from_variant(query), query.span().extend_left(2 * MAX_REACH).extend_right(2 * MAX_REACH));
     let interval = neighborhood.extend_left(MAX_RUN_LENGTH).extend_right(MAX_RUN_LENGTH);
-    let (variants, clusters) = list_clusters(model, people, interval, Some(query));
+    let carriers = &Carriers::new(model);
+    let (variants, clusters) = list_clusters((model, carriers), people, interval, Some(query));
     let is_related_subset = |subset: &Vec<usize>| {
         subset.iter().any(|&index| variants[index].variant.span().overlaps(neighborhood))
             && has_placement(&variants, subset, |edits| is_related(&RepeatReference, &edit, edits))
@@ -120,7 +136,7 @@ pub fn has_variant_composite(model: &Model, people: &[u32], query: &Variant) -> 
             && indexes
                 .iter()
                 .any(|&index| variants[index].measure_gap(edit.position, edit.get_end()) <= MAX_CLUSTER_GAP)
-            && person.is_some_and(|person| may_be_related_to_run(model, person, query))
+            && person.is_some_and(|person| may_be_related_to_run(carriers, person, query))
     };
     let runs = clusters.iter().map(|cluster| &cluster.indexes[..]);
     list_run_subsets(&variants, runs, query.span()).iter().any(is_related_subset) || clusters.iter().any(is_related_run)
@@ -164,7 +180,8 @@ pub fn has_region_composite(model: &Model, [people, all_people]: [&[u32]; 2], co
     type PartsByEdits = BTreeMap<Vec<Edit>, Vec<(Variant, Interval)>>;
     static PARTS_BY_EDITS: Mutex<PartsByEdits> = Mutex::new(BTreeMap::new());
     let &RegionConditions { regions, may_keep, may_have_consequence, is_common, max_rare_carrier_count } = conditions;
-    let (variants, clusters) = list_clusters(model, people, Interval::WHOLE_CONTIG, None);
+    let carriers = &Carriers::new(model);
+    let (variants, clusters) = list_clusters((model, carriers), people, Interval::WHOLE_CONTIG, None);
     let is_all_common = |indexes: &[usize]| indexes.iter().all(|&index| is_common(&variants[index].variant));
     let (long_runs, clusters): (Vec<_>, Vec<_>) = clusters.iter().partition(|Cluster { indexes, person }| {
         indexes.len() > MAX_COMPOSITE_SIZE && person.is_some() && !is_all_common(indexes)
@@ -177,7 +194,8 @@ pub fn has_region_composite(model: &Model, [people, all_people]: [&[u32]; 2], co
         parts.any(|part| list_short_changes(part, &*SEQUENCE).iter().any(may_have_consequence))
     };
     let is_rare = |subset: &[usize]| {
-        let has_all = |&&person: &&u32| subset.iter().all(|&index| is_carried(model, person, &variants[index].variant));
+        let has_all =
+            |&&person: &&u32| subset.iter().all(|&index| carriers.is_carried(person, &variants[index].variant));
         people.iter().any(|person| has_all(&person))
             && all_people.iter().filter(has_all).count() <= max_rare_carrier_count
     };
