@@ -13,7 +13,7 @@ possible carriers. An event has a `kind`. A hit that only becomes less certain, 
 none. A flag for "possible" was the first design, and would have stayed silent for good after a dataset's first hidden value,
 which is the usual state with a rare phenotype. So the possible carriers are counted, where the query shows that count.
 
-0.4 stored no such findings, so a site's first answer after the upgrade is their baseline, and only its counts are compared.
+0.4 stored no such findings, so those of the datasets from before the upgrade are a baseline, and only their counts are compared.
 
 **Cost.** An event's counts can be null. Every stored watch reads each of its sites once after the upgrade.
 

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | With `max_carrier_frequency`, a variant became common at one site, and another site's next rare carrier gave no event. | Only the changed site's count was stored. | Such a watch replaces the counts of all sites. |
-| An outage of the site at which a variant is common gave an event elsewhere. | The counts of a partial answer were stored. | It stores nothing, and waits for that site. |
+| An outage of the site at which a variant is common gave an event elsewhere. | The counts of a partial answer were stored. | It stores nothing, and waits for that site. A tester then found a pause without an end looking like "no carrier", so the watch names the site in its `error`. |
 | A dataset was added and removed, the leader restarted, and its carriers stayed in the count. | Counts were stored at once, and their fingerprint every 10 minutes. | Every transaction with a count also has the fingerprints ([decision](../watch-inputs.md)). |
 | One registration withdrew a carrier and added another, without an event. | The count was equal. | The replacement waits until the watches have counted the version with only the withdrawals. |
 

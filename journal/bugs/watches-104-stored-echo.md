@@ -9,6 +9,11 @@ entries on the main transcript, silently. Watches of `chrY`, and of a deletion a
 
 **Fix.** A watch stores the submitted request, with the audit log's redactions, and evaluates that. The echo stays for display.
 
+**What failed.** The first fix resolved every text again, as a user's query does. A tester who read it showed two regressions. After
+a new main transcript, a watch of `GENEA:c.103C>T` counted another allele than its events named. And one entry on an earlier
+version of a transcript stopped a whole list. So a variant that an annotation or an rsID resolves is now stored as its allele. Only
+a filter by consequences needs the text, for its transcript. Such a watch gets `target_changed` if the allele differs.
+
 The watches of 0.4 have only the echo, from which `migration.rs` derives a request: without the derived regions, with the
 main transcript's current version, and with HGVS for an indel after an unknown base. Removing the version failed, because the
 planner refuses a transcript without one. An entry's transcript cannot be recovered. Dropping the

@@ -9,6 +9,8 @@
 | The query failed when a site in `exclude_sites` was removed. | Each round validated the names again. | A repetition accepts a lost excluded site, and a lost column. |
 | Invalid entries came back as placeholders, without any takeover. | Each round planned the redacted request. | The first executor keeps those texts in memory. |
 
+That leniency first applied to watches too, so one whose column was renamed counted nobody, without an error. A tester found it.
+
 A removed entry of `sites` or `datasets` still fails the query. Its document would otherwise seem to answer for it.
 
 The parts of 0.4 are not used, because they rest on its rules of evidence. Their sites answer again.

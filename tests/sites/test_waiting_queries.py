@@ -1,5 +1,6 @@
 """A query with `wait_for_sites` joins the answers of sites that are never up together."""
 
+import re
 import time
 from contextlib import ExitStack
 
@@ -74,13 +75,17 @@ def test_slow_site_does_not_delay_the_next_round_of_another(network):
 
 
 def test_old_part_of_a_healthy_site_is_not_stale(network):
+    def read_metrics():
+        return network.service.send_request("GET", "/metrics", None, network.service.admin_token).data
+
     network.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 1, "stale_if_error_s": 3600})
-    # A pause ends the round at once, so the answer has the stored part.
-    network.service.administer("PATCH", "/v1/sites/b", {"paused": True})
+    network.keep_up("a")
     query_id = network.submit_query()
     network.wait_for_part(query_id, "a")
+    # A poll has the part before its round has ended, and only a later round restores it.
+    wait_until(lambda: re.search(rb"^fedvar_query_restored_parts_total [1-9]", read_metrics(), re.M))
     time.sleep(2)
-    network.service.administer("PATCH", "/v1/sites/b", {"paused": False})
+    network.keep_up("a", "b")
     document = network.wait_for_end(query_id)
     assert (document["sites"][0]["data_age_s"] >= 2, document["stale_sites"]) == (True, [])
 

@@ -18,16 +18,17 @@ def write_genome(directory):
     return write_reference(directory / "genome.fa", "chr1", "".join(bases))
 
 
-def write_annotation(directory, main_version):
+def write_annotation(directory, main_version, is_other_main=False):
     """Returns its URL."""
     features = [("gene", FIRST_EXON[0], OTHER_EXON[1], ".", "ID=GENEA;Name=GENEA")]
-    transcripts = [(f"NM_900001.{main_version}", MAIN_EXON, ";tag=MANE Select"), ("NM_900002.1", OTHER_EXON, "")]
-    for name, last_exon, tag in transcripts:
+    transcripts = [(f"NM_900001.{main_version}", MAIN_EXON), ("NM_900002.1", OTHER_EXON)]
+    for name, last_exon in transcripts:
+        tag = ";tag=MANE Select" if (last_exon == OTHER_EXON) == is_other_main else ""
         features.append(("mRNA", FIRST_EXON[0], last_exon[1], ".", f"ID={name};Parent=GENEA;transcript_id={name}{tag}"))
         for exon in (FIRST_EXON, last_exon):
             features += [("exon", *exon, ".", f"Parent={name}"), ("CDS", *exon, "0", f"Parent={name}")]
     lines = ["##gff-version 3", *("chr1\t.\t{}\t{}\t{}\t.\t+\t{}\t{}".format(*feature) for feature in features)]
-    path = directory / f"genes{main_version}.gff3"
+    path = directory / f"genes{main_version}{'-other' * is_other_main}.gff3"
     path.write_text("\n".join(lines) + "\n")
     return path.as_uri()
 

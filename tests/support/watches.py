@@ -50,6 +50,9 @@ class Members:
             for event in client.list_watch_events(watch_id)
         ]
 
+    def list_error_codes(self):
+        return [watch.get("error", {}).get("code") for watch in self.client.list_watches()]
+
     def create_client(self, user, **fields):
         token = self.service.administer("POST", "/v1/tokens", {"user": user, **fields})
         return fedvar.Client(self.service.urls, token["token"]), token["id"]

@@ -108,9 +108,36 @@ def test_watch_of_rare_variants_waits_for_a_site_that_is_down(members):
     members.federation.inject_fault("unavailable", "b")
     members.register_carriers(2, 1)
     members.wait_for_evaluation()
-    assert members.client.list_watch_events(watch_id) == []
+    assert (members.client.list_watch_events(watch_id), members.list_error_codes()) == ([], ["incomplete_sites"])
     members.federation.inject_fault(None, "b")
     assert members.wait_for_events(1, watch_id) == [("a", None, 0, 1)]
+    wait_until(lambda: members.list_error_codes() == [None])
+
+
+def test_unusable_dataset_is_named_and_does_not_silence_the_others_of_its_site(members):
+    members.register_carriers(2, dataset="broken")
+    path = members.federation.directory / f"file{members.file_count}.vcf.gz"
+    members.create_watch(FIRST)
+    moved_path = path.rename(path.with_suffix(".moved"))
+    members.create_watch(FIRST)
+    [coordinator] = members.federation.get_nodes("coordinator")
+    kill_node(coordinator)
+    with restart_node(coordinator):
+        wait_until(lambda: members.list_error_codes() == ["unusable_dataset"] * 2)
+        members.register_carriers(3)
+        assert sorted(members.wait_for_events(2)) == [("a", None, 1, 3), ("a", None, 3, 5)]
+        moved_path.rename(path)
+        wait_until(lambda: members.list_error_codes() == [None] * 2)
+        assert len(members.client.list_watch_events()) == 2
+
+
+def test_watch_has_an_error_once_its_column_or_its_datasets_are_gone(members):
+    members.register_values("a", ["north"] * 9, 1)
+    members.create_watch(FIRST, people={"clinic": ["north"]})
+    members.create_watch(FIRST, datasets=["b"])
+    members.register_carriers(2, queryable_columns=[])
+    members.delete_resource("datasets/b")
+    wait_until(lambda: members.list_error_codes() == ["unknown_column", "unknown_dataset"])
 
 
 def test_count_of_a_dataset_that_was_removed_before_a_restart_is_dropped(members):

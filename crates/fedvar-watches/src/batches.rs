@@ -6,6 +6,7 @@ use fedvar_api::query::QueryRequest;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Catalog;
 
+use crate::alleles::{iter_variants, selects_consequences};
 use crate::format::{Definition, Status};
 use crate::progress::{SiteInputs, WatchInputs, WatchProgress, get_site_inputs};
 
@@ -21,6 +22,13 @@ pub fn depends_on_all_sites(query: &QueryRequest) -> bool {
 pub struct Batch(pub Vec<(usize, Definition)>);
 
 impl Batch {
+    /// Returns the alleles to which the request must resolve, if they depend on the annotation.
+    pub fn list_unpinned_variants(&self) -> Vec<String> {
+        let Definition { query, request, .. } = &self.0[0].1;
+        let is_unpinned = request.is_some() && selects_consequences(query);
+        iter_variants(query).filter(|_| is_unpinned).cloned().collect()
+    }
+
     /// With several watches, each is the entry with its index in the batch.
     pub fn build_request(&self) -> QueryRequest {
         let request = self.0[0].1.build_request();
@@ -40,8 +48,7 @@ pub fn plan_batches<'a>(
     for (watch_index, definition, status, progress) in watches {
         let mut batch_index = batches.len();
         if definition.is_single_variant && definition.query.filter.is_none() && status.error.is_none() {
-            // An entry on another transcript can make the change of a gene ambiguous.
-            let options = (QueryRequest { variant: None, ..definition.build_request() }, &definition.query.transcript);
+            let options = QueryRequest { variant: None, ..definition.build_request() };
             let options = serde_json::to_vec(&options).expect("a request is JSON");
             let key = (options, &progress.inputs, &progress.failed_sites, status.has_answer());
             let open_index = open_lists.entry(key).or_insert(batch_index);

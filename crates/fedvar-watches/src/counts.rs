@@ -67,6 +67,17 @@ impl SiteCounts {
         self.0.extend(other.0);
     }
 
+    /// Takes the uncounted and the possible hits of `other`, and keeps its own counts.
+    pub fn copy_uncounted_findings(&mut self, other: Self) {
+        for (id, findings) in other.0 {
+            let own_findings = self.0.entry(id).or_default();
+            for (entry_index, finding) in findings {
+                let own = own_findings.entry(entry_index).or_default();
+                *own = Finding { carrier_count: own.carrier_count, ..finding };
+            }
+        }
+    }
+
     fn sum_datasets(&self) -> BTreeMap<u32, Total> {
         let mut totals = BTreeMap::<_, Total>::new();
         for (&entry_index, finding) in self.0.values().flatten() {

@@ -2,6 +2,8 @@
 //!
 //! Values are encoded with their field names, so a new field needs `#[serde(default)]`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use fedvar_api::query::{QueryFailure, QueryRequest};
 use fedvar_api::watch::WatchEvent;
@@ -127,7 +129,7 @@ pub struct Definition {
     pub created_at: String,
     /// With its target normalized, for documents and events. A gene has no `regions`.
     pub query: QueryRequest,
-    /// As submitted, with the redactions of the audit log. Version 0.4 stored only `query`.
+    /// As submitted, with the redactions of the audit log and with pinned alleles. Version 0.4 stored only `query`.
     #[serde(default)]
     pub request: Option<Box<QueryRequest>>,
     #[serde(default)]
@@ -203,8 +205,14 @@ pub struct Status {
     /// For the first answer of each site. A watch of version 0.4 gets it at its next evaluation.
     #[serde(default)]
     pub baseline: Option<Baseline>,
+    /// The datasets that were unusable at their site's first answer, and have given none since.
+    #[serde(default)]
+    pub unread_datasets: BTreeSet<Name>,
     pub is_active: bool,
     pub error: Option<QueryFailure>,
+    /// Why the watch misses events although its query does not fail. A document has it as its `error`.
+    #[serde(default)]
+    pub warning: Option<QueryFailure>,
 }
 
 impl Status {

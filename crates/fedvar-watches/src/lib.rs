@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod alleles;
 mod batches;
 mod checkpoint;
 mod counts;

@@ -4,29 +4,8 @@ use fedvar_api::query::{QueryFailure, QueryRequest};
 use fedvar_protocol::catalog::{Catalog, Principal};
 use fedvar_query::QueryEngine;
 
+use crate::alleles::{repair_variant, selects_consequences};
 use crate::format::Definition;
-
-/// Returns whether the filter of `query` needs a transcript.
-fn selects_consequences(query: &QueryRequest) -> bool {
-    query.filter.as_ref().is_some_and(|filter| !matches!(filter.build_condition(), Ok(None)))
-}
-
-/// Rewrites an indel whose anchor base is no nucleotide, because only HGVS can state it.
-fn repair_variant(text: &mut String) {
-    let [alternate, reference, position, contig] = text.rsplitn(4, [':', '-']).collect::<Vec<_>>()[..] else { return };
-    let (Ok(position), Some(anchor)) = (position.parse::<usize>(), reference.chars().next()) else { return };
-    let (Some(deleted), Some(inserted)) = (reference.strip_prefix(anchor), alternate.strip_prefix(anchor)) else {
-        return;
-    };
-    if "ACGT".contains(anchor) || !inserted.chars().all(|base| "ACGT".contains(base)) {
-        return;
-    }
-    *text = match (deleted.len(), inserted.len()) {
-        (1.., 0) => format!("{contig}:g.{}_{}del", position + 1, position + deleted.len()),
-        (0, 1..) => format!("{contig}:g.{position}_{}ins{inserted}", position + 1),
-        _ => return,
-    };
-}
 
 pub fn repair_echo(mut query: QueryRequest) -> QueryRequest {
     query.regions.take_if(|_| query.region.is_some());

@@ -27,7 +27,7 @@ pub fn compute_fingerprint(value: &impl Serialize) -> u64 {
     u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
 }
 
-#[derive(PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 struct DatasetState {
     id: Name,
     /// Every registration changes it, also one that only changes the groups.
@@ -36,7 +36,7 @@ struct DatasetState {
     columns_fingerprint: u64,
 }
 
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct SiteVersion {
     pub key: SiteKey,
     pub is_paused: bool,
@@ -74,6 +74,13 @@ impl SiteVersion {
     /// Returns the version of a site that the catalog no longer has.
     pub fn new_removed(key: &SiteKey) -> Self {
         Self { key: key.clone(), ..Self::default() }
+    }
+
+    /// Returns a version that differs from every registered one in the datasets with `ids`.
+    pub fn with_unknown_versions(&self, ids: &BTreeSet<Name>) -> Self {
+        let mut datasets = self.datasets.clone();
+        datasets.iter_mut().filter(|dataset| ids.contains(&dataset.id)).for_each(|dataset| dataset.version = 0);
+        Self { fingerprint: compute_fingerprint(&(&datasets, self.assemblies_fingerprint)), datasets, ..self.clone() }
     }
 
     fn find_dataset(&self, id: &Name) -> Option<&DatasetState> {

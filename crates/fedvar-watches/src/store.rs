@@ -11,6 +11,7 @@ use fedvar_protocol::{Digest, Name};
 use fedvar_query::{ErrorKind, QueryError};
 
 use crate::Watches;
+use crate::alleles::pin_alleles;
 use crate::batches::depends_on_all_sites;
 use crate::format::{Baseline, Definition, Key, Kind, Owner, SiteProgress, Status, WatchId, format_time};
 use crate::migration::check_echo;
@@ -85,7 +86,7 @@ fn read_document(records: &RecordSnapshot, owner: &str, definition: Definition) 
     let key = Kind::Status.for_owner(owner).with_watch(definition.id).build();
     let status: Status = records.get_record(&key)?.0.unwrap_or_default();
     let Definition { id, label, created_at, query, request, .. } = definition;
-    let error = status.error.or_else(|| check_echo(&query).filter(|_| request.is_none()));
+    let error = status.error.or(status.warning).or_else(|| check_echo(&query).filter(|_| request.is_none()));
     let query = remove_derived_regions(query);
     let state = if status.is_active { WatchState::Active } else { WatchState::Starting };
     Ok(WatchDocument { id: id.to_string(), owner: owner.into(), label, state, created_at, query, error })
@@ -184,8 +185,10 @@ impl Watches {
             id,
             label: request.label,
             created_at: format_time(self.ledger.get_unix_time_ms()),
+            request: Some(
+                pin_alleles(remove_response_options(resolved.redacted_request), &resolved.normalized_request).into(),
+            ),
             query: remove_derived_regions(remove_response_options(resolved.normalized_request)),
-            request: Some(remove_response_options(resolved.redacted_request).into()),
             charged_size: 0,
             is_single_variant: resolved.is_single_variant,
             request_digest,

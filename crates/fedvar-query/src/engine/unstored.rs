@@ -30,6 +30,8 @@ pub struct Subquery {
     /// They replace the request's selection of sites and datasets.
     pub dataset_ids: Vec<Name>,
     pub checks_people_values: bool,
+    /// Unless it is empty, the query fails if its variants resolve to others.
+    pub expected_variants: Vec<String>,
 }
 
 fn check_entries(plan: &Plan) -> Result<(), QueryError> {
@@ -67,7 +69,7 @@ impl QueryEngine {
     ///
     /// The audit log has the request with its own selection, because that of a subquery can tell where its hits are.
     pub async fn run_subquery(&self, subquery: Subquery, catalog: &Catalog) -> Result<Findings, QueryError> {
-        let Subquery { request, principal, dataset_ids, checks_people_values } = subquery;
+        let Subquery { request, principal, dataset_ids, checks_people_values, expected_variants } = subquery;
         let pool = &self.0.planning_queues.background_pool;
         let planning_permit = pool.acquire_permit(&principal.user, PlanSize::from_request(&request)).await?;
         let audited_request = StoredRequest { principal, request };
@@ -83,6 +85,13 @@ impl QueryEngine {
         let stored_request = StoredRequest { principal: audited_request.principal.clone(), request };
         let mut plan = self.plan_request(&stored_request, catalog, Purpose::Subquery, &planning_permit).await?;
         check_entries(&plan)?;
+        let variants = plan.echo.variant.iter().chain(plan.echo.variants.iter().flatten());
+        if let Some((expected, actual)) =
+            expected_variants.iter().zip(variants).find(|(expected, actual)| expected != actual)
+        {
+            let message = format!("the target that was {expected} is now {actual}, because the assembly has changed");
+            return Err(QueryError::unanswerable("target_changed", message));
+        }
         let position = self.0.tuning.panicking_watch_position;
         assert!(
             position == 0

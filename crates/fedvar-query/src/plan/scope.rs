@@ -35,8 +35,8 @@ struct ScopeKey {
     grouping_columns: Vec<String>,
     /// A field that discloses more than existence.
     disclosing_field: Option<&'static str>,
-    /// The request is new, so a column that no dataset has is a mistake.
-    is_submission: bool,
+    /// A column that no dataset has is an error.
+    checks_columns: bool,
 }
 
 /// The registered datasets that a query does not consult.
@@ -175,7 +175,7 @@ impl ScopeKey {
             has_frequency_filter,
             grouping_columns: request.group_by.clone().unwrap_or_default(),
             disclosing_field: disclosing_fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field)),
-            is_submission,
+            checks_columns: purpose != Purpose::Repetition,
         })
     }
 
@@ -186,7 +186,7 @@ impl ScopeKey {
         let datasets = catalog.datasets.values().filter(|dataset| self.has_access(dataset));
         let columns: BTreeSet<_> = datasets.flat_map(|dataset| &dataset.queryable_columns).map(Name::as_str).collect();
         for (field, names) in [("people", &self.required_columns), ("group_by", &self.grouping_columns)] {
-            if let Some(name) = names.iter().find(|name| self.is_submission && !columns.contains(name.as_str())) {
+            if let Some(name) = names.iter().find(|name| self.checks_columns && !columns.contains(name.as_str())) {
                 let message = format!(
                     "not a queryable column of any dataset; those are [{}]",
                     columns.iter().take(20).join(", ")

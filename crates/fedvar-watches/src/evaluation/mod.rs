@@ -1,5 +1,6 @@
 //! Evaluates the watches of one owner at the sites that have changed.
 
+mod outcomes;
 mod reads;
 mod records;
 

@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
 
-use fedvar_api::query::QueryRequest;
+use fedvar_api::query::{QueryFailure, QueryRequest};
 use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Catalog;
 use fedvar_query::{ErrorKind, FailureClass, Findings, QueryError, Subquery};
 use futures::FutureExt;
-use tokio::time::Instant;
 
 use super::Evaluation;
 use crate::batches::{Batch, DueSite, depends_on_all_sites, list_due_sites};
-use crate::progress::{WatchInputs, get_site_inputs};
+use crate::progress::WatchInputs;
 use crate::sites::list_erased_sites;
 
 /// After this many consecutive failures of a site, one evaluation leaves its further ones to the next.
 const MAX_FAILURE_COUNT: u32 = 3;
+/// How often one batch halves the datasets of a site. That finds four unusable ones among 256.
+const MAX_DIVISION_COUNT: u32 = 32;
 
 /// The consecutive failures of one site in one evaluation.
 #[derive(Clone, Copy, Default)]
@@ -26,15 +28,38 @@ pub(super) struct FailureCounts {
 }
 
 /// What a batch has of its due sites.
+#[derive(Default)]
 pub(super) struct BatchResult {
-    sites: Vec<DueSite>,
-    findings: Findings,
+    pub sites: Vec<DueSite>,
+    pub findings: Findings,
     /// By number, the sites whose counts stay as they are, each with its failure or with that of a site that it needs.
-    unanswered_sites: BTreeMap<usize, FailureClass>,
-    /// The numbers of the sites that were asked and have failed.
-    failed_sites: BTreeSet<usize>,
+    pub unanswered_sites: BTreeMap<usize, FailureClass>,
+    /// The numbers of the sites that were asked and have failed, in any dataset.
+    pub failed_sites: BTreeSet<usize>,
+    /// The datasets whose counts stay as they are, although their site's other datasets can have answered.
+    pub unusable_ids: BTreeSet<Name>,
     /// That of a site that is too slow for the query.
-    error: Option<QueryError>,
+    pub error: Option<QueryError>,
+    /// Why the watches miss events at a site that is up.
+    pub warning: Option<QueryFailure>,
+}
+
+/// What one query reads: the number and some datasets of each site.
+type Reads = Vec<(usize, Vec<Name>)>;
+
+/// Returns the warning of a watch whose `sites` or `datasets` the catalog no longer has.
+fn check_selection(request: &QueryRequest, catalog: &Catalog) -> Option<QueryFailure> {
+    let is_lost = |ids: &Option<Vec<String>>, exists: &dyn Fn(&str) -> bool| {
+        ids.as_ref().is_some_and(|ids| !ids.iter().any(|id| exists(id)))
+    };
+    let (code, field) = if is_lost(&request.sites, &|id| catalog.sites.contains_key(id)) {
+        ("unknown_site", "sites")
+    } else if is_lost(&request.datasets, &|id| catalog.datasets.contains_key(id)) {
+        ("unknown_dataset", "datasets")
+    } else {
+        return None;
+    };
+    Some(QueryFailure { code: code.into(), message: format!("no entry of {field} is registered any longer") })
 }
 
 impl Evaluation<'_> {
@@ -71,58 +96,99 @@ impl Evaluation<'_> {
                 obstacles.extend(self.find_obstacle(number, has_failed).map(|class| (number, class)));
             }
         }
-        let mut result = BatchResult {
-            sites,
-            findings: Findings::default(),
-            unanswered_sites: obstacles,
-            failed_sites: BTreeSet::new(),
-            error: None,
-        };
+        let mut result = BatchResult { sites, unanswered_sites: obstacles, ..BatchResult::default() };
         if !is_interdependent || result.unanswered_sites.is_empty() {
             let checks_people_values = checks_people_values && result.unanswered_sites.is_empty();
-            let is_asked =
-                |site: &DueSite| !site.read_ids.is_empty() && !result.unanswered_sites.contains_key(&site.number);
-            let site_indexes = Vec::from_iter((0..result.sites.len()).filter(|&index| is_asked(&result.sites[index])));
-            let mut queue = Vec::from_iter((!site_indexes.is_empty()).then_some(&site_indexes[..]));
-            while let Some(indexes) = queue.pop() {
-                let checks_people_values = checks_people_values && indexes == site_indexes;
-                match self.ask_sites(&request, indexes, checks_people_values, &mut result).await {
-                    // Halving finds the sites that are too slow, and the others answer without them.
-                    Err(error) if error.code == "plan_too_large" && !is_interdependent => match indexes {
-                        &[index] => {
-                            result.unanswered_sites.insert(result.sites[index].number, FailureClass::UnusableData);
-                            result.error = Some(error);
-                        }
-                        _ => queue.extend(<[_; 2]>::from(indexes.split_at(indexes.len() / 2))),
-                    },
-                    outcome => outcome?,
-                }
-            }
+            self.ask_sites((batch, &request), checks_people_values, &mut result).await?;
         }
-        for &number in result.unanswered_sites.keys().filter(|&&number| !self.inputs[number].version.is_paused) {
-            self.progress.pending_sites.insert(self.inputs[number].version.key.0.clone());
+        let numbers = result.unanswered_sites.keys().chain(&result.failed_sites);
+        for version in numbers.map(|&number| &self.inputs[number].version).filter(|version| !version.is_paused) {
+            self.progress.pending_sites.insert(version.key.0.clone());
         }
+        result.warning =
+            self.describe_gaps(&result, is_interdependent).or_else(|| check_selection(&request, &self.catalog));
         if let Some(&class) = result.unanswered_sites.values().next().filter(|_| is_interdependent) {
             result.sites.iter().for_each(|site| _ = result.unanswered_sites.entry(site.number).or_insert(class));
         }
         Ok(result)
     }
 
-    /// `site_indexes` are indexes into the sites of `result`.
+    fn describe_gaps(&self, result: &BatchResult, is_interdependent: bool) -> Option<QueryFailure> {
+        let mut awaited_sites = result.unanswered_sites.iter().filter(|(_, class)| **class != FailureClass::Skipped);
+        let (code, message) = if let Some((&number, _)) = awaited_sites.next().filter(|_| is_interdependent) {
+            let id = self.get_site_id(number);
+            (
+                "incomplete_sites",
+                format!("max_carrier_frequency needs all sites, so no site gives an event until site {id} answers"),
+            )
+        } else {
+            let id = result.unusable_ids.first()?;
+            (
+                "unusable_dataset",
+                format!("dataset {id} cannot be read, and gives no event until it can; a query names the cause"),
+            )
+        };
+        Some(QueryFailure { code: code.into(), message })
+    }
+
+    /// Halves a query that fails for a slow site or for an unusable dataset, so that the others answer without it.
     async fn ask_sites(
         &mut self,
-        request: &QueryRequest,
-        site_indexes: &[usize],
-        checks_people_values: bool,
+        (batch, request): (&Batch, &QueryRequest),
+        mut checks_people_values: bool,
         result: &mut BatchResult,
     ) -> Result<(), QueryError> {
-        let asked_sites = Vec::from_iter(site_indexes.iter().map(|&index| &result.sites[index]));
-        let subquery = Subquery {
-            request: request.clone(),
-            principal: self.build_principal(),
-            dataset_ids: asked_sites.iter().flat_map(|site| site.read_ids.iter().cloned()).collect(),
-            checks_people_values,
-        };
+        let sites = result.sites.iter().filter(|site| !site.read_ids.is_empty());
+        let mut queue = vec![Reads::from_iter(sites.map(|site| (site.number, site.read_ids.clone())))];
+        let (can_divide, mut division_counts) = (!depends_on_all_sites(request), BTreeMap::<usize, u32>::new());
+        while let Some(mut reads) = queue.pop() {
+            reads.retain(|(number, _)| !result.unanswered_sites.contains_key(number));
+            if reads.is_empty() {
+                continue;
+            }
+            let subquery = Subquery {
+                request: request.clone(),
+                principal: self.build_principal(),
+                dataset_ids: reads.iter().flat_map(|(_, ids)| ids.iter().cloned()).collect(),
+                checks_people_values: std::mem::take(&mut checks_people_values),
+                expected_variants: batch.list_unpinned_variants(),
+            };
+            let failures = match self.run_query(subquery, &reads, &mut result.findings).await {
+                Err(error) if error.code == "plan_too_large" && can_divide => {
+                    if let [(number, _)] = reads[..] {
+                        result.unanswered_sites.insert(number, FailureClass::UnusableData);
+                        result.error = Some(error);
+                    } else {
+                        queue.extend([reads.split_off(reads.len() / 2), reads]);
+                    }
+                    continue;
+                }
+                failures => failures?,
+            };
+            for (number, mut ids) in reads {
+                let Some(&class) = failures.get(&number) else { continue };
+                result.failed_sites.extend((class != FailureClass::Skipped).then_some(number));
+                let division_count = division_counts.entry(number).or_default();
+                if class != FailureClass::UnusableData || !can_divide {
+                    result.unanswered_sites.insert(number, class);
+                } else if ids.len() > 1 && *division_count < MAX_DIVISION_COUNT {
+                    *division_count += 1;
+                    queue.extend([ids.split_off(ids.len() / 2), ids].map(|ids| vec![(number, ids)]));
+                } else {
+                    result.unusable_ids.extend(ids);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the query's findings to `all_findings`, and returns by number the sites of `reads` that have not answered.
+    async fn run_query(
+        &mut self,
+        subquery: Subquery,
+        reads: &Reads,
+        all_findings: &mut Findings,
+    ) -> Result<BTreeMap<usize, FailureClass>, QueryError> {
         let query = AssertUnwindSafe(self.service.engine.run_subquery(subquery, &self.catalog)).catch_unwind();
         let message = "the evaluation failed with an internal error; see the coordinator's log";
         let findings =
@@ -132,14 +198,14 @@ impl Evaluation<'_> {
             let ledger = &self.service.ledger;
             self.service.versions.get_versions(&ledger.get_local_catalog(), list_erased_sites(ledger))
         });
-        for number in asked_sites.iter().map(|site| site.number) {
+        let mut failures = BTreeMap::new();
+        for &(number, _) in reads {
             let (version, counts) = (&self.inputs[number].version, self.failure_counts.entry(number).or_default());
             if let Some(&class) = findings.failed_sites.get(&version.key.0) {
                 counts.all += 1;
                 counts.unfinished += u32::from(class == FailureClass::Unfinished);
                 self.outages.record_failure(&version.key.0, class);
-                result.unanswered_sites.insert(number, class);
-                result.failed_sites.insert(number);
+                failures.insert(number, class);
                 continue;
             }
             if findings.queried_sites.contains(&version.key.0) {
@@ -147,58 +213,10 @@ impl Evaluation<'_> {
                 self.outages.record_answer(&version.key.0);
             }
             if latest_versions.as_ref().is_some_and(|latest| latest.find_site(&version.key) != Some(version)) {
-                result.unanswered_sites.insert(number, FailureClass::Skipped);
+                failures.insert(number, FailureClass::Skipped);
             }
         }
-        result.findings.datasets.extend(findings.datasets);
-        Ok(())
-    }
-
-    /// Stores the counts of the sites that have answered. An error is that of the ledger.
-    pub(super) async fn record_result(&mut self, batch: &Batch, result: BatchResult) -> Result<(), QueryError> {
-        let BatchResult { sites, findings, unanswered_sites, failed_sites, error } = result;
-        let error = error.map(Into::into);
-        let mut progress = self.watches[batch.0[0].0].progress.clone();
-        let mut inputs =
-            Vec::from_iter((0..self.inputs.len()).map(|number| get_site_inputs(&progress.inputs, number).cloned()));
-        for site in sites.iter().filter(|site| !unanswered_sites.contains_key(&site.number)) {
-            if site.is_affected {
-                self.record_counts(batch, site, &findings).await?;
-            }
-            inputs[site.number] = Some(self.inputs[site.number].clone());
-            progress.failed_sites.remove(&site.number);
-        }
-        progress.failed_sites.extend(failed_sites.into_iter().map(|number| (number, self.inputs[number].fingerprint)));
-        (progress.inputs, progress.failed_inputs) = (self.pool.share_inputs(inputs.into_iter()), None);
-        let has_class = |class| unanswered_sites.values().any(|&other| other == class);
-        if !has_class(FailureClass::Skipped) {
-            progress.turn_time = Instant::now();
-        }
-        let is_active = !has_class(FailureClass::Skipped) && !has_class(FailureClass::Unfinished);
-        for &(index, _) in &batch.0 {
-            let watch = &mut self.watches[index];
-            watch.is_changed |= (is_active && !watch.status.is_active) || watch.status.error != error;
-            watch.status.error.clone_from(&error);
-            watch.status.is_active |= is_active;
-            (watch.progress, watch.is_unsettled) = (progress.clone(), false);
-        }
-        Ok(())
-    }
-
-    pub(super) fn record_error(&mut self, batch: &Batch, error: QueryError) {
-        let current_inputs = self.pool.share_inputs(self.inputs.iter().cloned().map(Some));
-        if error.is_transient() {
-            self.progress.pending_sites.extend(self.inputs.iter().map(|inputs| inputs.version.key.0.clone()));
-        }
-        for &(index, _) in &batch.0 {
-            let watch = &mut self.watches[index];
-            watch.progress.turn_time = Instant::now();
-            watch.progress.failed_inputs = (!error.is_transient()).then(|| current_inputs.clone());
-            if !matches!(error.code, "busy" | "no_quorum") {
-                let failure = Some(error.clone().into());
-                watch.is_changed |= watch.status.error != failure;
-                watch.status.error = failure;
-            }
-        }
+        all_findings.datasets.extend(findings.datasets);
+        Ok(failures)
     }
 }

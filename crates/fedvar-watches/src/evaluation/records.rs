@@ -67,12 +67,14 @@ impl Evaluation<'_> {
         Ok(())
     }
 
-    /// Replaces the counts of the outdated datasets of `site` by `findings`, for each watch of `batch`.
+    /// Replaces the counts of the outdated datasets of `site` by `findings`, for each watch of `batch`. Those of
+    /// `unusable_ids` stay.
     pub(super) async fn record_counts(
         &mut self,
         batch: &Batch,
         site: &DueSite,
         findings: &Findings,
+        unusable_ids: &BTreeSet<Name>,
     ) -> Result<(), QueryError> {
         let (number, version) = (site.number as u32, self.inputs[site.number].version.clone());
         let build_key = move |id| Kind::Counts.for_watch(id).with_number(number).build();
@@ -92,26 +94,35 @@ impl Evaluation<'_> {
         let datasets = Vec::from_iter(site.read_ids.iter().filter_map(|id| findings.datasets.get_key_value(id)));
         let ledger_numbers =
             self.service.ledger.number_sites(self.catalog.sites.get(&version.key.0).map(|site| &**site));
-        let is_current =
-            |id: &Name| version.has_dataset(id) && site.outdated_ids.as_ref().is_some_and(|ids| !ids.contains(id));
+        let is_current = |id: &Name| site.outdated_ids.as_ref().is_some_and(|ids| !ids.contains(id));
+        let is_kept = |id: &Name| version.has_dataset(id) && (is_current(id) || unusable_ids.contains(id));
+        let unread_ids = Vec::from_iter(site.read_ids.iter().filter(|id| unusable_ids.contains(*id)).cloned());
         for ((entry_index, (watch_index, definition)), stored) in (0..).zip(&batch.0).zip(stored_counts) {
             let (entry_index, status) =
                 ((batch.0.len() > 1).then_some(entry_index), &self.watches[*watch_index].status);
             let mut counts: SiteCounts =
                 datasets.iter().map(|&(id, entries)| (id.clone(), select_findings(entries, entry_index))).collect();
-            stored.iter().for_each(|stored| counts.add_datasets(stored.select_datasets(is_current)));
-            let has_uncounted_findings = status.inspected_sites.contains(number);
-            let mut rises = match &stored {
-                Some(stored) if *stored == counts && has_uncounted_findings => continue,
-                Some(stored) => counts.find_rises(stored),
-                None => {
-                    let baseline = status.baseline.as_ref().expect("an evaluation gives each watch a baseline");
-                    counts.find_rises(&counts.select_datasets(|id| baseline.includes_dataset(&self.catalog, id)))
-                }
-            };
-            // Version 0.4 stored only counts, so the other findings at its sites need not be new.
-            rises.retain(|rise| stored.is_none() || has_uncounted_findings || rise.kind.is_counted());
-            rises.into_iter().for_each(|rise| self.add_event(definition, site.number, rise));
+            stored.iter().for_each(|stored| counts.add_datasets(stored.select_datasets(is_kept)));
+            let baseline = status.baseline.as_ref().expect("an evaluation gives each watch a baseline");
+            let is_in_baseline = |id: &Name| baseline.includes_dataset(&self.catalog, id);
+            let is_first_answer = |id: &Name| stored.is_none() || status.unread_datasets.contains(id);
+            let mut previous = stored.clone().unwrap_or_default();
+            previous.add_datasets(counts.select_datasets(|id| is_first_answer(id) && is_in_baseline(id)));
+            let is_inspected = status.inspected_sites.contains(number);
+            if !is_inspected {
+                // Version 0.4 stored only counts.
+                previous.copy_uncounted_findings(counts.select_datasets(is_in_baseline));
+            }
+            let mut unread_datasets = status.unread_datasets.clone();
+            unread_datasets.retain(|id| self.catalog.datasets.contains_key(id) && !site.read_ids.contains(id));
+            unread_datasets.extend(unread_ids.iter().filter(|id| is_first_answer(id)).cloned());
+            let is_whole = is_inspected || stored.is_none() || unread_ids.is_empty();
+            if stored.as_ref() == Some(&counts)
+                && (is_inspected, &status.unread_datasets) == (is_whole, &unread_datasets)
+            {
+                continue;
+            }
+            counts.find_rises(&previous).into_iter().for_each(|rise| self.add_event(definition, site.number, rise));
             if !counts.is_empty() {
                 self.transaction.add_sites(&ledger_numbers);
                 self.transaction.put_record(build_key(definition.id), &counts);
@@ -120,7 +131,10 @@ impl Evaluation<'_> {
             }
             let watch = &mut self.watches[*watch_index];
             watch.status.answered_sites.insert(number);
-            watch.status.inspected_sites.insert(number);
+            if is_whole {
+                watch.status.inspected_sites.insert(number);
+            }
+            watch.status.unread_datasets = unread_datasets;
             (watch.is_changed, watch.is_unsettled) = (true, true);
             if self.transaction.estimate_size() >= MAX_TRANSACTION_SIZE {
                 self.commit_changes().await?;

@@ -85,8 +85,11 @@ impl<'a> OwnerHistory<'a> {
     fn check_sequences(&self, events: &[&WatchEvent]) -> Result<()> {
         let mut last_events = HashMap::new();
         for &event in events {
-            let is_rise = event.carrier_count.unwrap_or(0) > event.previous_carrier_count.unwrap_or(0);
-            ensure!(is_rise == event.kind.is_counted(), "the counts of {event:?} contradict its kind");
+            let counts = event.previous_carrier_count.zip(event.carrier_count);
+            ensure!(
+                event.kind.is_counted() && counts.is_some_and(|(previous, count)| count > previous),
+                "{event:?} is no rise"
+            );
             let mut changing_datasets =
                 DATASETS.iter().filter(|plan| plan.placements.len() > 1 || plan.has_weekly_updates());
             let has_changes =
