@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -75,9 +76,8 @@ def set_free_space(federation, nodes, free_mib):
         return sum(abs((size >> 20) - free_mib) < 20 for size in sizes)
 
     wait_until(lambda: count_updated_nodes() >= len(nodes))
-    # Coordinators learn each other's free space from pings, which a commit does not wait for.
-    is_low = free_mib < MIN_FREE_MIB
-    wait_until(lambda: count_warnings(federation, "below --min-free-disk-mib") == is_low * len(nodes))
+    # Coordinators learn each other's free space from pings, every 0.2 s.
+    time.sleep(2)
 
 
 def count_warnings(federation, text):
@@ -129,6 +129,7 @@ def test_low_disks_do_not_stop_a_withdrawal(federation, low_disk_count, expected
     set_free_space(federation, nodes[:low_disk_count], 200)
     federation.write_table("sheet.tsv", "sample withdrawn", "S0 yes")
     assert register_dataset(federation, "cohort", files, samples_path="sheet.tsv")["state"] == expected_state
+    wait_until(lambda: count_warnings(federation, "below --min-free-disk-mib") == low_disk_count)
     set_free_space(federation, nodes, 1_000)
     assert federation.get_result(variant="chr1:200:A:G", datasets=["cohort"])["carrier_count"] == 1
 

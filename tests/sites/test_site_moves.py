@@ -5,7 +5,7 @@ from support.federation import format_snv, start_federation
 from support.polling import wait_until
 
 
-def test_move_is_refused_while_the_only_permit_is_withheld(tmp_path):
+def test_site_moves_while_its_only_permit_is_withheld(tmp_path):
     with start_federation(tmp_path, "--workers", 2) as federation, federation.start_site("b"):
         service = federation.service
         new_url = service.administer("PATCH", "/v1/sites/b", {"max_concurrent_reads": 1})["url"]
@@ -24,5 +24,5 @@ def test_move_is_refused_while_the_only_permit_is_withheld(tmp_path):
             wait_until(lambda: federation.get_status()["sites"][0]["reader_count"] == 0)
         body = {"url": new_url, "max_concurrent_reads": 1}
         response = service.send_request("PUT", "/v1/sites/a", body, token=service.admin_token)
-        assert (response.status, response.json()["error"]["code"]) == (503, "no_readers"), response.data
-        assert service.administer("GET", "/v1/sites/a", None)["url"] != new_url
+        assert response.status == 200, response.data
+        assert service.administer("GET", "/v1/sites/a", None)["url"] == new_url

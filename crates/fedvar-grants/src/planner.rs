@@ -223,7 +223,9 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         // A restarted worker stays a reader of a site that others do not reach.
         let mut excluded_workers = restarted_workers.list_excluded_workers(budget);
         excluded_workers.retain(|worker| !(is_pinned && pool.grants.get(worker).is_some_and(|grant| grant.is_member)));
-        let size = size.min(workers.len() - excluded_workers.len()).min(restarted_workers.limit_group_size(budget));
+        // One member waits even for permits that others hold, because it can check a move of the site meanwhile.
+        let max_size = restarted_workers.limit_group_size(budget).max((pool.cap > 0).into());
+        let size = size.min(workers.len() - excluded_workers.len()).min(max_size);
         groups.push(Group { size, cap: pool.cap, members, is_pinned, excluded_workers });
         budgets.push((key.clone(), budget, restarted_workers));
     }
