@@ -164,7 +164,7 @@ def is_replaced(path, inode):
 @pytest.mark.parametrize("federation", [5], indirect=True)
 def test_coordinator_with_a_low_disk_takes_over_no_query(federation):
     service, nodes = federation.service, federation.get_nodes("coordinator")
-    records = [format_snv(position) for position in range(1, 20_000)]
+    records = [format_snv(position) for position in range(1, 600_000, 2)]
     federation.add_dataset(federation.write_vcf("rows", "P2", records), dataset_id="rows")
     service.administer("PATCH", "/v1/sites/a", {"max_read_duration_s": 1})
     set_free_space(federation, nodes[1:2], 200)
