@@ -37,4 +37,4 @@ A coordinator that is already below the minimum lets a checkpoint use the reserv
 | `ledger/log` stayed at 585 MiB after 60 registrations, with 16 MiB retained | Fixed. The store compacts only while it receives writes. A log whose files hold 128 MiB of purged entries (16 MiB on a low disk) is now replaced by a copy, which delays commits for the copying of the retained entries. `purged_entries_leave_the_files_of_an_idle_log` tests it. |
 | The same by the store's own compaction | Rejected. Its calls are undocumented, and the one that flushes waits forever after a failed write. |
 | A removed dataset can likewise stay in the files of the state | Not changed, and not measured. Later large changes, or a purge of the history, free it. |
-| A coordinator below the minimum took over queries, whose rows it cannot store | It is now chosen only if no other is, or if the chosen one does not act. |
+| A coordinator below the minimum took over queries, whose rows it cannot store | It is now chosen only if all are. With five coordinators and results of 300,000 rows, release 0.4 failed some of 16 queries: `test_coordinator_with_a_low_disk_takes_over_no_query`. |

@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+import urllib3
 from support.cluster import kill_node, restart_node
 from support.federation import format_snv, start_federation
 from support.polling import wait_until
@@ -138,13 +139,15 @@ def test_checkpoint_that_does_not_fit_is_postponed(federation):
     nodes = federation.get_nodes("coordinator")
     assert register_dataset(federation, "large", write_genomes(federation, 24))["state"] == "active"
     checkpoint = Path(nodes[1]["data_directory"], "ledger/checkpoint")
-    wait_until(lambda: measure_size(nodes[1], "checkpoint") > 8 << 20)
+    headers = {"Authorization": f"Bearer {federation.service.token}"}
+    wait_until(lambda: urllib3.request("GET", f"{nodes[1]['url']}/v1/datasets/large", headers=headers).status == 200)
     with ExitStack() as stack:
-        # A start can delete journals, which would raise the free space.
+        # A start ends the pause between checkpoints. It can also delete journals, which would raise the free space.
         kill_node(nodes[1])
+        inode = checkpoint.stat().st_ino if checkpoint.exists() else None
         with restart_node(nodes[1]):
-            inode = checkpoint.stat().st_ino
             wait_until(lambda: is_replaced(checkpoint, inode))
+            assert measure_size(nodes[1], "checkpoint") > 8 << 20
             # The copy starts, but does not fit.
             set_free_space(federation, nodes[1:2], MIN_FREE_MIB + 28)
         inode = checkpoint.stat().st_ino

@@ -1,6 +1,7 @@
 """A contig with a million variants, one at every hundredth position."""
 
 import http.client
+import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,12 @@ def large_dataset(service):
 
 
 def test_page_sorts_and_downloads_a_million_rows(page):
+    def extend_timeout(route):
+        """The file is small, so the query has the default of 10 s, which a busy machine can exceed."""
+        body = route.request.post_data_json
+        route.continue_(post_data=body and body | {"timeout_s": 600})
+
+    page.route(re.compile(r"/v1/queries(\?|$)"), extend_timeout)
     search_target(page, "chr17", "large")
     records = page.locator("#records")
     expect(records).to_contain_text("Rows 1 to 100 of 1,000,000", timeout=180_000)

@@ -1,6 +1,7 @@
 //! A second, older copy of the state. The log is purged only up to it, so the two can rebuild the state.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -20,12 +21,16 @@ pub const CHECKPOINT_STORE: &str = "checkpoint";
 /// The pause after a copy of the state, as a multiple of its duration, which bounds the cost for a large state.
 const PAUSE_FACTOR: u32 = 20;
 const MAX_PAUSE: Duration = Duration::from_secs(600);
+/// This much more free space ends the pause after a copy that did not fit.
+const MIN_ADDED_SIZE: u64 = 64 << 20;
 
 /// The last checkpoint since the stores were opened.
 #[derive(Clone, Copy, Default)]
 pub struct Checkpoint {
     log_id: Option<LogId>,
     pause_end: Option<Instant>,
+    /// The free space that was not enough for the last attempt.
+    insufficient_size: Option<u64>,
 }
 
 pub fn compute_pause(copy_duration: Duration) -> Duration {
@@ -59,17 +64,18 @@ pub fn renew_checkpoint_before_purge(disk: &dyn Disk, state: &dyn Store) -> Chec
     let result = if has_query_rows(state) { Ok(None) } else { write_checkpoint(disk, state, 0) };
     let result = result
         .inspect_err(|error| tracing::warn!(%error, "cannot renew the ledger's checkpoint; this will be retried"));
-    Checkpoint { log_id: result.unwrap_or_default(), pause_end: None }
+    Checkpoint { log_id: result.unwrap_or_default(), ..Default::default() }
 }
 
 async fn replace_checkpoint(node: &Node, stores: &Stores, checkpoint: &mut Checkpoint) -> LedgerResult<()> {
     let (disk, state, start_time) = (node.disk.clone(), stores.get_state_store(), Instant::now());
     // A node that refuses queries already can use the reserve, because the checkpoint lets it purge its log.
     let limit = if node.check_local_disk().is_ok() { SpaceLimit::Minimum } else { SpaceLimit::Reserve };
-    let min_free_size = node.get_min_free_size(limit);
+    let (min_free_size, free_size) = (node.get_min_free_size(limit), node.get_available_byte_count());
     let result = node.disk.run_blocking(move || write_checkpoint(&*disk, &*state, min_free_size)).await;
     checkpoint.pause_end = Some(Instant::now() + compute_pause(start_time.elapsed()));
     record_space_shortage(&stores.lacks_checkpoint_space, &result);
+    checkpoint.insufficient_size = stores.lacks_checkpoint_space.load(Relaxed).then_some(free_size);
     checkpoint.log_id = result.map_err(|error| node.report_storage_error(error))?;
     Ok(())
 }
@@ -83,8 +89,11 @@ pub async fn renew_checkpoint(node: &Node, stores: &Stores) -> LedgerResult<()> 
 /// Returns the last log index in the checkpoint, after renewing one that ends before `required_index`.
 pub async fn advance_checkpoint(node: &Node, stores: &Stores, required_index: u64) -> LedgerResult<Option<u64>> {
     let mut checkpoint = stores.checkpoint.lock().await;
+    let has_added_space = checkpoint
+        .insufficient_size
+        .is_some_and(|size| node.get_available_byte_count().saturating_sub(size) >= MIN_ADDED_SIZE);
     let is_due = checkpoint.log_id.is_none_or(|log_id| log_id.index < required_index)
-        && checkpoint.pause_end.is_none_or(|time| time <= Instant::now());
+        && (has_added_space || checkpoint.pause_end.is_none_or(|time| time <= Instant::now()));
     // The copy would lack the queries of format 1.
     if is_due && !node.published.manifest.read().has_format_1_rows {
         replace_checkpoint(node, stores, &mut checkpoint).await?;

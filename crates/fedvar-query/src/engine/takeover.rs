@@ -26,7 +26,7 @@ use crate::request::{StoredRequest, decode_versioned};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// While no coordinator is lost, this keeps the scans of 100,000 waiting queries below 1% of a core.
 pub(super) const SCAN_INTERVAL_PER_QUERY: Duration = Duration::from_micros(30);
-/// After this time, any coordinator takes a lost query, because the assigned one may be unable to.
+/// After this time, any coordinator with disk space takes a lost query, because the assigned one may be unable to.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer that answers but is not ready, as during an election, keeps its queries for this long.
 const UNREADY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,7 +95,7 @@ impl QueryEngine {
                 let mut lost = previous.unwrap_or(LostQuery { detection_time: Instant::now(), takeover: None });
                 let lost_duration = lost.detection_time.elapsed();
                 let is_assigned = is_own
-                    || lost_duration >= ASSIGNMENT_TIMEOUT
+                    || (lost_duration >= ASSIGNMENT_TIMEOUT && candidates.contains(&own_executor))
                     || assign_executor(query.id, &candidates) == Some(own_executor);
                 let is_recovering = lost_duration < UNREADY_TIMEOUT && ledger.is_reachable_peer(query.executor);
                 let is_idle = lost.takeover.as_ref().is_none_or(JoinHandle::is_finished)
