@@ -7,7 +7,7 @@ one older copy were a silent rollback whenever the third lagged, although the da
 
 ## Options
 
-All were judged by argument and by the tests of `lost_states.rs`. None was timed.
+All were judged by argument and by the tests of `lost_states.rs`.
 
 | Option | Verdict |
 | --- | --- |
@@ -30,4 +30,12 @@ All were judged by argument and by the tests of `lost_states.rs`. None was timed
 | Sync it after the log | Doubles the latency of a commit. |
 | Sync it beside the log, on a second thread | Chosen. The record is an upper bound, so either order is safe. If the power fails between the two syncs at both damaged voters, the cluster still refuses. |
 
-It doubles the syncs of the Raft log. Short queries do not wait for that log.
+It doubles the syncs of the Raft log. Short queries do not wait for that log. These are the medians of 200 catalog changes in sequence, on three coordinators in a debug build, in three runs that
+alternated with 0.4 on 32 shared cores. They include every other change of 0.5.
+
+| Second thread | Load average | 0.4 | 0.5 |
+| --- | --- | --- | --- |
+| A new one for each write | About 300 | 19 to 21 ms | 36 to 46 ms |
+| One for the life of the process, chosen | About 90 | 20 to 24 ms | 25 to 29 ms |
+
+The loads differ, so it is only likely that a new thread's wait for a CPU caused the difference.

@@ -26,3 +26,11 @@ A large catalog change is staged as a blob, which outlives its row by up to five
 so its removal requests another purge instead.
 
 The end of an erasure is a command too. Deriving it from the members' reports would list the site again whenever one of them is down, or has a later purge to do.
+
+## Measurements
+
+With a small catalog on three coordinators, in a debug build on a busy machine, an erasure took 3.2 to 4.2 s in three runs, against 0.2 to 0.4 s in 0.4. The slowest catalog change meanwhile took 59 to 132 ms, against 45 to 53 ms.
+A member appends nothing while it replaces its log, so the members do that in turn. A large state was not measured.
+
+Real processes lost their unsynced writes at a random sync of a purge or of the load, 40 times at a sole coordinator and 8 times in a cluster of three. All of about 62,000 acknowledged queries and changes stayed,
+each erasure ended, and no audit page had a gap.

@@ -146,7 +146,8 @@ def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(t
 
 
 @pytest.mark.slow
-def test_stores_are_reinstated_when_their_read_errors_end(tmp_path, monkeypatch):
+@pytest.mark.parametrize("readable_stores", ["damaged-*", "damaged-log", "damaged-state-*"])
+def test_stores_are_reinstated_when_their_read_errors_end(tmp_path, monkeypatch, readable_stores):
     library, fault_path = compile_read_faults(tmp_path), tmp_path / "fault"
     with start_federation(tmp_path) as federation:
         service, (node,) = federation.service, federation.get_nodes("coordinator")
@@ -164,7 +165,9 @@ def test_stores_are_reinstated_when_their_read_errors_end(tmp_path, monkeypatch)
         with restart_node(node):
             wait_until(lambda: b"is damaged" in service.send_request("GET", "/v1/sites/a").data, 400)
             assert (directory / "damaged-log").exists() and any(directory.glob("damaged-state-*"))
-            fault_path.unlink()
+            # A file that is newer than the fault is readable.
+            for path in directory.glob(f"{readable_stores}/*.jnl"):
+                path.touch()
             wait_until(lambda: service.send_request("GET", "/v1/sites/a").status != 503, 60)
             assert service.send_request("GET", "/v1/sites/a").status == 200
             wait_until(lambda: not any(directory.glob("damaged-*")))

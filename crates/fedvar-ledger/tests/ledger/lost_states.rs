@@ -115,12 +115,17 @@ async fn damaged_log_and_state_beside_an_older_disk_lose_no_write() {
 
 #[tokio::test(start_paused = true)]
 async fn new_cluster_survives_a_lost_disk_beside_a_voter_that_was_cut_off_at_its_creation() {
-    for delay_ms in (590..720).step_by(10) {
+    // Each node asks the others every 50 ms, so in some of these runs only the second one has seen the new cluster.
+    for delay_ms in (0..50).step_by(10) {
         let mut cluster = Cluster::new(3, LedgerConfig::default());
         for node_index in [0, 1, 2] {
             cluster.start_node(node_index).await;
+            sleep(Duration::from_millis(delay_ms)).await;
         }
-        sleep(Duration::from_millis(delay_ms)).await;
+        let second_log = cluster.disks[&1].open_store("log", &[]).unwrap();
+        while second_log.get(Table::Metadata, b"cluster_id").unwrap().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
         cluster.isolate_node(2);
         sleep(Duration::from_secs(3)).await;
         let is_acknowledged = cluster[1].change_catalog(None, vec![create_site_change("s1")]).await.is_ok();
