@@ -14,3 +14,5 @@ Two related delays are needed for the cap. A move within one server waits for th
 unanswered keeps its reservation, so moves to that URL get 429 until it expires.
 
 **Test.** `test_site_moves_while_its_only_permit_is_withheld` is expected to fail.
+
+It was [fixed in 0.5](limits-108-move-without-a-reader.md), and that test passes.
