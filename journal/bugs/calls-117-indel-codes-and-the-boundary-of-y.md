@@ -6,6 +6,8 @@
 
 **Fix.** A record whose alleles are not bases is related anywhere in the query's repeat. A region on X in a pseudoautosomal region also tests Y for a crossing allele, and names the dataset in `uncounted_datasets`. Its carriers are not added, because the people of the two contigs have different strata. Under a filter or `min_dosage`, it is named only beside the dataset's own hit, and a miss stays inconclusive.
 
+**What failed.** At first the dataset was named even if the query also had the bases after the boundary, where the allele is counted. An existing test showed it.
+
 **Cost.** One more read for a region in PAR1 or PAR2, in a dataset whose records on Y reach there.
 
 **Test.** `test_indel_code_is_related_anywhere_in_the_repeat` in `test_search_bounds.py`, and `test_allele_across_a_pseudoautosomal_boundary_is_uncounted_in_its_regions` in `test_uncounted_hits.py`.

@@ -253,6 +253,8 @@ pub struct EvaluationOptions {
     pub is_count_only: bool,
     /// The people of a region cannot make it absent, so a miss searches only for the reasons against that.
     pub skips_witnesses: bool,
+    /// For a region on X: the query also has the bases of Y at which the alleles that leave its pseudoautosomal part count.
+    pub counts_crossing_alleles: bool,
 }
 
 impl EvaluationOptions {
@@ -288,6 +290,7 @@ impl EvaluationOptions {
             is_existence_test: _,
             is_count_only: _,
             skips_witnesses: _,
+            counts_crossing_alleles: _,
         } = self;
         filter.is_none()
             && consequences.is_none()

@@ -37,6 +37,7 @@ impl EvaluationOptions {
             is_existence_test: _,
             is_count_only: _,
             skips_witnesses: _,
+            counts_crossing_alleles: _,
         } = self;
         if *calls != CallFilter::All || *min_dosage > 1 {
             return Err(Unsupported);
@@ -67,6 +68,7 @@ impl EvaluationOptions {
             is_existence_test: _,
             is_count_only: _,
             skips_witnesses: _,
+            counts_crossing_alleles: _,
         } = self;
         if *calls == CallFilter::All { Ok(()) } else { Err(Unsupported) }
     }

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_api::query::QueryKind;
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, intersect_intervals};
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, Selection, Task, TaskSpec};
 
 use super::split::PlannedTask;
@@ -177,6 +179,22 @@ impl Plan {
         }
     }
 
+    /// See [`EvaluationOptions::counts_crossing_alleles`].
+    fn counts_crossing_alleles(&self, task: &PlannedTask) -> bool {
+        let get_name = |contig_index: u32| self.target.contigs[contig_index as usize].key.as_str();
+        let Some(selection) = task.work.get_selection().filter(|_| get_name(task.contig_index) == "X") else {
+            return false;
+        };
+        let has_next_base = |region: PseudoautosomalRegion| {
+            let base = Interval::new(region.on_y.end + 1, region.on_y.end + 1);
+            self.target.loci.iter().any(|locus| locus.interval.contains(base) && get_name(locus.contig_index) == "Y")
+        };
+        let assembly = HumanAssembly::from_name(&self.scope.assembly.id);
+        let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
+        let mut regions = regions.filter(|region| region.on_x.overlaps(selection.interval)).peekable();
+        regions.peek().is_some() && regions.all(has_next_base)
+    }
+
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
         let (filter, excluded_variants) = self.build_task_filter(task_index);
         let task = &self.tasks[task_index];
@@ -187,6 +205,7 @@ impl Plan {
             excluded_variants,
             possibly_rare_variants: self.select_possibly_rare_variants(task_index),
             max_rare_carrier_count: self.common_variants.read().max_rare_carrier_count,
+            counts_crossing_alleles: self.counts_crossing_alleles(task),
             ..self.build_unfiltered_options(kind == QueryKind::Exists)
         }
     }
@@ -209,6 +228,7 @@ impl Plan {
             is_existence_test,
             is_count_only: self.summed_loci.is_some() || self.max_rare_frequency.is_some() && self.has_row_tasks(),
             skips_witnesses: false,
+            counts_crossing_alleles: false,
             min_end: 0,
         }
     }

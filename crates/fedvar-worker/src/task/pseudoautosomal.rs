@@ -33,7 +33,10 @@ pub(super) async fn add_crossing_evidence(
 ) -> Result<(), TaskError> {
     let &EvaluationOptions { pass_only, calls, min_dosage, ref filter, is_count_only, .. } = &*context.options;
     // Conditions have the coordinates of X, so under any the allele is no certain hit. Its uncalled row on X keeps a miss open.
-    if is_count_only || !answer.has_hit() && (filter.is_some() || min_dosage > 1) {
+    if is_count_only
+        || context.options.counts_crossing_alleles
+        || !answer.has_hit() && (filter.is_some() || min_dosage > 1)
+    {
         return Ok(());
     }
     let Some(interval) = region.move_to_y(interval).filter(|part| part.overlaps(context.get_contig().shards.extent))
