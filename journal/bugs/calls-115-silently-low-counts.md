@@ -6,4 +6,6 @@
 
 **Fix.** Such a dataset is in `uncounted_datasets` of every region's count and rows, if it has the contig. The second evaluation is never an existence test.
 
+**What failed.** The first fix added a field to the stored document, with `#[serde(default)]`. Documents are in postcard, where that does nothing, so every result of 0.4 became unreadable until a reviewer saw it. Version 4 of the document has the indexes of such datasets after the unchanged body of version 3. `test_stores_open_whole_even_after_a_start_of_0_3` reads the real results of 0.4.
+
 **Test.** `test_trusted_index_is_uncounted_in_a_region_without_its_hit` in `test_uncounted_hits.py`, and `test_resident_keys_do_not_stand_for_the_count_of_unknown_values` in `test_cached_answers.py`.

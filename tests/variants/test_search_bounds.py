@@ -139,3 +139,10 @@ def test_miss_in_a_long_variable_repeat_exhausts_the_search(federation):
     results = federation.get_result(variants=list(map(format_variant, variants[:20])))["variants"]
     expected = [sum(variant in carried for carried in people) for variant in variants[:20]]
     assert [entry["carrier_count"] for entry in results] == expected
+
+
+@pytest.mark.known_bug("calls-117", "a region is related to the codes I and D only at their own position")
+def test_region_in_the_repeat_of_an_indel_code_is_not_absent(federation):
+    sequence = register_gene(federation, replacements=[(4000, "G" + "CA" * 30 + "T")])
+    add_person(federation, sequence, [(4050, "I", "D")])
+    federation.check_not_absent(region="chr1:3995-4010")

@@ -9,7 +9,9 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::{StoredDocument, format_2};
 use crate::{QueryError, format_1};
 
-const DOCUMENT_VERSION: u8 = 3;
+/// Version 4 is the body of version 3, and then the indexes of the datasets with [`super::DatasetAnswer::may_hide_carriers`].
+/// The body is in postcard, so no type in it can gain a field without a new version.
+const DOCUMENT_VERSION: u8 = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
@@ -20,7 +22,10 @@ thread_local! {
 impl StoredDocument {
     /// Compresses the document, most of which is the IDs of sites and datasets.
     pub fn encode(&self) -> Bytes {
-        let body = codec::encode(self);
+        let datasets = self.answer.iter().flat_map(|answer| &answer.sites).flat_map(|site| &site.datasets);
+        let hiding_indexes =
+            datasets.enumerate().filter(|(_, dataset)| dataset.may_hide_carriers).map(|(index, _)| index);
+        let body = codec::encode(&(self, Vec::from_iter(hiding_indexes)));
         let frames = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
         let frames = Bytes::from(frames.expect("the output buffer has the worst-case size"));
         codec::encode(&(DOCUMENT_VERSION, body.len(), frames)).into()
@@ -36,7 +41,15 @@ impl StoredDocument {
         let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frames, body_size));
         let body = body.map_err(QueryError::internal)?;
         let document: format_2::StoredDocument = match version {
-            DOCUMENT_VERSION => return Ok(codec::decode(&body)?),
+            DOCUMENT_VERSION => {
+                let (mut document, hiding_indexes): (Self, Vec<usize>) = codec::decode(&body)?;
+                let sites = document.answer.iter_mut().flat_map(|answer| &mut answer.sites);
+                for (index, dataset) in sites.flat_map(|site| &mut site.datasets).enumerate() {
+                    dataset.may_hide_carriers = hiding_indexes.binary_search(&index).is_ok();
+                }
+                return Ok(document);
+            }
+            3 => return Ok(codec::decode(&body)?),
             2 => codec::decode(&body)?,
             1 => codec::upgrade::<format_1::StoredDocument, _>(&body)?,
             _ => return Err(QueryError::internal(format!("stored document version {version} is unknown"))),

@@ -189,8 +189,8 @@ async fn check_contig(
             "{row:?}"
         );
         assert_eq!(
-            row.homozygous_count.unwrap_or(0) as usize,
-            variant.calls.values().filter(|call| call.1).count(),
+            row.homozygous_count,
+            row.carrier_count.map(|_| variant.calls.values().filter(|call| call.1).count() as u64),
             "{row:?}"
         );
         assert_eq!(row.called_sample_count as usize, variant.calls.len(), "{row:?}");

@@ -154,7 +154,7 @@ fn extract_totals(result: &Value) -> Value {
 /// Returns whether `result` names related variants, and the variants near `interval` can form a composite that is related
 /// to `target`. Who carries it has its own tests.
 fn has_composite(
-    result: &Value,
+    (result, pass_only): (&Value, bool),
     target: Target<'_>,
     scan: &NaiveScan,
     contig: &str,
@@ -164,7 +164,7 @@ fn has_composite(
     let variants = scan.select_variants(contig, Selection::overlapping(interval.extend_left(50).extend_right(50)));
     let variants = variants.filter(|(_, variant)| variant.compute_counts().exists());
     let alleles = variants.filter_map(|(key, _)| Allele::new(key, Some(dataset.sequence)));
-    let is_named = |reason: &Value| reason == "related_variants" || reason == "filtered";
+    let is_named = |reason: &Value| reason == "related_variants" || pass_only && reason == "filtered";
     result["verdict_reasons"].as_array().is_some_and(|reasons| reasons.iter().any(is_named))
         && CompositeSearch::new(target, &Vec::from_iter(alleles), Some(dataset.sequence)).may_find_alleles()
 }
@@ -216,15 +216,14 @@ async fn check_region(
     let is_inconclusive = lacks_genotypes
         || is_possible
         || all_variants.any(|(_, variant)| variant.compute_counts().exists())
-        || has_composite(&count_result, target, full_scan, contig, interval, dataset);
+        || has_composite((&count_result, pass_only), target, full_scan, contig, interval, dataset);
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), is_inconclusive);
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
     assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
 
     let rows = cluster.client.fetch_all_records(&document.unwrap()).await.unwrap();
     let rows = rows.iter().map(|row| {
-        let counts = [row.carrier_count, row.homozygous_count, row.filtered_carrier_count, Some(row.allele_number)]
-            .map(Option::unwrap_or_default);
+        let counts = [row.carrier_count, row.homozygous_count, row.filtered_carrier_count, Some(row.allele_number)];
         (row.position, row.reference.as_str(), row.alternate.as_str(), row.end, counts)
     });
     let existing_variants = variants
@@ -240,9 +239,12 @@ async fn check_region(
         })
         .filter(|(_, counts)| counts.exists());
     let expected_rows = existing_variants.map(|(key, counts)| {
-        let counts =
-            [counts.carrier_count, counts.homozygous_count, counts.filtered_carrier_count, counts.allele_number];
-        (key.position, key.reference.as_str(), key.alternate.as_str(), key.end, counts.map(|count| count as u64))
+        // Without a carrier, the row has only records without genotypes.
+        let mask_count = |count: i32| (counts.carrier_count > 0 || count > 0).then_some(count as u64);
+        let [carrier_count, homozygous_count, filtered_count] =
+            [counts.carrier_count, counts.homozygous_count, counts.filtered_carrier_count].map(mask_count);
+        let counts = [carrier_count, homozygous_count, filtered_count, Some(counts.allele_number as u64)];
+        (key.position, key.reference.as_str(), key.alternate.as_str(), key.end, counts)
     });
     assert_eq!(rows.collect::<Vec<_>>(), expected_rows.collect::<Vec<_>>(), "{count}");
 
@@ -272,7 +274,7 @@ async fn check_region(
             || scan.lacks_witness(contig, key, dataset.sequence, dataset.person_count)
             || full_scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related)
             || matcher.get_query_allele().is_some_and(|query| {
-                has_composite(result, Target::Variant(query), full_scan, contig, key.span(), dataset)
+                has_composite((result, pass_only), Target::Variant(query), full_scan, contig, key.span(), dataset)
             });
         assert_eq!(
             extract_totals(result),
