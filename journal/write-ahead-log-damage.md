@@ -35,3 +35,8 @@ the power, so only one holder reported anything. A unit test reproduces that. 0.
 | Await any unreadable file for 60 s, as for segments and the ledger | Chosen. After that it is skipped unless a write quorum depends on it, even if the whole disk fails. |
 
 A file that is truncated after a power loss, beside one that stays unreadable or is damaged, still loses the queries of the last half second silently.
+
+## Simulation runs
+
+Before that rule changed, 1,325 of 1,326 seeds passed. The one failure is the seed above. After the change, 390 of 390 passed, that seed among them:
+240 of `commits`, 42 of `keys`, and 36 each of `queries`, `removals` and `permits`. The shared machine, at a load of 70 to 470, allowed no more, so rare schedules are not covered.
