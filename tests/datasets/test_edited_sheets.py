@@ -2,9 +2,11 @@
 
 import time
 
+import pytest
 import urllib3
 from support.federation import format_snv
-from support.polling import wait_until
+from support.known_bugs import check_promise
+from support.polling import poll_condition, wait_until
 
 PEOPLE = [f"P{index}" for index in range(6)]
 
@@ -63,18 +65,25 @@ def test_outage_restores_no_sheet_that_changed_without_changing_its_size(federat
     assert count_females(federation)["state"] == "partial"
 
 
-def test_unchanged_sheet_is_confirmed_and_not_parsed_again(federation):
-    def count_parsed_sheets():
-        headers = {"Authorization": f"Bearer {federation.service.admin_token}"}
-        text = urllib3.request("GET", f"{federation.service.url}/metrics/workers", headers=headers).data.decode()
-        return sum(int(line.split()[-1]) for line in text.splitlines() if "sheet_loads_total{" in line)
+def count_parsed_sheets(federation):
+    headers = {"Authorization": f"Bearer {federation.service.admin_token}"}
+    text = urllib3.request("GET", f"{federation.service.url}/metrics/workers", headers=headers).data.decode()
+    return sum(int(line.split()[-1]) for line in text.splitlines() if "sheet_loads_total{" in line)
 
+
+def test_unchanged_sheet_is_confirmed_and_not_parsed_again(federation):
     register_cohort(federation, "--queryable-columns", "sex", cache_ttl_s=1)
     # The second delay spans a removal of expired data.
     for delay_s in (0, 1, 7):
         time.sleep(delay_s)
         assert count_females(federation)["result"]["carrier_count"] == 2
-        assert count_parsed_sheets() == 1
+        assert count_parsed_sheets(federation) == 1
     write_sheet(federation, 1)
     time.sleep(1)
     assert count_females(federation)["state"] == "partial"
+
+
+@pytest.mark.known_bug("files-108", "the first query with people waits until the sheet is generalized")
+def test_sheet_is_parsed_before_the_first_query(federation):
+    register_cohort(federation, "--queryable-columns", "sex", cache_ttl_s=300)
+    check_promise(poll_condition(lambda: count_parsed_sheets(federation), 5), "no parsed sheet")
