@@ -37,20 +37,32 @@ def test_withdrawal_and_added_row_keep_the_ploidies(federation):
     federation.add_dataset(path)
     write_sheet(federation, "yes", [*PEOPLE, "P6"], "male")
     assert federation.get_result(variant="chrY:5000000:A:G")["allele_number"] == 6
+    assert federation.get_status()["sites"][0]["health"] == "healthy"
     assert federation.is_refused(path, "missing.vcf.gz")
     assert federation.get_result(variant="chrY:5000000:A:G")["allele_number"] == 5
 
 
-def test_reordered_sheet_gives_unknown_ploidies(federation):
-    path = register_cohort(federation, "--sex-column", "sex")
-    write_sheet(federation, "yes", PEOPLE[::-1])
-    assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 2
-    assert federation.is_refused(path, "missing.vcf.gz")
-    assert federation.get_result(variant="chrX:5000000:A:G")["carrier_count"] == 1
-    assert federation.get_result(variant="chrY:5000000:A:G")["verdict"] == "inconclusive"
-    assert federation.get_status()["sites"][0]["health"] == "healthy"
+def reorder_sheet(federation):
+    """Returns the count of two males' calls on X after a reordering of their sheet, and the dataset's path."""
+    path = register_cohort(federation)
+    write_sheet(federation, 0, sex="male")
+    federation.add_dataset(path, "--sex-column", "sex")
+    write_sheet(federation, 0, PEOPLE[::-1], "male")
+    return federation.run_query(variant="chrX:5000000:A:G"), path
+
+
+def test_reordered_sheet_gives_no_count_without_the_sexes(federation):
+    document, path = reorder_sheet(federation)
+    assert document["state"] == "partial" or document["result"]["allele_number"] == 6
+    assert "samples.tsv" in federation.get_status()["sites"][0]["error"]
     federation.add_dataset(path)
-    assert federation.get_result(variant="chrX:5000000:A:G")["allele_frequency"] == 0.1
+    assert federation.get_result(variant="chrX:5000000:A:G")["allele_number"] == 6
+
+
+@pytest.mark.known_bug("files-107", "X and Y are partial after an edit of the sexes or of the order of the rows")
+def test_reordered_sheet_keeps_x_complete(federation):
+    document, _ = reorder_sheet(federation)
+    check_promise(document["state"] == "complete", document)
 
 
 def test_outage_restores_no_sheet_that_changed_without_changing_its_size(federation):

@@ -75,7 +75,7 @@ impl ContigPeople {
             *columns = Some(Arc::new(FileColumns::new(numbering, column_count, profile, &strata)));
         }
         Self {
-            coverage: create_coverage(dataset, contig, &strata, &files.targets, ploidies),
+            coverage: create_coverage(dataset, contig, &strata, &files.targets),
             strata: Arc::new(strata),
             refinement: None,
             remaining_people: None,
@@ -100,7 +100,7 @@ impl ContigPeople {
             divided_strata.is_refined = true;
             strata = divided_strata.into();
         }
-        Self::from_strata(dataset, files, contig, &summary.targets, strata, ploidies)
+        Self::from_strata(dataset, files, contig, &summary.targets, strata)
     }
 
     fn from_strata(
@@ -109,7 +109,6 @@ impl ContigPeople {
         contig: &ContigKey,
         targets: &TargetSets,
         strata: Arc<Strata>,
-        ploidies: &Ploidies,
     ) -> Self {
         let (mut remaining_people, mut withdrawn_people) = (None, None);
         if !files.withdrawn.is_empty() {
@@ -120,11 +119,11 @@ impl ContigPeople {
             withdrawn_people = remaining_people.is_some().then(|| Arc::new(Group::new(withdrawn, &strata)));
         }
         let refinement = strata.refinement.as_ref().map(|refinement| {
-            let people = Self::from_strata(dataset, files, contig, targets, refinement.strata.clone(), ploidies);
+            let people = Self::from_strata(dataset, files, contig, targets, refinement.strata.clone());
             (people.into(), refinement.intervals[usize::from(dataset.targets.is_some())].clone())
         });
         Self {
-            coverage: create_coverage(dataset, contig, &strata, targets, ploidies),
+            coverage: create_coverage(dataset, contig, &strata, targets),
             refinement,
             strata,
             remaining_people: remaining_people.map(|group| [group.with_withdrawn(withdrawn_people.clone())].into()),
@@ -145,17 +144,13 @@ fn create_coverage(
     contig: &ContigKey,
     strata: &Strata,
     file_targets: &TargetSets,
-    ploidies: &Ploidies,
 ) -> ContigCoverage {
-    // After an edit of the sheet, no reference call on Y is known to be a male's.
-    let lacks_sexes =
-        contig.as_str() == "Y" && !ploidies.is_empty() && ploidies.iter().all(|(_, people)| people.is_empty());
     let declarations = Declarations {
         targets: dataset.targets.as_ref().map(|targets| targets.get(contig).map_or(&[][..], Vec::as_slice)),
         variant_types: dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
         call_sets: &dataset.call_sets,
         gaps: &dataset.contigs[contig].gaps,
-        has_only_carriers: dataset.has_only_carriers() || lacks_sexes,
+        has_only_carriers: dataset.has_only_carriers(),
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
     // The records of these regions on Y have moved to X.

@@ -15,19 +15,17 @@ use crate::source::versions::{DatasetAccess, ObjectKind};
 /// Returns the males and the females, unless the dataset has no `sex_column`. These are true values, so they may only
 /// give a ploidy, and never select people.
 ///
-/// If an edit has changed the sexes or the order of the rows before this worker has read them, both sets are empty.
+/// It fails if an edit has changed the sexes or the order of the rows before this worker has read them, because
+/// counts without the sexes would differ.
 pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
     if access.dataset.definition.sex_column.is_none() {
         return Ok(None);
     }
     let load_sexes = |mut access: DatasetAccess| async move {
-        // An edit is no failure of the site.
+        // An edit that keeps the sexes is no failure of the site.
         access.site.reader = access.site.reader.for_registration();
-        let sexes = match read_sexes(&access).await {
-            Err(TaskError::InvalidData(DataFailure::FileChanged { .. } | DataFailure::FileNotFound { .. })) => None,
-            outcome => outcome?,
-        };
-        Ok(Arc::new(access.dataset.sexes.get_or_init(|| sexes.unwrap_or_default()).clone()))
+        let sexes = read_sexes(&access).await?;
+        Ok(Arc::new(access.dataset.sexes.get_or_init(|| sexes).clone()))
     };
     match access.dataset.sexes.get() {
         Some(sexes) => Ok(Some(sexes.clone())),
@@ -35,9 +33,9 @@ pub(crate) async fn get_sexes(access: &DatasetAccess) -> Result<Option<[SampleSe
     }
 }
 
-async fn read_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, TaskError> {
+async fn read_sexes(access: &DatasetAccess) -> Result<[SampleSet; 2], TaskError> {
     let dataset = access.dataset.clone();
-    let Some(pin) = &access.dataset.files.sheet else { return Ok(None) };
+    let Some(pin) = &access.dataset.files.sheet else { return Ok(Default::default()) };
     let (content, is_edited) = match read_sheet(access).await {
         Err(TaskError::InvalidData(DataFailure::FileChanged { .. })) if pin.sexes_digest.is_some() => {
             (read_edited_sheet(access).await.map_err(|error| error.into_task_error(&pin.object.path))?, true)
@@ -58,7 +56,11 @@ async fn read_sexes(access: &DatasetAccess) -> Result<Option<[SampleSet; 2]>, Ta
             rows.filter_map(|(_, number)| *number).collect()
         }))
     };
-    let sexes = access.with_class(WorkClass::Batch).site.run_job(move || Ok(select_people())).await;
+    let sexes = access
+        .with_class(WorkClass::Batch)
+        .site
+        .run_job(move || select_people().ok_or(FileError::DigestMismatch))
+        .await;
     sexes.map_err(|error| error.into_task_error(&pin.object.path))
 }
 
