@@ -15,5 +15,5 @@ and four singletons that are a tenth of them show sequencing; otherwise it reads
 
 Unaffected inspections and `summarize` states stay reusable, so the next update reads only new files. A summary with a cohort's file is read again at its next update, because its state has no count of singletons.
 
-**What the signatures cannot tell.** A signature is a hash of the header's keys. RGQ in an all-sites VCF, an unsplit AD, a wrong REF or `1/1` without an ALT, and a gVCF with variants in a pseudoautosomal region of Y stay as 0.4 summarized them, until `summarize --rebuild`.
+**What the signatures cannot tell.** A signature is a hash of the header's keys. An all-sites summary shows by its records for each carried allele, and is outdated, as is data with own targets. RGQ in a few lines, an unsplit AD, a wrong REF or `1/1` without an ALT, and a gVCF with variants in a pseudoautosomal region of Y stay as 0.4 summarized them, until `summarize --rebuild`.
 Plain VCF files are decoded by each query, so they follow the new rules at once; a BCF file gets the new keys at its next registration.

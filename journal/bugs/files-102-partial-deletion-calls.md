@@ -4,7 +4,9 @@
 
 **Cause.** Each record was compared alone, over untargeted bases too. Only AD counted as reads, and the interval of an open allele applied only to targets that skip its POS.
 
-**Fix.** For a structural miss, the evaluator joins each person's symbolic calls of one direction into runs that change at least half of the covered bases, and extends a run that ends at a target to the next target. The existing rules for a possible interval then decide. A sole passing `0/0` is possible if DV, RV, PR or SR has reads, or if it has none of them, no CN, and a field that decoding does not know. The 2.5 Mb of an open allele apply to every region, which deleted `open_allele_positions`.
+**Fix.** For a structural miss, the evaluator joins each person's symbolic calls of one direction into runs that change at least half of the covered bases, and extends a run that ends at a target to the next target. The existing rules for a possible interval then decide. A sole passing `0/0` is possible if DV, RV, PR, SR or AO has reads, or if it has none of them, no CN, and a field that decoding does not know. The 2.5 Mb of an open allele apply to every region, which deleted `open_allele_positions`.
+
+**What failed.** At first AO, FT and PL were unknown fields, so a review found SVTyper's `0/0` without reads inconclusive.
 
 **What lost.** Storing the joined segments at decoding: pieces of a file are decoded independently, a query reads only the records near it, and a dataset's targets can change without a new summary. Treating every sole `0/0` as possible: each person who is split from a cohort has one at every site.
 

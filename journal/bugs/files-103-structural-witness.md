@@ -4,8 +4,10 @@
 
 **Cause.** A class had no lengths, was the union over all files and was inherited, and only POS needed a call.
 
-**Fix.** A call set of only `cnv` stores half of its shortest call, if it has 30 calls or FORMAT/CN; with fewer calls the limit is at most 1,000 bases, because one long call shows no resolution. Spelled indels give a class only with a declaring header or in most files, and that is never inherited. A witness is called at half of the covered bases: the tracks decide by their mean and their maximum, and only otherwise are people read.
+**Fix.** A call set of only `cnv` stores half of its shortest call, if it has 30 calls or FORMAT/CN; with fewer calls the limit is at most 1,000 bases, because one long call shows no resolution. Spelled indels give a class only with a declaring header or if most files have one for each of their people, or 100, and that is never inherited. A witness is called at half of the covered bases: the tracks decide by their mean and their maximum, and only otherwise are people read.
 
-**Limit.** These rules change the verdict only. The counts of such a miss are still those at POS. A single joint file with one long deletion is "most files".
+**What failed.** Counting files alone: a review showed that one joint file with one long deletion is "most files".
 
-**Test.** `test_copy_number_calls.py`, and `test_one_long_deletion_gives_no_structural_coverage`.
+**Limit.** These rules change the verdict only. The counts of such a miss are still those at POS.
+
+**Test.** `test_copy_number_calls.py`, `test_one_long_deletion_gives_no_structural_coverage` and `test_joint_file_needs_a_long_deletion_for_each_person`.

@@ -70,3 +70,11 @@ def test_witness_of_a_deletion_is_called_at_half_of_it(federation):
     ]
     verdicts = {name_deletion(99_000, 290_000): "inconclusive", name_deletion(99_000, 170_000): "absent"}
     check_verdicts(federation, names, verdicts | {name_deletion(450_000, 700_000): "absent"})
+
+
+def test_reference_call_is_a_witness_without_reads_of_the_deletion(federation):
+    calls = ["GT:GQ:RO:AO 0/0:99:30:0", "GT:FT:GQ:PL 0/0:PASS:99:0,99,999", "GT:GQ:RO:AO 0/0:99:30:6", "GT 0/1"]
+    spans = [(100_000 * (index + 1), 100_000 * (index + 1) + 8000) for index in range(len(calls))]
+    records = [format_deletion(*span).replace("GT 0/1", call) for span, call in zip(spans, calls, strict=True)]
+    verdicts = dict(zip((name_deletion(*span) for span in spans), ["absent", "absent", "inconclusive"], strict=False))
+    check_verdicts(federation, [federation.write_vcf("P1", "P1", records)], verdicts)

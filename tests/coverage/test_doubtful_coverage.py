@@ -51,6 +51,15 @@ def test_one_long_deletion_gives_no_structural_coverage(federation):
     check_verdicts(federation, names, {query: "inconclusive", "chr1:300:A:G": "absent"})
 
 
+@pytest.mark.parametrize(("deletion_count", "expected"), [(2, "inconclusive"), (3, "absent")])
+def test_joint_file_needs_a_long_deletion_for_each_person(federation, deletion_count, expected):
+    records = [
+        f"chr1 {5000 * (index + 1)} . A{'C' * 1200} A . PASS . GT 0/1 0/0 0/0" for index in range(deletion_count)
+    ]
+    names = [federation.write_vcf("trio", "A B C", [format_snv(100, "0/1 0/0 0/0"), *records])]
+    check_verdicts(federation, names, {"chr1:50000:N:<DEL> END=150000": expected})
+
+
 @pytest.mark.parametrize("key", ["RGQ", "GQX"])
 def test_reference_call_without_confidence_is_no_witness(federation, key):
     records = [f"chr1 {position} . A . . . . GT:DP:{key} 0/0:8:{quality}" for position, quality in [(10, 0), (20, 40)]]

@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from support.federation import format_snv
 from support.stored_bytes import find_positions, read_contents
 
@@ -24,3 +25,14 @@ def test_positions_and_breakpoints_of_patients_are_on_no_disk_of_the_service(fed
     assert federation.get_result(variant=variant)["carrier_count"] == 1
     region = f"chr1:{mate_position - 5}-{mate_position + 5}"
     assert federation.get_result(region=region)["verdict"] == "inconclusive"
+
+
+@pytest.mark.parametrize("shard_length", [50_000, 600])
+def test_rounded_positions_do_not_make_shards_overlap(federation, shard_length):
+    names = []
+    for index in range(3):
+        positions = range(shard_length * index + 100, shard_length * (index + 1), 200)
+        records = [format_snv(position, "0/1 0/1 0/0") for position in positions]
+        names.append(federation.write_vcf(f"shard{index}", "child mother father", records))
+    for _ in range(2):
+        federation.add_dataset(*names)

@@ -69,6 +69,8 @@ pub struct CallSet {
     pub has_reference_blocks: bool,
     /// A file shows an array, imputation or a repeat genotyper.
     pub shows_listed_assay: bool,
+    /// Version 0.4 has read it, and it has own targets, or lines without an ALT in a summary. Those rules have changed.
+    pub needs_new_read: bool,
     /// PLINK has written one of its files.
     pub is_from_plink: bool,
     /// See [`fedvar_genome::call_statistics::CallStatistics::lacks_singletons`]. `None` if they were not counted.

@@ -19,6 +19,8 @@ pub(crate) const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
 const MIN_MERGED_RECORD_COUNT: u64 = 10;
 /// With this many calls, the shortest is near the resolution of its caller.
 const MIN_RESOLUTION_CALL_COUNT: u64 = 30;
+/// A file shows a structural class by one long spelled indel for each person, or by this many.
+const MAX_REQUIRED_LONG_INDEL_COUNT: u32 = 100;
 /// The usual bin size of a read-depth caller.
 const DEFAULT_BIN_LENGTH: u64 = 1000;
 /// The length of [`CallSet::file_hashes`].
@@ -53,7 +55,8 @@ pub struct FileFacts<'a> {
     pub record_count: u64,
     /// `None` for a cohort's file whose summary, of version 0.4, has none.
     pub calls: Option<CallStatistics>,
-    pub has_several_people: bool,
+    /// 0 for a file that is read as sites-only.
+    pub person_count: u32,
     /// A hash of its path and content.
     pub identity: [u8; 16],
 }
@@ -187,7 +190,7 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
     let lacks_reference_calls = |file: &&FileFacts<'_>| {
         let has_reference_calls =
             file.kinds.contains(RecordKinds::REFERENCE_CALL) || file.kinds.to_content().has_blocks();
-        file.has_several_people
+        file.person_count > 1
             && file.record_count >= MIN_MERGED_RECORD_COUNT
             && file.kinds.contains(RecordKinds::MISSING_CALL)
             && !has_reference_calls
@@ -204,6 +207,7 @@ fn infer_profile(name: String, files: &[&FileFacts<'_>]) -> Result<CallSet, Call
             true => infer_resolution(calls.unwrap_or_default(), has_copy_numbers),
             false => 0,
         },
+        needs_new_read: false,
         is_from_plink: files.iter().any(|file| file.signature.is_from_plink),
         lacks_singletons: calls.map(CallStatistics::lacks_singletons),
         has_reference_blocks: has_kind(RecordKinds::REFERENCE_BLOCK) || files.iter().all(is_empty_gvcf),
@@ -223,8 +227,14 @@ fn infer_structural_classes(files: &[&FileFacts<'_>]) -> (ClassSet, ClassSet) {
     };
     let [typed_classes, spelled_classes] =
         [false, true].map(|is_spelled| iter_classes(is_spelled).fold(ClassSet::NONE, ClassSet::union));
-    let is_in_most_files =
-        |&class: &CoverageClass| 2 * iter_classes(true).filter(|classes| classes.contains(class)).count() > files.len();
+    let is_in_most_files = |&class: &CoverageClass| {
+        let has_class = |file: &&&FileFacts<'_>| {
+            let min_count = file.person_count.min(MAX_REQUIRED_LONG_INDEL_COUNT).into();
+            file.list_structural_classes().contains(class)
+                && file.calls.is_some_and(|calls| calls.long_indel_count >= min_count)
+        };
+        2 * files.iter().filter(has_class).count() > files.len()
+    };
     (
         typed_classes.union(spelled_classes.iter().filter(is_in_most_files).collect()),
         spelled_classes.subtract(typed_classes),

@@ -94,7 +94,8 @@ fn group_overlapping_files(mut extents: Vec<(&ContigKey, Interval, usize)>) -> V
     groups
 }
 
-fn check_repeated_names(files: &[UnlabeledFile<'_>]) -> Result<(), SampleNameError> {
+/// The part of [`check_sample_names`] that needs no genotypes.
+pub fn check_repeated_names(files: &[UnlabeledFile<'_>]) -> Result<(), SampleNameError> {
     // By the sorted people of the files, or by one default name.
     let mut extents_by_names = BTreeMap::<Vec<NameHash>, Vec<_>>::new();
     for (index, file) in files.iter().enumerate().filter(|(_, file)| file.people.len() <= MAX_AMBIGUOUS_SAMPLE_COUNT) {

@@ -9,14 +9,17 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::genotype_sample::GenotypeSample;
 use fedvar_genome::interval_link::IntervalLink;
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::summary::{SourceContent, SourceIdentity};
+use crate::summary::{PagedSummary, Section, SourceContent, SourceIdentity};
 use crate::{FormatError, Result};
 
 const TARGETED_MARKER: u8 = 2;
+/// An all-sites VCF of one person has about 700.
+const MIN_RECORDS_PER_ALLELE: u64 = 4;
 
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,6 +114,20 @@ pub struct OwnerlessFile {
 }
 
 impl DatasetDescription {
+    /// Returns [`CallSet::needs_new_read`] for the summary with this description and `head`.
+    pub fn needs_new_read(&self, head: &PagedSummary) -> bool {
+        let has_lines_without_alternate = |(key, contig): (&ContigKey, &SurveyedContig)| {
+            let Some(index) = head.contigs.get(key).map(|contig| &contig.index) else { return false };
+            let totals = index.sum_totals(index.count_pages(Section::Counts), false);
+            let record_count = contig.survey.distribution.as_ref().map_or(0, |records| records.record_count);
+            // Nearly every record of a file of variants has an allele that somebody carries.
+            !contig.survey.kinds.to_content().has_blocks()
+                && record_count / MIN_RECORDS_PER_ALLELE > totals.allele_count + totals.uncounted_row_count
+        };
+        head.evidence_version == EvidenceVersion::RELEASE_0_4
+            && (!head.targets.is_empty() || self.survey.contigs.iter().any(has_lines_without_alternate))
+    }
+
     /// Version 3 does not tell the withdrawn people from the removed ones, so it returns both.
     pub fn iter_withdrawn_people(&self) -> impl Iterator<Item = &NameHash> {
         let numbers = self.withdrawn_people.as_ref().unwrap_or(&self.excluded_people);

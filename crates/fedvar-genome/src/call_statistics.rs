@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::RecordKinds;
 use crate::survey::RecordOutline;
 
 /// The fewest samples of a file whose share of singletons shows how it was made.
@@ -20,6 +21,8 @@ pub struct CallStatistics {
     pub carried_record_count: u64,
     /// Those of them with exactly one carrier.
     pub singleton_count: u64,
+    /// The records that are [`RecordKinds::STRUCTURAL_CALLER`].
+    pub long_indel_count: u64,
     /// The records of a structural deletion, duplication or `<CNV>` with a length.
     pub copy_number_record_count: u64,
     /// The length of the shortest of them.
@@ -31,6 +34,7 @@ impl CallStatistics {
     pub fn add_record(&mut self, record: &RecordOutline) {
         self.carried_record_count += u64::from(record.carrier_count > 0);
         self.singleton_count += u64::from(record.carrier_count == 1);
+        self.long_indel_count += u64::from(record.kinds.contains(RecordKinds::STRUCTURAL_CALLER));
         if record.changes_copy_number {
             let min_copy_number_length = Some(record.span.end - record.span.start);
             *self = self.merge(Self { copy_number_record_count: 1, min_copy_number_length, ..Self::default() });
@@ -42,6 +46,7 @@ impl CallStatistics {
         Self {
             carried_record_count: self.carried_record_count + other.carried_record_count,
             singleton_count: self.singleton_count + other.singleton_count,
+            long_indel_count: self.long_indel_count + other.long_indel_count,
             copy_number_record_count: self.copy_number_record_count + other.copy_number_record_count,
             min_copy_number_length: self.min_copy_number_length.into_iter().chain(other.min_copy_number_length).min(),
         }

@@ -38,7 +38,10 @@ impl EvidenceVersion {
             && !call_set.inferred_classes.get_types().overlaps(TypeSet::SMALL);
         if call_set.get_assay() == Assay::Listed {
             TypeSet::NONE
-        } else if (caller.is_some() && !is_decided_by_assay) || has_only_declared_small_classes {
+        } else if (caller.is_some() && !is_decided_by_assay)
+            || has_only_declared_small_classes
+            || call_set.needs_new_read
+        {
             TypeSet::ALL
         } else if call_set.get_classes().get_types().overlaps(TypeSet::STRUCTURAL) {
             TypeSet::STRUCTURAL

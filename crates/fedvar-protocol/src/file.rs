@@ -112,9 +112,15 @@ pub enum FieldKey {
     VariantJunctionReads,
     PairedReads,
     SplitReads,
+    /// SVTyper's reads of the ALT.
+    AlternateObservations,
+    /// These three are not read. They are known to count no reads.
+    SampleFilter,
+    PhredLikelihoods,
+    Likelihoods,
 }
 
-const FIELD_NAMES: [&str; 38] = [
+const FIELD_NAMES: [&str; 42] = [
     "GT",
     "END",
     "SVLEN",
@@ -153,6 +159,10 @@ const FIELD_NAMES: [&str; 38] = [
     "RV",
     "PR",
     "SR",
+    "AO",
+    "FT",
+    "PL",
+    "GL",
 ];
 /// In a BCF layout, the keys that start with [`SUBSET_COUNT_PREFIX`] are the `other_keys` from this index on.
 const FIRST_SUBSET_COUNT_INDEX: usize = 64;

@@ -226,6 +226,8 @@ pub struct InspectedSummary {
     pub evidence_version: EvidenceVersion,
     /// For [`EvidenceVersion::RELEASE_0_4`], whose description has no such counts, those of a sample of its variants.
     pub sampled_calls: Option<CallStatistics>,
+    /// See [`fedvar_coverage::CallSet::needs_new_read`].
+    pub needs_new_read: bool,
     /// The extent of each contig's variants, and the sizes of its reads.
     pub contigs: BTreeMap<ContigKey, (Option<Interval>, ReadSizes)>,
 }

@@ -146,7 +146,7 @@ impl FileState {
             kinds: self.kinds,
             record_count: self.contigs.iter().map(|contig| contig.record_count).sum(),
             calls: Some(self.calls),
-            has_several_people: self.column_count > 0 && !self.profile.is_single_sample,
+            person_count: if self.profile.is_single_sample { 1 } else { self.column_count },
             identity: self.get_whole_path_identity(),
         }
     }

@@ -3,16 +3,18 @@
 use std::collections::{BTreeSet, HashSet};
 
 use fedvar_api::admin::CallSetProfile;
-use fedvar_coverage::sample_names::{self, UnlabeledFile, list_comparable_files};
+use fedvar_coverage::sample_names::{self, UnlabeledFile, check_repeated_names, list_comparable_files};
 use fedvar_coverage::{Assay, CallSet, CallSetAssignment, CallSetId, FileFacts};
 use fedvar_formats::description::identify_file;
 use fedvar_genome::call_statistics::MIN_COHORT_SAMPLE_COUNT;
 use fedvar_genome::coverage_class::ClassSet;
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::inspection::{FileDefinition, InspectedFile};
+use itertools::Itertools;
 
 use super::draft::DatasetDraft;
 use super::inspection::InspectedFiles;
+use super::positions::may_be_widened;
 use super::validation::reject_dataset;
 use crate::error::ApiResult;
 
@@ -27,7 +29,7 @@ fn collect_facts<'a>((definition, file): (&'a FileDefinition, &'a InspectedFile)
         record_count: distributions.map(|distribution| distribution.record_count).sum(),
         calls: (entry.evidence_version == EvidenceVersion::CURRENT || entry.sample_count < MIN_COHORT_SAMPLE_COUNT)
             .then(|| survey.sum_calls()),
-        has_several_people: entry.has_people() && !entry.is_single_sample(),
+        person_count: if entry.is_single_sample() { 1 } else { entry.sample_count * u32::from(entry.has_people()) },
         identity: identify_file(&entry.data.path, entry.data.version.size, &entry.index_digest)
             .pop()
             .unwrap_or_default(),
@@ -131,7 +133,17 @@ pub fn list_uncompared_files<'a>(
             && previous_files.contains(&(&entry.data.path, draft.record.hash_with_key(&entry.sample_list_digest)))
     };
     let groups = list_comparable_files(&files).into_iter().filter(|group| !group.iter().all(was_compared));
-    groups.flatten().map(|index| file_indexes[index]).filter(|&index| inspected.files[index].is_reused).collect()
+    // Only exact extents may refuse a dataset.
+    let has_repeated_names = check_repeated_names(&files).is_err();
+    let widened_files = files.iter().positions(|file| {
+        has_repeated_names && file.snv_extents.iter().any(|(_, extent)| extent.is_some_and(may_be_widened))
+    });
+    groups
+        .flatten()
+        .chain(widened_files)
+        .map(|index| file_indexes[index])
+        .filter(|&index| inspected.files[index].is_reused)
+        .collect()
 }
 
 /// Refuses different people with one sample name, and then removes the files' genotypes, which must not be stored.

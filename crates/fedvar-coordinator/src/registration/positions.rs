@@ -52,6 +52,17 @@ fn round_distribution(distribution: &mut RecordDistribution, gap_lists: &[&[Inte
     distribution.positions = round_cluster(distribution.positions, &gap_lists);
 }
 
+/// Rounds inward, because the extents of neighboring shards must not overlap. One without a whole cell is rounded outward.
+fn round_snv_extent(extent: Interval) -> Interval {
+    let (start, end) = (extent.start.next_multiple_of(GRID_LENGTH), (extent.end + 1) / GRID_LENGTH * GRID_LENGTH);
+    if start < end { Interval::new(start, end - 1) } else { round_outward(extent) }
+}
+
+/// Returns whether a stored extent of SNVs can be wider than the true one.
+pub fn may_be_widened(extent: Interval) -> bool {
+    extent.base_count() <= 2 * GRID_LENGTH
+}
+
 fn has_few_people(file: &FileEntry) -> bool {
     file.sample_count < MIN_COHORT_SAMPLE_COUNT
 }
@@ -98,7 +109,7 @@ fn round_measurements(dataset: &Dataset, files: &DatasetFiles, file: &FileEntry,
         for distribution in survey.distribution.iter_mut().chain(small_distribution) {
             round_distribution(distribution, &gap_lists);
         }
-        survey.snv_extent = survey.snv_extent.map(round_outward);
+        survey.snv_extent = survey.snv_extent.map(round_snv_extent);
     }
 }
 
@@ -134,7 +145,8 @@ pub fn store_record(dataset: &mut Dataset, files: &mut DatasetFiles, mut record:
 
 /// Returns whether an earlier release has stored `files`, with the exact positions of its records.
 pub fn has_exact_positions(files: &DatasetFiles) -> bool {
-    !files.has_rounded_positions && !files.files.is_empty()
+    // Version 0.1 stored no record.
+    !files.has_rounded_positions && !files.files.is_empty() && !files.registration_record.is_empty()
 }
 
 /// Returns the last change of a commit that replaces or deletes dataset `id`, if the ledger's files have its exact positions.
@@ -144,13 +156,12 @@ pub fn create_purge(catalog: &Catalog, id: &str) -> Option<CatalogChange> {
 
 /// Applies [`store_record`] to what an earlier release has stored.
 pub fn round_stored_positions(dataset: &mut Dataset, files: &mut DatasetFiles) {
-    let record = RegistrationRecord::decode(&files.registration_record);
-    // Version 0.1 stored no record.
-    let has_record = record.is_some();
-    store_record(dataset, files, record.unwrap_or_default());
-    if !has_record {
-        files.registration_record.clear();
+    // Nor did such a release check the assembly that the files' own targets state.
+    for call_set in &mut dataset.call_sets {
+        call_set.needs_new_read =
+            files.files.iter().any(|file| file.targets.is_some() && file.call_set == Some(call_set.id));
     }
+    store_record(dataset, files, RegistrationRecord::decode(&files.registration_record).unwrap_or_default());
 }
 
 #[cfg(test)]

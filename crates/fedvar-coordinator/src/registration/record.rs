@@ -173,9 +173,9 @@ impl RegistrationRecord {
 fn has_current_evidence(dataset: &Dataset, file: &FileEntry) -> bool {
     let call_set = dataset.call_sets.iter().find(|call_set| Some(call_set.id) == file.call_set);
     call_set.is_some_and(|call_set| {
-        // A declaration that makes the difference irrelevant can be removed.
+        // A declaration that makes the difference irrelevant can be removed, and every registration reads the targets.
         let mut call_set = call_set.clone();
-        call_set.declared_assay = None;
+        (call_set.declared_assay, call_set.needs_new_read) = (None, false);
         file.evidence_version.get_outdated_types(&call_set) == TypeSet::NONE
             && (file.sample_count < MIN_COHORT_SAMPLE_COUNT || call_set.lacks_singletons == Some(false))
     })

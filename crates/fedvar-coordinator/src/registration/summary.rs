@@ -138,9 +138,11 @@ fn check_declared_lengths(description: &mut DatasetDescription, assembly: &Assem
     Ok(())
 }
 
-/// Sets [`CallSet::lacks_singletons`] for a summary of version 0.4 from a sample of its variants. The sample has those of
-/// all `call_sets`, so it shows nothing if several have small variants.
-pub fn apply_sampled_calls(call_sets: &mut [CallSet], calls: CallStatistics) {
+/// Completes the `call_sets` of a summary of version 0.4 with those fields of [`InspectedSummary`]. The sample has the
+/// variants of all call sets, so it shows nothing if several have small variants.
+pub fn apply_inspection(call_sets: &mut [CallSet], sampled_calls: Option<CallStatistics>, needs_new_read: bool) {
+    call_sets.iter_mut().for_each(|call_set| call_set.needs_new_read = needs_new_read);
+    let Some(calls) = sampled_calls else { return };
     let has_small_variants = |call_set: &&mut CallSet| call_set.inferred_classes.get_types().overlaps(TypeSet::SMALL);
     if let Ok(call_set) = call_sets.iter_mut().filter(has_small_variants).exactly_one() {
         call_set.lacks_singletons = Some(calls.lacks_singletons());
@@ -159,7 +161,7 @@ fn apply_description(
             draft.dataset.contigs.insert(key, DatasetContig::for_summary(contig.name.clone(), extent, sizes));
         }
     }
-    summary.sampled_calls.iter().for_each(|&calls| apply_sampled_calls(&mut description.call_sets, calls));
+    apply_inspection(&mut description.call_sets, summary.sampled_calls, summary.needs_new_read);
     draft.set_call_sets(&description.call_sets)?;
     draft.apply_survey(&description.survey, |_| true)?;
     let mut target_contigs = description.target_contigs.clone();

@@ -117,7 +117,7 @@ pub(super) trait SampleColumn {
 }
 
 /// The FORMAT keys that decoding reads.
-const FORMAT_KEYS: [FieldKey; 21] = {
+const FORMAT_KEYS: [FieldKey; 25] = {
     use FieldKey::*;
     [
         Genotype,
@@ -141,6 +141,10 @@ const FORMAT_KEYS: [FieldKey; 21] = {
         VariantJunctionReads,
         PairedReads,
         SplitReads,
+        AlternateObservations,
+        SampleFilter,
+        PhredLikelihoods,
+        Likelihoods,
     ]
 };
 

@@ -147,8 +147,9 @@ fn may_have_structural_reads(samples: &impl SampleFields) -> bool {
         samples.for_each_number(key, |_, _, number| last_number = Some(number));
         last_number
     };
-    let read_counts =
-        [VariantPairs, VariantJunctionReads, PairedReads, SplitReads].into_iter().filter_map(get_last_number);
+    let read_counts = [VariantPairs, VariantJunctionReads, PairedReads, SplitReads, AlternateObservations]
+        .into_iter()
+        .filter_map(get_last_number);
     match read_counts.reduce(f64::max) {
         Some(read_count) => read_count > 0.0,
         None => samples.get_keys().has_other_keys && !samples.has_key(CopyNumber),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{Block, Detail, Selection, visit_rows};
+use fedvar_formats::description::SummaryDescription;
 use fedvar_formats::summary::{FORMAT_VERSION, PagedContig, PagedSummary, Section};
 use fedvar_genome::call_statistics::{CallStatistics, MIN_CARRIED_RECORD_COUNT, MIN_COHORT_SAMPLE_COUNT};
 use fedvar_genome::contig::ContigKey;
@@ -65,7 +66,10 @@ async fn inspect_version(
         sampled_calls =
             Some(sample_calls(access, &pin.object, &head).await.map_err(|error| error.into_task_error(&path))?);
     }
+    let needs_new_read = head.evidence_version == EvidenceVersion::RELEASE_0_4
+        && matches!(SummaryDescription::decode(&description), Ok(SummaryDescription::Dataset(dataset)) if dataset.needs_new_read(&head));
     Ok(InspectedSummary {
+        needs_new_read,
         sampled_calls,
         pin,
         description,

@@ -227,7 +227,7 @@ fn describe_dataset(
         kinds,
         record_count: calls.records.len() as u64,
         calls: Some(Default::default()),
-        has_several_people: !cohort.has_reference_blocks,
+        person_count: if cohort.has_reference_blocks { 1 } else { cohort.person_count },
         identity: Default::default(),
     };
     for contig in &model.contigs {

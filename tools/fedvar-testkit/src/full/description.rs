@@ -23,13 +23,14 @@ pub(super) fn classify_records(records: &[TemplateRecord]) -> RecordKinds {
     if records.iter().any(|record| record.is_symbolic || record.span.base_count() > MIN_STRUCTURAL_CALLER_LENGTH) {
         kinds.insert(RecordKinds::STRUCTURAL_CALLER);
         kinds.insert(RecordKinds::COPY_NUMBER_VARIANT);
+        kinds.insert(RecordKinds::TYPED_STRUCTURAL_VARIANT);
     }
     kinds
 }
 
 pub(super) const CALL_SET_NAME: &str = "cohort";
 
-fn infer_call_sets(records: &[TemplateRecord], file_count: usize) -> Vec<CallSet> {
+fn infer_call_sets(records: &[TemplateRecord], file_count: usize, person_count: u32) -> Vec<CallSet> {
     let facts = FileFacts {
         call_set: Some(CALL_SET_NAME),
         assay: None,
@@ -37,7 +38,7 @@ fn infer_call_sets(records: &[TemplateRecord], file_count: usize) -> Vec<CallSet
         kinds: classify_records(records),
         record_count: records.len() as u64,
         calls: Some(Default::default()),
-        has_several_people: true,
+        person_count,
         identity: Default::default(),
     };
     CallSetAssignment::infer(&vec![facts; file_count]).expect("the files are one call set").call_sets
@@ -55,8 +56,8 @@ pub(super) fn describe_dataset(
     let sample_names = header.lines().next_back().unwrap_or_default().split('\t').skip(9);
     let mut description = DatasetDescription {
         reference_digest: Some(reference_digest),
-        people: sample_names.map(hash_person_name).collect(),
-        call_sets: infer_call_sets(records, files.len()),
+        people: sample_names.clone().map(hash_person_name).collect(),
+        call_sets: infer_call_sets(records, files.len(), sample_names.count() as u32),
         file_hashes: files.iter().map(|file| hash_path(&file.path)).collect(),
         ..DatasetDescription::default()
     };

@@ -11,6 +11,7 @@ use std::time::Duration;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, DatasetVersion, RegistrationState};
+use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::grants::PoolKey;
 use fedvar_protocol::inspection::InspectionOptions;
 use fedvar_protocol::redaction::redact_quoted_values;
@@ -67,7 +68,11 @@ fn select_dataset<'a>(catalog: &'a Catalog, updates: &HashMap<DatasetVersion, Up
             return Some(0);
         }
         let is_readable = catalog.sites.get(&dataset.site).is_some_and(|site| !site.paused);
-        (is_readable && dataset.is_outdated()).then(|| 1 + u8::from(update.is_some_and(|update| update.is_reviewed)))
+        let is_reviewed = update.is_some_and(|update| update.is_reviewed);
+        // The catalog does not show all that can outdate a summary of 0.4.
+        let needs_review =
+            !is_reviewed && dataset.summary_path.is_some() && dataset.evidence_version == EvidenceVersion::RELEASE_0_4;
+        (is_readable && (needs_review || dataset.is_outdated())).then(|| 1 + u8::from(is_reviewed))
     };
     let ranked_datasets = catalog.datasets.values().filter_map(|dataset| Some((rank_dataset(dataset)?, dataset)));
     ranked_datasets.min_by_key(|&(rank, _)| rank).map(|(_, dataset)| dataset)
@@ -157,7 +162,7 @@ async fn update_dataset(
             false => commit_update(state, catalog, new_dataset, files, "reviewed an outdated dataset").await,
         };
     }
-    if !can_read_again(dataset, &files) {
+    if !can_read_again(&files) {
         return Err(reject_dataset("it has summaries, or the paths of its files' own targets are unknown"));
     }
     validator.options.trusts_index = dataset.trusts_index();

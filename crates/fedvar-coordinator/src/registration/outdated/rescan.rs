@@ -2,8 +2,6 @@
 //!
 //! The catalog stores no `person` or `sample_prefix`, so this keeps the people of each file as they were numbered.
 
-use std::collections::HashSet;
-
 use fedvar_formats::bgzf::MAX_BLOCK_SIZE;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::evidence_version::EvidenceVersion;
@@ -21,15 +19,14 @@ use crate::registration::inspection::{InspectedFiles, inspect_files};
 use crate::registration::positions::{round_entry, store_record};
 use crate::registration::validation::{Validator, reject_dataset};
 
-/// Returns whether a read of its `files` can make the outdated `dataset` current.
+/// Returns whether a read of its `files` can make an outdated dataset current.
 ///
-/// Without its summaries, each query would read more. The paths of the files' own targets are unknown, so those of a
-/// release before 0.4 cannot be parsed by today's rules. Version 0.1 stored no record.
-pub fn can_read_again(dataset: &Dataset, files: &DatasetFiles) -> bool {
-    let has_current_targets = dataset.evidence_version >= EvidenceVersion::RELEASE_0_4;
+/// Without its summaries, each query would read more. The paths of the files' own targets are unknown, so they
+/// cannot be parsed by today's rules. Version 0.1 stored no record.
+pub fn can_read_again(files: &DatasetFiles) -> bool {
     files.summary.is_none()
         && !files.registration_record.is_empty()
-        && files.files.iter().all(|file| file.summary.is_none() && (file.targets.is_none() || has_current_targets))
+        && files.files.iter().all(|file| file.summary.is_none() && file.targets.is_none())
 }
 
 pub fn create_request(file: &FileEntry) -> FileRequest {
@@ -94,7 +91,7 @@ fn replace_inspections(mut draft: DatasetDraft, mut inspected: InspectedFiles) -
         if (&entry.data, entry.has_people()) != (&active_entry.data, active_entry.has_people()) {
             return Err(reject_dataset(format!("file {:?} has changed, or now has other people", entry.data.path)));
         }
-        (entry.is_one_person, entry.targets) = (active_entry.is_one_person, active_entry.targets);
+        entry.is_one_person = active_entry.is_one_person;
         round_entry(entry);
         // The manifest can have named the call set and its assay.
         if let Some(call_set) =
@@ -108,10 +105,8 @@ fn replace_inspections(mut draft: DatasetDraft, mut inspected: InspectedFiles) -
     }
     check_sample_names(&definitions, &mut inspected)?;
     draft.assign_call_sets(&definitions, &mut inspected.files)?;
-    // The other targets of the active files are their gaps.
-    draft.files = DatasetFiles { files: Vec::new(), ..DatasetFiles::clone(&active_files) };
-    let digests: HashSet<_> = active_files.files.iter().filter_map(|file| file.targets).collect();
-    draft.files.targets.retain(|digest, _| digests.contains(digest));
+    // The targets of the active files are only their gaps.
+    draft.files = DatasetFiles { files: Vec::new(), targets: Default::default(), ..DatasetFiles::clone(&active_files) };
     let mut survey = fedvar_coverage::survey::DatasetSurvey::default();
     for (InspectedFile { entry, measurements, .. }, active_entry) in inspected.files.iter_mut().zip(&active_files.files)
     {
@@ -119,7 +114,7 @@ fn replace_inspections(mut draft: DatasetDraft, mut inspected: InspectedFiles) -
         if is_emptied(active_entry) {
             (entry.contigs, measurements.survey) = Default::default();
         }
-        survey.add_file(&measurements.survey, entry.targets.is_some());
+        survey.add_file(&measurements.survey, false);
     }
     limit_links(&mut inspected.files);
     set_contigs(&mut draft, &inspected.files, survey)?;

@@ -11,7 +11,7 @@ use super::rescan::create_request;
 use crate::error::ApiResult;
 use crate::registration::inspection::inspect_files;
 use crate::registration::sources::read_targets;
-use crate::registration::summary::apply_sampled_calls;
+use crate::registration::summary::apply_inspection;
 use crate::registration::validation::{Validator, reject_dataset};
 
 const MAX_SAMPLED_FILE_COUNT: usize = 24;
@@ -32,14 +32,12 @@ pub async fn review_dataset(validator: &Validator<'_>, dataset: &Dataset, files:
         }
         reviewed.has_checked_targets = true;
     }
-    if !dataset.call_sets.iter().any(|call_set| dataset.lacks_singleton_count(call_set)) {
-        return Ok(reviewed);
-    }
     if let Some(pin) = &files.summary {
         let request = InspectSummary { site: dataset.site.clone(), path: pin.object.path.clone(), previous: None };
         let summary = validator.readers.call_with_retries(&request).await?;
-        let calls = summary.sampled_calls.filter(|_| summary.pin.head_digest == pin.head_digest);
-        calls.into_iter().for_each(|calls| apply_sampled_calls(&mut reviewed.call_sets, calls));
+        if summary.pin.head_digest == pin.head_digest {
+            apply_inspection(&mut reviewed.call_sets, summary.sampled_calls, summary.needs_new_read);
+        }
         return Ok(reviewed);
     }
     for call_set in reviewed.call_sets.iter_mut().filter(|call_set| dataset.lacks_singleton_count(call_set)) {

@@ -36,7 +36,7 @@ async fn register_summary(client: &Client, id: &str) -> Result<()> {
     ensure!(
         summary_path.is_some(),
         "it is registered with its files. The service reads plain files again by itself, one dataset at a time; if they \
-         have summaries, or the log has a refusal, its steward must register it again"
+         have summaries or their own targets, or the log has a refusal, its steward must register it again"
     );
     ensure!(
         summary_path.as_ref().is_some_and(|path| !path.ends_with(".fvs")),
