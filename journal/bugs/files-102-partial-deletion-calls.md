@@ -12,4 +12,6 @@
 
 **Cost.** Such a miss needs the carriers of the calls that overlap it, so keys no longer answer it. A region is examined part by part, so segments that only different tasks see are not joined.
 
+Seven steps of rule cases had expected no effect of an earlier allele without an end. Four are inconclusive now, and the others leave that allele out with `min_position`.
+
 **Test.** `test_copy_number_calls.py`, and `test_structural_call_with_reads_and_reference_genotype_is_possible`.

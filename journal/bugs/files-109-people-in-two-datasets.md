@@ -8,4 +8,6 @@
 
 **What is left.** People who are accepted in two datasets still count twice, and existing pairs are not examined. Refusing every shared name would refuse `proband` and `S1`. Counting them once needs a map of person numbers between datasets in every merge, which was not attempted.
 
+**What failed.** The names were compared only during validation, so a review got two concurrent registrations accepted. The commit compares the datasets that changed meanwhile.
+
 **Test.** `test_duplicates_and_mismatches.py`. `test_few_people_in_two_datasets_count_once` is expected to fail.

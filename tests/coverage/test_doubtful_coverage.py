@@ -124,6 +124,16 @@ def test_targets_that_state_another_assembly_are_refused(federation):
         assert ("states assembly GRCh37" in process.stderr, process.returncode != 0) == (is_refused,) * 2, header
 
 
+@pytest.mark.parametrize(("database", "is_refused"), [("hg19", True), ("hg38", False)])
+def test_summary_keeps_the_assembly_that_its_targets_state(federation, database, is_refused):
+    (federation.directory / "capture.bed").write_text(f"track db={database}\nchr1\t0\t200\n")
+    name = federation.write_vcf("P1", "P1", [format_snv(100)])
+    federation.write_table("files.tsv", "path targets_path", f"{name} capture.bed")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    process = federation.add_dataset("--summary", "summary", whole_genome=False, check=False)
+    assert ("states assembly GRCh37" in process.stderr, process.returncode != 0) == (is_refused,) * 2, process.stderr
+
+
 def register_reference(federation, sequences):
     path, offset, index_lines = federation.directory / "reference.fa", 0, []
     with path.open("w") as file:

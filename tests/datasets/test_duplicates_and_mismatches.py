@@ -2,6 +2,7 @@
 
 import gzip
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.federation import format_snv
@@ -26,6 +27,18 @@ def test_same_cohort_on_another_assembly_is_refused_until_it_is_allowed(federati
         write_cohort(federation, "few", ["P1", "Q"]), "--assembly=GRCh38", dataset_id="few"
     )
     assert "lab has the names of 1" in process.stderr
+
+
+def test_only_one_of_concurrent_registrations_of_a_cohort_is_accepted(federation):
+    def is_refused(name):
+        return federation.is_refused(f"{name}.vcf.gz", dataset_id=name)
+
+    for cohort in "ABCDE":
+        names = [f"{cohort}{index}" for index in range(4)]
+        for name in names:
+            write_cohort(federation, name, [f"{cohort}{index}" for index in range(10)])
+        with ThreadPoolExecutor(len(names)) as executor:
+            assert list(executor.map(is_refused, names)).count(False) == 1
 
 
 def test_file_with_a_new_index_is_still_in_its_summary(federation):

@@ -104,6 +104,9 @@ pub struct DatasetDescription {
     /// The hashes of the heads of the last versions before this one that knew all of its `people`, newest first.
     #[serde(default)]
     pub earlier_head_digests: Vec<Digest>,
+    /// The assemblies that the headers of the files' own targets state.
+    #[serde(default)]
+    pub target_assemblies: BTreeSet<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -73,8 +73,9 @@ impl Version {
             description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
         }
         let is_current = |call_set| head.evidence_version.get_outdated_types(call_set) == TypeSet::NONE;
-        let is_reusable =
-            head.evidence_version >= EvidenceVersion::RELEASE_0_4 && description.call_sets.iter().all(is_current);
+        let is_reusable = head.evidence_version >= EvidenceVersion::RELEASE_0_4
+            && description.call_sets.iter().all(is_current)
+            && !description.needs_new_read(&head);
         let mut files = if is_reusable { decode_files(&state)? } else { Vec::new() };
         let lacks_singleton_count = |file: &FileState| file.column_count >= MIN_COHORT_SAMPLE_COUNT;
         if head.evidence_version == EvidenceVersion::RELEASE_0_4 && files.iter().any(lacks_singleton_count) {

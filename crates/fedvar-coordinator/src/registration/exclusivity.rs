@@ -102,10 +102,15 @@ pub fn iter_comparable_datasets<'a>(
     catalog: &'a Catalog,
     dataset: &'a Dataset,
 ) -> impl Iterator<Item = &'a Arc<Dataset>> {
-    catalog
-        .datasets
-        .values()
-        .filter(|other| (&other.site, &other.assembly) == (&dataset.site, &dataset.assembly) && other.id != dataset.id)
+    iter_site_datasets(catalog, dataset).filter(|other| other.assembly == dataset.assembly)
+}
+
+/// Yields the other datasets of the site of `dataset`.
+fn iter_site_datasets<'a>(
+    catalog: &'a Catalog,
+    dataset: &'a Dataset,
+) -> impl Iterator<Item = &'a Arc<Dataset>> + Clone {
+    catalog.datasets.values().filter(|other| other.site == dataset.site && other.id != dataset.id)
 }
 
 /// The files and the people in a dataset's record. Decoding the whole record takes milliseconds, and a site can have hundreds.
@@ -156,7 +161,9 @@ impl SourceComparer {
         sources: &SourceHashes,
     ) -> HashSet<DatasetKey> {
         let comparison = Comparison::new(self, catalog, dataset, sources);
-        let others = iter_comparable_datasets(catalog, dataset).filter(|other| comparison.check_dataset(other).is_ok());
+        let is_disjoint =
+            |other: &Dataset| other.assembly != dataset.assembly || comparison.check_dataset(other).is_ok();
+        let others = iter_site_datasets(catalog, dataset).filter(|other| is_disjoint(other));
         others.map(|other| (other.id.clone(), other.version)).collect()
     }
 
@@ -168,8 +175,10 @@ impl SourceComparer {
         catalog: &Catalog,
         dataset: &Dataset,
         sources: &SourceHashes,
+        skipped_datasets: &HashSet<DatasetKey>,
     ) -> ApiResult<BTreeMap<Name, u32>> {
-        let others = catalog.datasets.values().filter(|other| other.site == dataset.site && other.id != dataset.id);
+        let others = iter_site_datasets(catalog, dataset)
+            .filter(|other| !skipped_datasets.contains(&(other.id.clone(), other.version)));
         let (people, mut counts) = (&sources.added_people, BTreeMap::new());
         // A site with many large datasets compares a sample.
         let step = (people.len() * others.clone().count()).div_ceil(MAX_COMPARED_NAME_COUNT);
@@ -193,7 +202,7 @@ impl SourceComparer {
         Ok(counts)
     }
 
-    /// Fails if a dataset of `catalog` that is not among `disjoint_datasets` shares a file with `dataset`.
+    /// Fails if a dataset of `catalog` that is not among `disjoint_datasets` shares a file, or most people, with `dataset`.
     pub fn check_exclusive_sources(
         &self,
         catalog: &Catalog,
@@ -204,7 +213,8 @@ impl SourceComparer {
         let comparison = LazyCell::new(|| Comparison::new(self, catalog, dataset, sources));
         iter_comparable_datasets(catalog, dataset)
             .filter(|other| !disjoint_datasets.contains(&(other.id.clone(), other.version)))
-            .try_for_each(|other| comparison.check_dataset(other))
+            .try_for_each(|other| comparison.check_dataset(other))?;
+        self.count_shared_people(catalog, dataset, sources, disjoint_datasets).map(drop)
     }
 
     /// Returns `None` for a dataset of version 0.1, which stored no record.

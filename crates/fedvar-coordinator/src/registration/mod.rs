@@ -231,8 +231,10 @@ async fn validate_dataset(
     let files = Arc::new(DatasetFiles { arrival, ..files });
     let compare_sources = move || {
         let (catalog, comparer) = (state.ledger.get_local_catalog(), &state.source_comparer);
-        let dataset =
-            Dataset { shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources)?, ..dataset };
+        let dataset = Dataset {
+            shared_person_counts: comparer.count_shared_people(&catalog, &dataset, &sources, &Default::default())?,
+            ..dataset
+        };
         ApiResult::Ok((comparer.list_disjoint_datasets(&catalog, &dataset, &sources), Arc::new(dataset), sources))
     };
     let (disjoint_datasets, dataset, sources) = tokio::task::spawn_blocking(compare_sources).await??;

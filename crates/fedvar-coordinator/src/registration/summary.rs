@@ -85,6 +85,13 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
         });
         return Err(format!("it was not made for the reference of assembly {id}; run `fedvar summarize` {remedy}"));
     }
+    let is_other = |name: &&String| HumanAssembly::from_name(id).is_some_and(|human| human.name() != *name);
+    if let Some(name) = description.target_assemblies.iter().find(is_other) {
+        return Err(format!(
+            "a targets_path of its manifest states assembly {name}; use BED files of assembly {id}, and run `fedvar \
+             summarize --rebuild`"
+        ));
+    }
     if assembly.reference.is_none() {
         check_declared_lengths(&mut description, assembly)?;
     }

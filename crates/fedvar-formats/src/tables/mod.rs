@@ -15,7 +15,7 @@ pub use self::coverage_strata::CoverageStrata;
 pub use self::manifest::parse_manifest;
 pub use self::queryable_columns::QueryableColumns;
 pub use self::sheet::{Sheet, SheetRow, check_misplaced_withdrawals, parse_new_sheet, parse_sheet};
-pub use self::targets::parse_targets;
+pub use self::targets::{find_stated_assembly, parse_targets};
 
 /// The largest manifest, sample sheet or BED file, also after decompression.
 pub const MAX_TEXT_SIZE: u64 = 48 << 20;

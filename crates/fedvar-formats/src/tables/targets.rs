@@ -15,8 +15,9 @@ use super::{TableError, decode_text};
 pub(super) const MAX_TARGET_COUNT: usize = 1_000_000;
 const MAX_HEADER_LINE_COUNT: usize = 10_000;
 
-/// Fails if the header of `text` states only another assembly. One that names several, as a lifted file's does, passes.
-fn check_stated_assembly(text: &str, assembly: HumanAssembly) -> Result<(), TableError> {
+/// Returns the only assembly that the header of a targets file states. That of a lifted file names several.
+pub fn find_stated_assembly(bytes: &[u8]) -> Option<&'static str> {
+    let text = decode_text(bytes).ok()?;
     let is_header = |line: &&str| line.starts_with('@') || !matches!(parse_bed_line(line), Ok(Some(_)));
     let header = Vec::from_iter(text.lines().take_while(is_header).take(MAX_HEADER_LINE_COUNT));
     // The contigs of a Picard interval list decide, because its other lines can name the files of earlier steps.
@@ -25,9 +26,7 @@ fn check_stated_assembly(text: &str, assembly: HumanAssembly) -> Result<(), Tabl
         identify_contig_assembly(find_field("SN:")?, find_field("LN:")?.parse().ok())
     };
     let find_name = || identify_header_assembly(header.iter().filter(|line| !line.starts_with('@'))).ok()?.name;
-    let stated_name = header.iter().find_map(identify_contig).or_else(find_name);
-    let conflict = stated_name.and_then(|name| find_conflict(name, assembly.name()));
-    conflict.map_or(Ok(()), |conflict| Err(TableError::OtherAssembly(conflict)))
+    header.iter().find_map(identify_contig).or_else(find_name)
 }
 
 /// `resolve_key` returns the contig of a name. Targets in the pseudoautosomal regions of Y also apply to X.
@@ -38,7 +37,9 @@ pub fn parse_targets(
     assembly: Option<HumanAssembly>,
 ) -> Result<Targets, TableError> {
     let text = decode_text(bytes)?;
-    assembly.iter().try_for_each(|&assembly| check_stated_assembly(&text, assembly))?;
+    if let Some(conflict) = assembly.and_then(|assembly| find_conflict(find_stated_assembly(bytes)?, assembly.name())) {
+        return Err(TableError::OtherAssembly(conflict));
+    }
     let lines = parse_bed(&text, format)?;
     if !(1..=MAX_TARGET_COUNT).contains(&lines.included.len()) {
         return Err(TableError::TargetCount(lines.included.len()));

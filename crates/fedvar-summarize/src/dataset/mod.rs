@@ -368,6 +368,7 @@ fn build_metadata(
     long_intervals: LongIntervals,
 ) -> Result<SummaryMetadata> {
     description.call_sets = merge.get_call_sets().into();
+    description.target_assemblies = sources.target_assemblies.clone();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
     let collect_faults = || merge.collect_faults(&description, &sources.targets);
     let encode_state = || encode_files(&merge.iter_files().collect_vec());

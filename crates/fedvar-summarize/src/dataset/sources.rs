@@ -1,12 +1,12 @@
 //! The files that a manifest names.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_formats::summary::TargetSets;
-use fedvar_formats::tables::{TableError, parse_manifest, parse_targets};
+use fedvar_formats::tables::{TableError, find_stated_assembly, parse_manifest, parse_targets};
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::FileDefinition;
 use fedvar_reference::Reference;
@@ -36,6 +36,8 @@ pub struct Source {
 pub struct Sources {
     pub files: Vec<Source>,
     pub targets: TargetSets,
+    /// See [`fedvar_formats::description::DatasetDescription::target_assemblies`].
+    pub target_assemblies: BTreeSet<String>,
     pub reference_digest: Option<Digest>,
     /// One message for each file that is not in `files`, because it cannot be found.
     pub faults: Vec<String>,
@@ -90,6 +92,7 @@ impl Sources {
             bail!("{manifest} names {path:?} twice");
         }
         let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());
+        let mut target_assemblies = BTreeSet::new();
         for source in definitions.iter().filter_map(FileDefinition::get_targets_source).unique() {
             let (path, format) = &source;
             let parse = |bytes: &[u8]| {
@@ -100,6 +103,7 @@ impl Sources {
                 location.read_content()?.with_context(|| format!("cannot read {location}: it does not exist"))?;
             let intervals = parse(&content).with_context(|| format!("cannot parse {location}"))?;
             let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
+            target_assemblies.extend(find_stated_assembly(&content).map(String::from));
             digests.insert(source, digest);
             targets.insert(digest, intervals);
         }
@@ -117,7 +121,7 @@ impl Sources {
         let outcomes = itertools::izip!(definitions, locations, versions).map(create_source);
         let (files, faults): (Vec<_>, Vec<String>) = outcomes.partition_result();
         ensure!(!files.is_empty(), "no file of {manifest} exists; its paths are relative to --root: {}", faults[0]);
-        Ok(Self { files, targets, reference_digest, faults })
+        Ok(Self { files, targets, target_assemblies, reference_digest, faults })
     }
 
     /// Without a reference, the files that `version` has stay unchanged, whichever reference it was made for.
