@@ -6,7 +6,7 @@ and the workers used 137 CPU s.
 The generalized table expired with its read, although the sheet is pinned by its hash, and was built again on the interactive threads.
 
 A sheet is now confirmed like a file: a worker reads it, compares the hash, and keeps the table. A sheet above 256 KiB is parsed on the batch threads. The tester's run then had no partial
-answer, took at most 0.6 s, and used 4 CPU s, with a debug build on a busy machine.
+answer, took at most 0.6 s, and used 4 CPU s, with a debug build on a busy machine. Over three periods it had none either, took at most 0.4 s, and used 18 CPU s.
 
 A confirmation still reads the whole sheet. A one-byte check would need a validator, and a sheet is pinned without one so that replicas can differ.
 
