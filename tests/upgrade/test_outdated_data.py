@@ -17,18 +17,22 @@ COUNT_FIELDS |= {"sample_count", "called_sample_count", "missing_sample_count", 
 COUNT_FIELDS |= {"allele_frequency", "filtered_carrier_count", "uncounted_datasets", "position", "alternate"}
 
 
-def correct_frequencies(result):
-    """Version 0.2 showed a frequency of 0 beside an uncounted hit. Since 0.3, its stored results show none."""
-    if result.get("carrier_count") is None and result.get("carrier_frequency") == 0:
-        return result | {"carrier_frequency": None, "allele_frequency": None}
-    return result
+def mask_unknown_counts(result):
+    """Beside an uncounted hit, 0.2 showed frequencies of 0, and 0.4 counts of 0. Their stored results now show null."""
+    if result.get("carrier_count", 0) is not None:
+        return result
+    if result.get("carrier_frequency") == 0:
+        result = result | {"carrier_frequency": None, "allele_frequency": None}
+    kinds = ["filtered", "off_target", "low_quality", "unknown_quality"]
+    names = ["homozygous_count", "hemizygous_count", *(f"{kind}_carrier_count" for kind in kinds)]
+    return result | {name: None for name in names if result.get(name) == 0}
 
 
 @contextmanager
 def start_upgraded_cluster(directory, release):
     with open_archive(directory, f"cluster-{release}.tar.xz") as deployment:
         deployment.start_all_nodes()
-        yield deployment, json.loads((directory / "expected.json").read_text(), object_hook=correct_frequencies)
+        yield deployment, json.loads((directory / "expected.json").read_text(), object_hook=mask_unknown_counts)
 
 
 def iter_documents(expected, dataset):

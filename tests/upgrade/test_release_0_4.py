@@ -6,7 +6,7 @@ import shutil
 import pytest
 from create_dataset_fixture import DATASETS, list_events, register_release
 from deployment import call_api, wait_until
-from test_outdated_data import get_result, iter_documents, start_upgraded_cluster
+from test_outdated_data import get_result, iter_documents, mask_unknown_counts, start_upgraded_cluster
 from test_upgrade import assert_superset, open_archive
 
 
@@ -55,7 +55,7 @@ def test_datasets_and_summaries_keep_their_hits_and_withdrawals(tmp_path):
 @pytest.mark.parametrize("archive_name", ["cluster-0.4.tar.xz", "misjudged-stores-0.4.tar.xz"])
 def test_stores_open_whole_even_after_a_start_of_0_3(tmp_path, archive_name):
     with open_archive(tmp_path, archive_name) as deployment:
-        expected = json.loads((tmp_path / "expected.json").read_text())
+        expected = json.loads((tmp_path / "expected.json").read_text(), object_hook=mask_unknown_counts)
         deployment.start_coordinators()
         deployment.wait_for_coordinators()
         for index in range(3):
