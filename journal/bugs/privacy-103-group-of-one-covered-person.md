@@ -28,7 +28,7 @@ their values. A dataset with one stratum has the same classes as before.
 ## What remains
 
 Gaps, missing calls, and the up to 10% in which similar targets differ can still leave one person of a group at a locus. Without `sex_column`, the service does not know who is male. A locus that only one person
-of the whole dataset covers shows their genotype without any group.
+of the whole dataset covers shows their genotype without any group. The counts that registration prints are those of one stratum, so they can be too low.
 
 ## Tests
 

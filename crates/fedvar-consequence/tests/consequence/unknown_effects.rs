@@ -249,3 +249,23 @@ fn mnv_is_found_by_its_own_name_and_by_that_of_each_codon() {
     }
     assert!(checked_count > 8000, "{checked_count}");
 }
+
+/// An open bug: the insertion's anchor base is in the intron, which the filter does not read.
+#[test]
+#[should_panic(expected = "frameshift Variant")]
+fn symbolic_insertion_before_an_exon_is_found_by_its_possible_terms() {
+    let gene = Gene::new(CODING_BASES, false);
+    let variant = Variant { position: 47, reference: "G".into(), alternate: "<INS>".into(), end: 47 };
+    assert_found(&gene.translate(GeneticCode::Standard).unwrap(), "frameshift", &variant, &gene.sequence);
+}
+
+/// An open bug: the intron ends the deletion's repeat, and the lysines continue for over 10 residues after it.
+#[test]
+#[should_panic(expected = "fs Variant")]
+fn frameshift_in_an_interrupted_repeat_is_found_by_its_name() {
+    let gene = Gene::new(&format!("ATG{}GCTTAA", "AAA".repeat(20)), false);
+    let (model, variant) = (gene.translate(GeneticCode::Standard).unwrap(), gene.map_change("c.5del").unwrap());
+    let effect = model.predict_effect(&variant, Default::default(), &gene.sequence);
+    assert!(effect.format_protein_change().unwrap().starts_with("p.Ala22"));
+    assert_found(&model, "p.Ala22fs", &variant, &gene.sequence);
+}
