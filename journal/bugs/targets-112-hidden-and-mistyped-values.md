@@ -1,9 +1,11 @@
 # Hidden values looked like a typing error, and a real one was not refused
 
 Found by independent testers of 0.4. With the default `min_cohort_size`, a query for the affected said "nobody is genotyped", "check their spelling" and "Not covered by" beside 70 carriers whose values were hidden.
-A lone `status=afected` in an undeclared column gave the same answer, and `status!=afected` counted everybody.
+A lone `status=afected` in an undeclared column gave the same answer.
 
-A value that no sheet shows was refused only beside one that a sheet does show. A lone one is now refused too, unless a site has not answered or a carrier has unknown values. The refusal cannot tell a
+A value that no sheet shows was refused only beside one that a sheet does show. A lone one is now refused too, unless a site has not answered or a carrier has unknown values.
+The first version also refused a right value that only the selected datasets lack, and a hit in a sites-only file; the model of `feature_pairs` showed both. So a query with `sites`, `datasets` or a hit
+is answered, and a lone typing error in `none` still excludes nobody. The refusal cannot tell a
 hidden value from a wrong one, which would disclose it, and says so.
 
 Beside `unknown_values`, an answer omits `no_genotypes`. With `people`, an uncovered dataset is one in which no selected person is covered, and the command line now says that. The reason is dropped only when the answer is rendered: `combine: all` removes

@@ -179,8 +179,9 @@ def test_lone_value_that_no_sheet_shows_is_refused_unless_a_carrier_can_have_it(
     path = write_cohort(federation, ["case f EUR"] * 2 + ["control f EUR"] * 10)
     federation.add_dataset(path, *SHEET_OPTIONS)
     for target in ({"variant": "chr1:1200:A:G"}, {"region": "chr1:1100-1200"}):
-        for condition in (["contrl"], {"none": ["contrl"]}):
-            assert federation.run_query(**target, people={"status": condition})["error"]["code"] == "unknown_value"
+        request = target | {"people": {"status": ["contrl"]}}
+        assert federation.run_query(**request)["error"]["code"] == "unknown_value"
+        assert federation.get_result(**request, datasets=["lab"])["verdict_reasons"] == ["no_genotypes"]
     for target in ({"variant": "chr1:100:A:G"}, {"region": "chr1:1-200"}):
         result = federation.get_result(**target, people={"status": ["case"]})
         assert result["verdict_reasons"] == ["unknown_values"]
