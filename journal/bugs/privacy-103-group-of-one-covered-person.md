@@ -32,4 +32,4 @@ of the whole dataset covers shows their genotype without any group. The counts t
 
 ## Tests
 
-`no_selection_isolates_people_among_those_who_are_covered`, `test_no_group_has_one_genome_among_panels` and `test_no_group_has_one_male`.
+`no_selection_isolates_people_among_those_who_are_covered`, `test_no_group_has_one_genome_among_panels` and `test_no_group_has_one_male`. `test_no_group_has_one_called_person` is expected to fail.

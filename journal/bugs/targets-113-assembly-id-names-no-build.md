@@ -16,4 +16,4 @@ Without a reference, an ID that contains a build's name and is no alias is refus
 A cluster cannot have two references of one build. An assembly that an earlier release registered so keeps answering: a stated build is compared with that of its reference, and a target in a pseudoautosomal
 region is refused with the remedy. If its ID contains no build's name, a client still cannot compare a file's header with it, so the changelog tells admins to register it again.
 
-Test: the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.
+Tests: `test_unnamed_build.py`, whose second test is expected to fail and has no reference, and the end of `summary_with_moved_records_needs_an_assembly_that_moves_them`. The refusals on an earlier release's assembly were checked on a cluster that 0.4 had written, and have no test.

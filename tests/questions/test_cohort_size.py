@@ -5,6 +5,7 @@ import random
 
 import pytest
 from support.federation import format_snv, start_federation
+from support.known_bugs import check_promise
 
 COLUMNS = ["status", "sex", "ancestry"]
 SHEET_OPTIONS = ["--samples", "samples.tsv", "--queryable-columns", ",".join(COLUMNS)]
@@ -228,3 +229,17 @@ def test_no_group_has_one_male(federation):
     federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status", "--sex-column", "sex")
     assert list_group_sizes(federation, "chrX:5000000:A:G", "hemizygous_count") == {None: 5, "control": 6}
     assert list_group_sizes(federation, "chrX:5000000:A:G") == {None: 5, "case": 9, "control": 16}
+
+
+@pytest.mark.known_bug("privacy-103", "missing calls leave one called person in a group")
+def test_no_group_has_one_called_person(federation):
+    calls = ["0/1"] + ["./."] * 4 + ["0/0"] * 5
+    path = federation.write_vcf(
+        "cohort", " ".join(f"P{index}" for index in range(10)), [format_snv(100, " ".join(calls))]
+    )
+    federation.write_table(
+        "samples.tsv", "sample status", *(f"P{i} {'case' if i < 5 else 'control'}" for i in range(10))
+    )
+    federation.add_dataset(path, "--samples", "samples.tsv", "--queryable-columns", "status")
+    sizes = list_group_sizes(federation, "chr1:100:A:G", "called_sample_count")
+    check_promise(1 not in sizes.values(), sizes)
