@@ -20,3 +20,7 @@ its own user's.
 **Cost.** Two of the longest lists are planned at a time, and about 14 can wait for that. Further ones get 429.
 
 **Tests.** `tests/operations/test_query_limits.py`. With 0.4, its two tests of memory reach 7,360 and 2,247 MiB.
+
+**Not done.** The tester's scripts peak at 538 to 1,614 MiB, but were not run with ten times their users. A lead that many
+annotations take a worker past its sizing was not reproduced. By reading, each annotation has at least one task of 2,048 lookups
+running for each dataset, which exceeds the intended 2 million above 1,000 datasets.

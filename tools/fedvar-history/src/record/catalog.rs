@@ -112,7 +112,9 @@ impl Recorder {
         for path in [&mut files.summary_path, &mut files.samples_path, &mut files.targets_path].into_iter().flatten() {
             *path = source.directory.join(&path).display().to_string();
         }
-        build_dataset_request(&self.federation.assembly, site_id, &files)
+        // A watched dataset can have the same cohort at the same site. It has another assembly, so no query counts both.
+        let allow_shared_names = self.options.has_scenario(Scenario::Watches);
+        DatasetRequest { allow_shared_names, ..build_dataset_request(&self.federation.assembly, site_id, &files) }
     }
 
     /// Registers `placement`, or deletes the dataset.
