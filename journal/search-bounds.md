@@ -34,3 +34,20 @@ share a codon are combined.
 
 **No reference.** Relating every indel of equal length within 100 bases would make left-aligned misses inconclusive too. Two spellings can be one
 variant only if the right one, with its anchor, continues the repeat of the left one's unit. So two left-aligned indels are never related.
+
+## Measured
+
+`benchmarks/inconclusive_share.py` on `hospitals` at scale 0.25, with 459 people at 10 sites:
+
+| Misses that are inconclusive | 0.4 | 0.5 |
+| --- | --- | --- |
+| SNVs, indels, regions of 10 bases | 0 of 4,934, 4,997 and 601 | The same |
+| `lof` in 320 genes, with either value of `calls` | 2 of 41 | 41 of 41 |
+
+The rise comes from the rule for transcripts that do not map, which each synthetic gene has, and not from these bounds. It was measured before any later change of that rule.
+No call of that federation changes a verdict under `calls`, so it does not show what hidden calls cost.
+
+In the repeat of calls-109, a first calibration took 0.43 s of CPU for each miss, against 6 to 12 s in 0.4. A base of a haplotype was then given 2.5 times the weight.
+
+The model of `feature_pairs` has no budget. Its contig is one repeat, and on seed 1004 two answers were inconclusive without a listed variant where the model has "absent".
+The budget is the likely cause, which was not confirmed.

@@ -289,6 +289,9 @@ impl NaiveScan {
                     let flanks = flanks.into_iter().filter(|(start, end)| start <= end);
                     intervals.extend(flanks.map(|(start, end)| (start, end, &*variant.alternate)));
                 }
+                if variant.end == position && variant.alternate != "<INS>" {
+                    intervals.push((position, position + 2_500_000, &*variant.alternate));
+                }
                 if let [Some(low), Some(high)] = get_info("CIEND")[..] {
                     intervals.push((
                         variant.end.saturating_add_signed(low),

@@ -130,6 +130,7 @@ async fn create_dataset<'a>(
         assembly: "random".into(),
         files,
         whole_genome: true,
+        allow_shared_names: true,
         ..Default::default()
     };
     cluster.client.register_dataset(&id, &request, |_| {}).await.unwrap();

@@ -123,9 +123,13 @@ impl Dataset {
         let mut model = std::iter::repeat_with(|| Model::generate_at_loci(random, &loci)).find(is_registrable).unwrap();
         let people: BTreeSet<_> = model.files.iter().flat_map(|file| file.people.clone()).collect();
         let (people, withdrawal_rate) = (Vec::from_iter(people), *[0.0, 0.2].choose(random).unwrap());
-        let entries = Vec::from_iter(model.files.iter().map(|file| ManifestEntry::generate(random, file, &people)));
-        let (withdrawn_people, people): (Vec<_>, _) =
+        let mut entries = Vec::from_iter(model.files.iter().map(|file| ManifestEntry::generate(random, file, &people)));
+        let (withdrawn_people, people): (Vec<_>, Vec<_>) =
             people.into_iter().partition(|_| random.random_bool(withdrawal_rate));
+        // Beside a withdrawal, a sites-only file without a person makes the dataset unverified, which has its own tests.
+        for (entry, _) in entries.iter_mut().zip(&model.files).filter(|(_, file)| file.people.is_empty()) {
+            entry.person = entry.person.or(withdrawn_people.first().map(|person| *people.first().unwrap_or(person)));
+        }
         let profiles = Vec::from_iter(model.files.iter().map(|file| find_profile(file, &model.files)));
         for (file, profile) in model.files.iter_mut().zip(profiles) {
             (file.covered_classes, file.content.has_reference_blocks) = profile;
@@ -185,7 +189,8 @@ impl Dataset {
             "site": SITE_IDS[self.site_index],
             "assembly": if self.is_lifted { "old" } else { "new" },
             "max_detail": format_detail(self.max_detail),
-            "whole_genome": true, "allow_shared_names": true,
+            "whole_genome": true,
+            "allow_shared_names": true,
             "samples_path": format!("{id}-samples.tsv"),
             "min_cohort_size": 1, "queryable_columns": ["status"],
             "targets_path": model.dataset_targets.as_ref().map(|targets| write_targets(site, format!("{id}.bed"), targets)),
@@ -242,6 +247,9 @@ impl Federation {
         let body =
             json!({"reference_url": reference_url, "chain_urls": {"old": chain_url}, "annotation_url": annotation_url});
         federation.send_change("PUT /v1/assemblies/new", body).await;
+        // A query of an undeclared value that no consulted sheet has is refused.
+        let column = json!({"type": "category", "values": ["affected", "control"]});
+        federation.send_change("PUT /v1/columns/status", column).await;
         federation.send_change("PATCH /v1/sites/uncached", json!({"cache_ttl_s": 0})).await;
         federation
     }
