@@ -220,7 +220,7 @@ async fn run_own_tasks(
     }
     let unknown_values = execution.merger.list_unknown_values();
     let answer = execution.finish().await?;
-    if plan.checks_people_values && !unknown_values.is_empty() {
+    if plan.checks_people_values && !unknown_values.is_empty() && !plan.datasets.is_empty() {
         Box::pin(check_people_values(plan, &answer, directory, context, permit, sink, unknown_values)).await?;
     }
     let is_complete = answer.sites.iter().all(|site| site.failure.is_none());

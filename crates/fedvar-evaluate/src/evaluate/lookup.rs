@@ -155,7 +155,11 @@ impl Evaluator<'_> {
         }
         if !is_mate_search && !is_count_only && !result.counts.exists() {
             details.is_excluded = is_filtered;
-            result.has_witness = self.find_witness(&key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
+            // A match that the filter leaves out can extend the key beyond the lookup's blocks.
+            let mut witness_key = key;
+            witness_key.span.end = key.span.end.min(lookup.interval.end);
+            result.has_witness =
+                self.find_witness(&witness_key, &result.counts, blocks, &matching_rows, &overlapping_rows)?;
             if self.has_divided_variant(&key, &matcher, &nearby_rows)? {
                 result.reasons |= Reason::RelatedVariants;
             }
