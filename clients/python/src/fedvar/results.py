@@ -76,7 +76,7 @@ class Row(Consequence):
     site_count: int
     sample_count: int
     missing_sample_count: int
-    off_target_carrier_count: int
+    off_target_carrier_count: int | None
     carrier_frequency: float | None
     allele_frequency: float | None
 
