@@ -7,3 +7,5 @@
 **Fix.** The name has both. The errors list the known fields and operators, and the help of `--calls` says that a call without quality fields counts.
 
 **Test.** `tests/clients/test_lost_input.py`.
+
+**Open.** A region has no `unknown_quality_carrier_count`, which needs one more set of people in each task (`test_region_counts_the_carriers_of_unknown_quality`, expected to fail).

@@ -36,12 +36,12 @@ export function StaleWarning({ document }: { document: QueryDocument }) {
 }
 
 // Returns the label of a site and the fraction of its bar that is filled. Only the whole answer has a verdict.
-function describeSite(site: SiteResult, maxCarrierCount: number): [string, number] {
+function describeSite(site: SiteResult, maxCarrierCount: number, selectsPeople: boolean): [string, number] {
   const { completed_task_count: completedCount = 0, task_count: taskCount = 1 } = site.progress ?? {};
   if (site.state === "running") return [`${completedCount} of ${taskCount} tasks`, completedCount / taskCount];
   if (site.state === "incomplete") return ["incomplete", 0];
   if (site.progress) return ["complete", 1];
-  if (site.sample_count === 0 && site.exists === null) return ["not covered", 0];
+  if (site.sample_count === 0 && site.exists === null) return [selectsPeople ? "nobody selected" : "not covered", 0];
   if (site.carrier_count == null) return site.exists ? ["present", 1] : ["no hit", 0];
   return [
     `${formatCount(site.carrier_count)} / ${formatCount(site.sample_count)}`,
@@ -71,7 +71,9 @@ export function SitesCard({ document, catalog }: { document: QueryDocument; cata
 
   function renderSite(site: SiteResult) {
     const isFiltered = site.state === "complete" && document.result?.verdict_reasons?.includes("filtered");
-    const [label, fraction] = isFiltered ? ["filtered", 0] : describeSite(site, maxCarrierCount);
+    const [label, fraction] = isFiltered
+      ? ["filtered", 0]
+      : describeSite(site, maxCarrierCount, Boolean(document.query.people));
     const name = catalog.sites.find(({ id }) => id === site.id)?.name ?? site.id;
     return (
       <div key={site.id} class={`site ${site.state}`} title={`${name}: ${site.reason ?? site.datasets.join(", ")}`}>

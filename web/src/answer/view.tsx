@@ -126,7 +126,7 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
     <>
       <p class="finding">{describeFinding(result)}</p>
       {query.people && result.sample_count === 0 && result.verdict_reasons?.includes("no_genotypes") && (
-        <p>No covered person has the selected values; check their spelling.</p>
+        <p>No covered person shows the selected values; rare values are hidden.</p>
       )}
       {counts.length > 0 && (
         <dl>

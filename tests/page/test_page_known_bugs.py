@@ -1,0 +1,21 @@
+"""Misleading output that is not fixed yet."""
+
+import pytest
+from support.browser import send_list
+from support.known_bugs import check_promise
+
+
+@pytest.mark.known_bug("clients-112", "a region does not say that its high-quality carriers have no quality fields")
+def test_region_counts_the_carriers_of_unknown_quality(service):
+    result = service.run_query(kind="count", region="chr17:101-101", calls="high_quality")["result"]
+    assert result["carrier_count"] > 0
+    check_promise(result.get("unknown_quality_carrier_count") == result["carrier_count"], result)
+
+
+@pytest.mark.known_bug("clients-113", "the page's download of a list names an invalid row by its index")
+def test_download_names_the_row_of_an_error(page, spreadsheet):
+    page.locator("input[type=file]").set_input_files(spreadsheet)
+    assert "1 error" in send_list(page)
+    with page.expect_download() as download:
+        page.get_by_role("button", name="TSV", exact=True).click()
+    check_promise("variants[7]" not in download.value.path().read_text(), "variants[7]")
