@@ -86,19 +86,24 @@ impl Runner {
         let cluster = TestCluster::start_with_options(options).await;
         let site = cluster.add_site("s1", Behavior::default()).await;
         let second_server = Site::serve_directory(&site.directory, Behavior::default()).await.unwrap();
-        let request = SiteRequest { url: second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
-        cluster.client.put_site("s2", &request).await.unwrap();
-        let has_outages = path.mode == QueryMode::WithOutage;
+        let runner = Self { site, second_server, cluster, path, usage: PathUsage::new(path), watch_event_count: 0 };
+        runner.put_site("s1").await;
+        runner.put_site("s2").await;
+        runner
+    }
+
+    async fn put_site(&self, site_id: &str) {
+        let server = if site_id == "s1" { &self.site.server } else { &self.second_server };
+        let request = SiteRequest { url: server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
+        self.cluster.client.put_site(site_id, &request).await.unwrap();
+        let has_outages = self.path.mode == QueryMode::WithOutage;
         let update = SiteUpdate {
-            resident: (path.warm_up == WarmUp::WaitForCounts).then_some(Some(Resident::Counts)),
+            resident: (self.path.warm_up == WarmUp::WaitForCounts).then_some(Some(Resident::Counts)),
             cache_ttl_s: has_outages.then_some(Some(SHORT_CACHE_TTL.as_secs_f64())),
             stale_if_error_s: has_outages.then_some(Some(3600.0)),
             ..SiteUpdate::default()
         };
-        for site_id in ["s1", "s2"] {
-            cluster.client.update_site(site_id, &update).await.unwrap();
-        }
-        Self { site, second_server, cluster, path, usage: PathUsage::new(path), watch_event_count: 0 }
+        self.cluster.client.update_site(site_id, &update).await.unwrap();
     }
 
     /// Returns a description of each step that fails.
@@ -258,7 +263,21 @@ impl Runner {
         Ok(document)
     }
 
+    /// A site keeps the withdrawals of its removed datasets, and the next case can have the same names.
     async fn clear_catalog(&self) {
+        let list: Value = self.cluster.client.get_collection("datasets").await.unwrap();
+        let datasets = list["datasets"].as_array().unwrap().iter();
+        let withdrawn_datasets = datasets.filter(|dataset| dataset["withdrawn_count"].as_u64() > Some(0));
+        let site_ids: std::collections::BTreeSet<_> =
+            withdrawn_datasets.map(|dataset| dataset["site"].as_str().unwrap()).collect();
+        self.remove_datasets_and_assemblies().await;
+        for site_id in site_ids {
+            self.cluster.client.delete_resource("sites", site_id).await.unwrap();
+            self.put_site(site_id).await;
+        }
+    }
+
+    async fn remove_datasets_and_assemblies(&self) {
         for collection in ["datasets", "assemblies"] {
             let list: Value = self.cluster.client.get_collection(collection).await.unwrap();
             let ids = list[collection].as_array().unwrap().iter().map(|entry| entry["id"].as_str().unwrap());
