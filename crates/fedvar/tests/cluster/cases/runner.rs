@@ -93,8 +93,16 @@ impl Runner {
     }
 
     async fn put_site(&self, site_id: &str) {
-        let server = if site_id == "s1" { &self.site.server } else { &self.second_server };
-        let request = SiteRequest { url: server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() };
+        let Behavior { max_concurrent_reads, max_read_duration_s, .. } = Behavior::default();
+        let request = match site_id {
+            "s1" => SiteRequest {
+                url: self.site.server.get_url(),
+                max_concurrent_reads,
+                max_read_duration_s: Some(Some(max_read_duration_s)),
+                ..SiteRequest::default()
+            },
+            _ => SiteRequest { url: self.second_server.get_url(), max_concurrent_reads: 50, ..SiteRequest::default() },
+        };
         self.cluster.client.put_site(site_id, &request).await.unwrap();
         let has_outages = self.path.mode == QueryMode::WithOutage;
         let update = SiteUpdate {

@@ -1,0 +1,114 @@
+"""Cases that earlier fixes left open. Each test asserts its control first."""
+
+import pytest
+from support.federation import format_snv
+from support.known_bugs import check_promise
+from support.polling import wait_until
+from support.sample_data import write_reference
+from support.sources import write_sources
+from support.watches import Members
+
+
+def register_deletions(federation, spans, is_summary=False):
+    records = [f"chr1 {start} . N <DEL> . PASS SVTYPE=DEL;END={end} GT 0/1" for start, end in spans]
+    names = [federation.write_vcf("P1", "P1", records)]
+    federation.add_dataset(*(write_sources(federation, names)[2] if is_summary else names))
+
+
+def get_deletion_verdict(federation, region, kind="count", **condition):
+    return federation.get_result(kind=kind, region=region, filter={"variant_types": ["DEL"], **condition})["verdict"]
+
+
+@pytest.mark.parametrize(
+    ("is_summary", "cache_ttl_s", "start", "length"),
+    [(False, 300, 1_100_000, 200_000), (True, 0, 18_900_000, 2_600_000)],
+)
+@pytest.mark.known_bug("files-102", "segments are joined only within one task or window")
+def test_segments_are_joined_across_the_parts_of_a_region(federation, is_summary, cache_ttl_s, start, length):
+    federation.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": cache_ttl_s})
+    starts = range(start, start + length, length // 5)
+    register_deletions(federation, [(position, position + length // 5 - 200) for position in starts], is_summary)
+    verdicts = [
+        (kind, get_deletion_verdict(federation, f"chr1:{start}-{start + length}", kind, min_reciprocal_overlap=0.8))
+        for kind in ("count", "count", "exists", "records")
+    ]
+    assert verdicts[0] == ("count", "inconclusive")
+    check_promise(all(verdict != "absent" for _, verdict in verdicts), verdicts)
+
+
+@pytest.mark.known_bug("files-102", "segments outside the region are not joined")
+def test_segments_outside_the_region_are_joined(federation):
+    register_deletions(federation, [(100_000, 160_000), (165_000, 230_000), (235_000, 300_000)])
+    assert get_deletion_verdict(federation, "chr1:90000-310000", min_length=100_000) == "inconclusive"
+    verdict = get_deletion_verdict(federation, "chr1:180000-200000", min_length=100_000)
+    check_promise(verdict != "absent", verdict)
+
+
+@pytest.mark.known_bug("files-103", "an overlap does not bound the length that a caller must resolve")
+def test_reciprocal_overlap_bounds_the_length_that_a_caller_must_resolve(federation):
+    segments = [(1000, 300_000, ".", 2), (300_001, 305_000, "<DEL>", 1), (305_001, 399_000, ".", 2)]
+    records = [f"chr1 {start} . N {alt} . PASS END={end} GT:CN ./.:{count}" for start, end, alt, count in segments]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    condition = {"min_length": 50, "min_reciprocal_overlap": 0.5}
+    assert get_deletion_verdict(federation, "chr1:110000-110060", **condition, max_length=200) == "inconclusive"
+    verdict = get_deletion_verdict(federation, "chr1:110000-110060", **condition)
+    check_promise(verdict != "absent", verdict)
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+@pytest.mark.known_bug("privacy-103", "a file of one contig can have one person of a group")
+def test_no_group_has_one_person_with_a_file_of_a_contig(federation, is_summary):
+    """One case and ten controls have a file of chrM."""
+    people = [f"P{index}" for index in range(20)]
+    names = [
+        federation.write_vcf("nuclear", " ".join(people), [format_snv(100, " ".join(["0/1"] * 20))]),
+        federation.write_vcf("mito", " ".join(people[9:]), [format_snv(3243, " ".join(["1"] + ["0"] * 10), "chrM")]),
+    ]
+    rows = (f"{name} {'case' if index < 10 else 'control'}" for index, name in enumerate(people))
+    federation.write_table("samples.tsv", "sample status", *rows)
+    source = write_sources(federation, names)[2] if is_summary else names
+    federation.add_dataset(*source, "--samples", "samples.tsv", "--queryable-columns", "status")
+
+    def list_sizes(variant):
+        return [
+            group["sample_count"] for group in federation.get_result(variant=variant, group_by=["status"])["groups"]
+        ]
+
+    assert min(list_sizes("chr1:100:A:G")) >= 5
+    sizes = list_sizes("chrM:3243:A:G")
+    check_promise(not any(0 < size < 5 for size in sizes), sizes)
+
+
+def test_watch_of_a_mitochondrial_identifier_can_name_hg19(federation):
+    identifiers_path = federation.write_table(
+        "ids.vcf", "##fileformat=VCFv4.2", "#CHROM POS ID REF ALT QUAL FILTER INFO", "chrM 3243 rs199474657 A G . . ."
+    )
+    reference_url = write_reference(federation.directory / "reference.fa", "chrM", "A" * 16_569)
+    assembly = {"reference_url": reference_url, "identifiers_url": identifiers_path.as_uri()}
+    federation.service.register_resource("assemblies/GRCh37", assembly)
+    federation.add_dataset(federation.write_vcf("a", "P1", [format_snv(3243, "1", "chrM")]), "--assembly", "GRCh37")
+    assert federation.get_result(assembly="hg19", variant="rs199474657")["verdict"] == "present"
+    members = Members(federation)
+    for name in ("GRCh37", "hg19"):
+        members.client.create_watch("rs199474657", assembly=name)
+    wait_until(lambda: all(watch["state"] == "active" or "error" in watch for watch in members.client.list_watches()))
+    control_code, code = members.list_error_codes()
+    assert control_code is None
+    assert code is None
+
+
+@pytest.mark.known_bug("privacy-102", "a withdrawn person's sites-only file returns without its owner")
+def test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner(federation):
+    paths = [
+        federation.write_vcf("c", "P1", [format_snv(100)]),
+        federation.write_vcf("s", "", ["chr1 200 . A G . PASS ."]),
+    ]
+    federation.write_table("samples.tsv", "sample withdrawn", "P1 no", "P2 yes")
+    federation.write_table("files.tsv", "path person", "c.vcf.gz ", "s.vcf.gz P2")
+    federation.add_dataset("--manifest", "files.tsv", "--samples", "samples.tsv")
+    federation.add_dataset(*paths, check=False)
+    assert federation.get_result(variant="chr1:200:A:G")["verdict"] != "present"
+    federation.run_command("dataset", "remove", "lab")
+    federation.add_dataset(*paths, check=False)
+    document = federation.run_query(variant="chr1:200:A:G")
+    check_promise((document.get("result") or {}).get("verdict") != "present", document)
