@@ -41,6 +41,10 @@ pub fn pin_alleles(mut request: QueryRequest, echo: &QueryRequest) -> QueryReque
         !text.contains(OTHER_SPELLING_PREFIX)
             && matches!(parse_spelling(&PastedTarget::new(text).text), Ok(VariantSpelling::Genomic(_)))
     };
+    // An allele is on the resolved assembly. A submitted position keeps an alias such as hg19, which can refuse it.
+    if !iter_variants(&request).any(|text| is_genomic(text)) {
+        request.assembly.clone_from(&echo.assembly);
+    }
     let texts = request.variant.iter_mut().chain(request.variants.iter_mut().flatten());
     for (text, allele) in texts.zip(iter_variants(echo)).filter(|(text, _)| !is_genomic(text)) {
         text.clone_from(allele);
