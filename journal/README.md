@@ -24,10 +24,12 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [control-plane](control-plane.md): Keeping overload away from the control plane
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
+- [damage-beside-an-older-disk](damage-beside-an-older-disk.md): Damage at one voter beside an older disk at another
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
 - [decode-speed](decode-speed.md): Decoding speed
 - [dense-lists](dense-lists.md): Dense lists on files, against 0.3
+- [disk-space](disk-space.md): Large writes of the ledger and the free disk space
 - [distance](distance.md): Distance
 - [earlier-measurements](earlier-measurements.md): Measurements of earlier versions
 - [early-audit-record-in-the-quota](early-audit-record-in-the-quota.md): A released query's request stays in the quota until its segment is rewritten
@@ -35,6 +37,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [evaluator](evaluator.md): One block and one evaluator
 - [evidence-type](evidence-type.md): One evidence type and one verdict function
 - [evidence-version](evidence-version.md): Old versions stop at the boundary
+- [evidence-version-3](evidence-version-3.md): Outdating only the data that new rules can change
 - [fault-check-capacity](fault-check-capacity.md): An independent fault check after the work on capacity, tails and recovery
 - [fault-check-segments](fault-check-segments.md): An independent fault check of segments, summaries and hot blocks
 - [file-path](file-path.md): The cost of a query on unmodified files
@@ -46,7 +49,9 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [haplotype-comparison](haplotype-comparison.md): Comparing haplotypes
 - [headline-timings](headline-timings.md): Timing 0.4 against 0.3 while it was tuned
 - [hedging](hedging.md): Hedged reads
+- [hidden-calls](hidden-calls.md): Misses under `pass_only` and `calls`
 - [history-checker](history-checker.md): The history checker
+- [history-purge](history-purge.md): Removing replaced values from the ledger's files
 - [history-scenarios](history-scenarios.md): The history check and the simulation missed three losses
 - [hot-blocks](hot-blocks.md): Hot blocks, and the capacity of `full`
 - [http-limits](http-limits.md): The HTTP layer: limits and cost
@@ -55,12 +60,14 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [inflate-batches](inflate-batches.md): Inflating faster than libdeflate
 - [intermittent-tests](intermittent-tests.md): Tests that failed intermittently
 - [key-pages](key-pages.md): Variants from memory, without carriers
+- [lasting-withdrawals](lasting-withdrawals.md): Withdrawals that outlast a restore, an earlier validation and a removal
 - [ledger-format](ledger-format.md): The encoding of the ledger
 - [ledger-repair](ledger-repair.md): Repair of the ledger
 - [ledger-storage](ledger-storage.md): What the ledger stores, and where
 - [load-driver](load-driver.md): A load driver for 50,000 queries/s
 - [manual-layout](manual-layout.md): The layout of the manual
 - [memory-by-range](memory-by-range.md): Memory by genome range
+- [models-of-0.5](models-of-0.5.md): What the models and fixtures had to learn
 - [one-list-parser](one-list-parser.md): One list parser, with a role for each column
 - [other-networks](other-networks.md): Answers for seqr's network and the GDI portal
 - [overload](overload.md): Recovering from an overload
@@ -69,6 +76,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [peak-tuning](peak-tuning.md): From the baseline to the peak target
 - [placement](placement.md): Which reader gets a task
 - [planning](planning.md): Planning: byte ranges at the worker, ownership by normalized position
+- [possibly-rare-variants](possibly-rare-variants.md): Variants that are common only among the examined
 - [protein-changes](protein-changes.md): A protein change is compared by the protein that it gives
 - [query-cost](query-cost.md): 2,000 interactive queries a second
 - [questions](questions.md): Checking and timing the questions
@@ -93,8 +101,10 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [sampled-files](sampled-files.md): What a sampled file can hide
 - [scale-out](scale-out.md): Scale-out on separate machines
 - [scan-order](scan-order.md): The order of scans' work
+- [search-bounds](search-bounds.md): Bounds of the comparison of haplotypes
 - [second-reading](second-reading.md): A second reading of version 0.2
 - [second-reading-of-0.4](second-reading-of-0.4.md): The second reading of 0.4
+- [second-reading-of-0.5](second-reading-of-0.5.md): The second reading of the tests that 0.4 had changed
 - [shared-scans](shared-scans.md): Shared scans
 - [simulation](simulation.md): Seeded simulation
 - [site-health](site-health.md): Cut links and hung sites
@@ -106,6 +116,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
 - [tuning-switches](tuning-switches.md): Which `--tuning` switches stay
+- [unknown-effects](unknown-effects.md): An unknown effect is a possible match
 - [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12
 - [verify-2-two-clocks](verify-2-two-clocks.md): One wrong clock set the time of two restarted coordinators
 - [verify-3-incomplete-with-a-healthy-path](verify-3-incomplete-with-a-healthy-path.md): Healthy sites were incomplete in a history run on busy cores
@@ -117,6 +128,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [verify-9-exports-of-a-partial-query](verify-9-exports-of-a-partial-query.md): A test of the export limit depended on the machine's load
 - [waiting-queries](waiting-queries.md): Queries that wait for sites
 - [watches](watches.md): Watches
+- [watch-inputs](watch-inputs.md): What a watch's counts rest on
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes
 - [whole-file-scan](whole-file-scan.md): Reading every file once
 - [wide-files](wide-files.md): Wide files, and many files
@@ -126,3 +138,4 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [worker-failover](worker-failover.md): Moving tasks away from a dead, paused or slow worker
 - [worker-merge](worker-merge.md): What a worker merges
 - [write-ahead-log](write-ahead-log.md): A write-ahead log in front of Raft
+- [write-ahead-log-damage](write-ahead-log-damage.md): How a holder of the write-ahead log knows that it has lost something

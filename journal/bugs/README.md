@@ -64,6 +64,50 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [absent-71-to-73](absent-71-to-73.md): Three wrong absents after the general rules
 - [absent-74-and-76](absent-74-and-76.md): Three gaps in the comparison of haplotypes
 - [absent-75-and-count-49](absent-75-and-count-49.md): An allele without an end in skipped bases, and a disputed count
+- [calls-101-doubled-dosage](calls-101-doubled-dosage.md): `min_dosage` with `people` doubled every dosage
+- [calls-102-tracks-of-another-position](calls-102-tracks-of-another-position.md): A hot block read the calls of another position
+- [calls-103-lost-possible-interval](calls-103-lost-possible-interval.md): A hot block lost a possible interval
+- [calls-104-female-witness-on-y](calls-104-female-witness-on-y.md): Resident keys took a female's call on Y as a witness
+- [calls-105-hidden-carriers](calls-105-hidden-carriers.md): A carrier whom `pass_only` or `calls` hid gave "absent"
+- [calls-106-people-changed-the-frequency](calls-106-people-changed-the-frequency.md): `people` changed the frequency of `max_carrier_frequency`
+- [calls-107-singletons-of-merged-files](calls-107-singletons-of-merged-files.md): A singleton of a merged, trio or batch file was common
+- [calls-108-zero-homozygotes](calls-108-zero-homozygotes.md): `homozygous_count` was 0 where the carriers were not counted
+- [calls-109-search-in-a-long-repeat](calls-109-search-in-a-long-repeat.md): A miss in a long tandem repeat took seconds
+- [calls-110-low-quality-as-reference](calls-110-low-quality-as-reference.md): With the assay `merged`, a low-quality carrier counted as reference
+- [calls-111-half-call](calls-111-half-call.md): `min_dosage` 2 was "absent" beside `./1`
+- [calls-112-male-depth-on-x](calls-112-male-depth-on-x.md): `calls: high_quality` applied the diploid depth to a male on X
+- [calls-113-bounds-of-the-comparison](calls-113-bounds-of-the-comparison.md): The comparison of haplotypes gave "absent" beyond its bounds
+- [calls-114-first-64-bases](calls-114-first-64-bases.md): Counts use only the first 64 affected bases (open)
+- [calls-115-silently-low-counts](calls-115-silently-low-counts.md): Two counts were too low without a sign
+- [calls-116-other-cost-model](calls-116-other-cost-model.md): An edit that only another cost model aligns was "absent"
+- [calls-117-indel-codes-and-the-boundary-of-y](calls-117-indel-codes-and-the-boundary-of-y.md): An indel with the codes I and D, and an allele across a boundary of Y
+- [calls-118-invalid-alleles-in-a-region](calls-118-invalid-alleles-in-a-region.md): Exchanged REF and ALT gave "absent" for a protein change, `lof` and a region
+- [calls-119-dosage-with-a-trusted-index](calls-119-dosage-with-a-trusted-index.md): A dataset with `trust_index` ignored `min_dosage`
+- [calls-120-inexact-limit](calls-120-inexact-limit.md): A variant at the limit of `max_carrier_frequency` was "absent"
+- [calls-121-overlapping-variants-of-two-assemblies](calls-121-overlapping-variants-of-two-assemblies.md): `overlapping_variant_count` counted a variant once for each assembly
+- [calls-122-contig-of-unconsulted-datasets](calls-122-contig-of-unconsulted-datasets.md): A contig of only unconsulted datasets is not refused (open)
+- [calls-123-witness-beyond-the-blocks](calls-123-witness-beyond-the-blocks.md): Two regressions that `feature_pairs` found before the release
+- [calls-124-miss-in-a-run](calls-124-miss-in-a-run.md): A miss inside one person's long run of SNVs is inconclusive
+- [clients-101-page-drops-conditions](clients-101-page-drops-conditions.md): The page dropped "Two alleles or more" and showed "Present"
+- [clients-102-repeated-option](clients-102-repeated-option.md): A repeated file option kept only its last value
+- [clients-103-split-waiting-list](clients-103-split-waiting-list.md): The ID of an interrupted split list had only its first part
+- [clients-104-annotation-zeros](clients-104-annotation-zeros.md): An annotation had a frequency of 0 for an inconclusive allele, and hid unconsulted datasets
+- [clients-105-stated-assembly](clients-105-stated-assembly.md): A stated assembly was ignored
+- [clients-106-other-variant](clients-106-other-variant.md): VEP's indel was answered as its rsID's SNV, and a frame's END was ignored
+- [clients-107-page-watches](clients-107-page-watches.md): The page deleted two watches, made duplicates and showed no new event
+- [clients-108-beacon-filters](clients-108-beacon-filters.md): Beacon ignored unknown fields of a filter, and refused two numbers of one column
+- [clients-109-slow-links](clients-109-slow-links.md): A second interruption ended a download, and a slow uplink ended an annotation
+- [clients-110-python-errors](clients-110-python-errors.md): Python raised KeyError in an export, and lost a partial result in a pool
+- [clients-111-page-lists](clients-111-page-lists.md): The page broke a restored list, filtered too little text, and misnamed a cancellation
+- [clients-112-misleading-output](clients-112-misleading-output.md): Targets and errors were misnamed
+- [clients-113-smaller-page-faults](clients-113-smaller-page-faults.md): Smaller faults of the page
+- [clients-114-other-networks](clients-114-other-networks.md): seqr and the GDI portal displayed hits as misses
+- [clients-115-sign-in](clients-115-sign-in.md): The sign-in dropped the ID token's groups, and identified the client twice
+- [clients-116-annotated-bcf](clients-116-annotated-bcf.md): An annotated BCF had short spans, and genotypes changed from VCF 4.4
+- [clients-117-restored-list-assembly](clients-117-restored-list-assembly.md): After Back, the page answered a GRCh37 file on GRCh38
+- [clients-118-search-again-options](clients-118-search-again-options.md): "Search again" dropped the transcript and the padding
+- [clients-119-list-ends-and-blocks](clients-119-list-ends-and-blocks.md): A list took a short END beside a longer SVLEN, and a block without ALT for an error
+- [clients-120-truncated-list](clients-120-truncated-list.md): A truncated VCF list was a complete "absent"
 - [count-1-sheet-loses-withdrawal](count-1-sheet-loses-withdrawal.md): A hand-edited sheet lost a withdrawal
 - [count-2-manifest-invents-people](count-2-manifest-invents-people.md): A manifest invented and merged people
 - [count-3-summary-in-two-datasets](count-3-summary-in-two-datasets.md): A summary let the same files into a second dataset
@@ -106,7 +150,27 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [count-47-deleted-newest-version](count-47-deleted-newest-version.md): An update lost the withdrawals of a deleted version
 - [count-48-removed-sites-only-person](count-48-removed-sites-only-person.md): The withdrawal of a removed sites-only person was refused without a remedy
 - [feature-pairs-differences](feature-pairs-differences.md): The differences of `feature_pairs` on further seeds
+- [files-101-arrays-as-sequenced](files-101-arrays-as-sequenced.md): Arrays and filtered releases registered as sequenced
+- [files-102-partial-deletion-calls](files-102-partial-deletion-calls.md): A deletion was absent although a carrier's call showed it
+- [files-103-structural-witness](files-103-structural-witness.md): Structural variants were absent without a witness
+- [files-104-other-quality-keys](files-104-other-quality-keys.md): Qualities under other keys were ignored, and an unsplit AD was misread
+- [files-105-targets-of-another-assembly](files-105-targets-of-another-assembly.md): Targets of another assembly were accepted
+- [files-106-forgotten-changes](files-106-forgotten-changes.md): A changed file or sheet answered again
+- [files-107-edited-sheet-on-x-and-y](files-107-edited-sheet-on-x-and-y.md): With `sex_column`, an edited sheet made X and Y partial
+- [files-108-sheets-parsed-again](files-108-sheets-parsed-again.md): Unchanged sheets were parsed again in each `cache_ttl_s`
+- [files-109-people-in-two-datasets](files-109-people-in-two-datasets.md): One site's people counted twice
+- [files-110-damaged-parts](files-110-damaged-parts.md): A damaged part became a valid summary
+- [files-111-summary-differs-from-files](files-111-summary-differs-from-files.md): A summary differed from its files
+- [files-112-automatic-read](files-112-automatic-read.md): The automatic read after an upgrade harmed or skipped datasets
+- [files-113-dead-ends](files-113-dead-ends.md): Dead ends for stewards
+- [files-114-valid-responses-refused](files-114-valid-responses-refused.md): Valid responses were refused, and uploads timed out on a slow link
+- [files-115-dry-run-and-directories](files-115-dry-run-and-directories.md): A dry run read small files, and `summarize` did not sync new directories
+- [files-116-stale-part](files-116-stale-part.md): A merge accepted a part that had read earlier content
+- [files-117-pointer-set-back](files-117-pointer-set-back.md): An overlapping run set `latest` back
+- [files-118-wrong-reference-without-alt](files-118-wrong-reference-without-alt.md): A line with a wrong REF and no ALT was a witness
+- [files-119-genotype-without-alt](files-119-genotype-without-alt.md): `1/1` with the ALT `.` was a reference call
 - [flaky-tests-of-0.4](flaky-tests-of-0.4.md): Tests that failed once in a few runs of CI
+- [flaky-undone-pause](flaky-undone-pause.md): A pause that an older disk had undone made a healthy site incomplete
 - [found-archiver-waits-for-hung-holder](found-archiver-waits-for-hung-holder.md): Segments were not archived while a holder's disk hung
 - [found-audit-page-omits-records](found-audit-page-omits-records.md): An audit page lacked records and named no gap
 - [found-beacon-allele-patterns](found-beacon-allele-patterns.md): Beacon's allele patterns gave `exists: false`
@@ -184,6 +248,7 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [found-withdrawn-reference-call](found-withdrawn-reference-call.md): A withdrawn person's `0/0` gave a stray indel the frequency 1
 - [found-wrong-end-absent](found-wrong-end-absent.md): A misread end made a carried deletion absent
 - [found-zero-depth-beside-copy-number](found-zero-depth-beside-copy-number.md): `0/0` with DP 0 was a call on a record with CN
+- [fuzz-1-bases-that-a-filter-does-not-read](fuzz-1-bases-that-a-filter-does-not-read.md): Two variants lie outside the bases that their filter reads (open)
 - [guard-1-permit-freed-early](guard-1-permit-freed-early.md): A permit was freed while the site could still be working
 - [guard-2-replaced-connection-and-lower-duration](guard-2-replaced-connection-and-lower-duration.md): The cap after a replaced connection or a lower read duration
 - [guard-3-related-variants](guard-3-related-variants.md): A dataset that allows only `exists` disclosed counts
@@ -259,6 +324,25 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [input-45-splice-acceptor-read-as-coordinates](input-45-splice-acceptor-read-as-coordinates.md): A splice acceptor change was read as coordinates
 - [input-46-legacy-intronic-names](input-46-legacy-intronic-names.md): A legacy intronic name was read as coordinates, or dropped
 - [input-47-redacted-assembly-statement](input-47-redacted-assembly-statement.md): Redaction exposed a second assembly statement
+- [ledger-101-damaged-state-beside-an-older-disk](ledger-101-damaged-state-beside-an-older-disk.md): A damaged state beside an older or empty disk lost a write, or stopped the cluster
+- [ledger-102-damaged-write-ahead-log](ledger-102-damaged-write-ahead-log.md): Damage to every copy of the write-ahead log lost a query silently
+- [ledger-103-earlier-release-sets-stores-aside](ledger-103-earlier-release-sets-stores-aside.md): Release 0.3 set the stores of 0.4 aside, and accepted its backups
+- [ledger-104-erasure-leaves-data](ledger-104-erasure-leaves-data.md): An erasure was reported as done while the site's data was on the disks
+- [ledger-105-unreadable-write-ahead-log](ledger-105-unreadable-write-ahead-log.md): One unreadable file of the write-ahead log stopped the cluster
+- [ledger-106-panics](ledger-106-panics.md): Panics had no policy
+- [ledger-107-second-declare-lost](ledger-107-second-declare-lost.md): Two voters were declared lost, and the cluster did not serve
+- [ledger-108-second-cluster-and-non-voter](ledger-108-second-cluster-and-non-voter.md): A second cluster at outdated peers, and a forced non-voter
+- [ledger-109-needless-refusals](ledger-109-needless-refusals.md): Four refusals although no write was missing
+- [ledger-110-registration-fills-every-disk](ledger-110-registration-fills-every-disk.md): A registration that did not fit on the disks stopped all queries
+- [ledger-111-checkpoint-fills-every-disk](ledger-111-checkpoint-fills-every-disk.md): A checkpoint filled a disk that had less room than the state
+- [limits-101-unreserved-plans](limits-101-unreserved-plans.md): limits-101 and limits-102: plans without a reservation exhausted a coordinator's memory
+- [limits-103-permits-of-dead-workers](limits-103-permits-of-dead-workers.md): limits-103: the last permits went to dead workers
+- [limits-104-saturated-site](limits-104-saturated-site.md): A saturated site gives partial answers instead of busy responses
+- [limits-105-budget-charged-twice](limits-105-budget-charged-twice.md): limits-105: a change of the catalog charged a submission twice
+- [limits-106-unexplained-waits](limits-106-unexplained-waits.md): Four waits that the measurements of 0.4 did not explain
+- [limits-107-slow-at-a-low-median](limits-107-slow-at-a-low-median.md): The status called a site slow at a median of 37 ms, and healthy at 8 s
+- [limits-108-move-without-a-reader](limits-108-move-without-a-reader.md): A hung site with a cap of 1 could not be moved for 51 s
+- [limits-108-unused-byte-rate](limits-108-unused-byte-rate.md): A site sends only 68 to 84% of its byte rate beside small queries
 - [loss-1-append-after-rewrite](loss-1-append-after-rewrite.md): An append after a rewrite damaged every copy of a segment
 - [loss-2-read-errors](loss-2-read-errors.md): Read errors deleted intact results, and other errors went unnoticed
 - [loss-3-large-backup](loss-3-large-backup.md): A large backup could not be restored
@@ -315,4 +399,45 @@ Each report records a bug, its cause and what was done about it. `scripts/index-
 - [outage-45-move-without-a-reader](outage-45-move-without-a-reader.md): A hung site with a cap of 1 could not be moved for a minute
 - [outage-46-pause-counts-towards-the-timeout](outage-46-pause-counts-towards-the-timeout.md): A paused coordinator ends its query as partial at healthy sites
 - [outage-47-damaged-state-after-a-snapshot](outage-47-damaged-state-after-a-snapshot.md): A state that was damaged just after a snapshot gave 503 beside a lost disk
+- [privacy-101-positions-in-catalog](privacy-101-positions-in-catalog.md): The catalog held the positions of each patient's variants
+- [privacy-102-withdrawals-that-did-not-hold](privacy-102-withdrawals-that-did-not-hold.md): A withdrawal did not hold in five ways
+- [privacy-103-group-of-one-covered-person](privacy-103-group-of-one-covered-person.md): A group's counts were one person's genotypes
+- [privacy-104-user-with-only-watches](privacy-104-user-with-only-watches.md): privacy-104: a user who had only watches could not be removed
+- [privacy-106-answer-after-loss-of-access](privacy-106-answer-after-loss-of-access.md): privacy-106: an answer reached a user who had lost access while it waited
+- [privacy-107-paths-in-status](privacy-107-paths-in-status.md): Monitors read patients' file paths in the status
+- [privacy-108-pruning-and-carriers](privacy-108-pruning-and-carriers.md): A withdrawn person stayed in a pruned summary and in `fedvar carriers`
+- [privacy-108-reasons-of-withdrawn-records](privacy-108-reasons-of-withdrawn-records.md): `verdict_reasons` showed the records of a withdrawn person
+- [privacy-109-page-sign-out](privacy-109-page-sign-out.md): After a sign-out, the provider signed the next person in as the first
+- [privacy-110-denials-kept-stale-answers](privacy-110-denials-kept-stale-answers.md): Stale answers went on after a member denied access
+- [privacy-111-foreign-tokens](privacy-111-foreign-tokens.md): Another network's token could list records, and a logout token was a bearer token
+- [privacy-112-low-disk-rejects-withdrawal](privacy-112-low-disk-rejects-withdrawal.md): One coordinator with a low disk rejected a withdrawal
 - [simulation-empty-majority](simulation-empty-majority.md): The simulation required recovery with two empty voters
+- [targets-101-unknown-effect-absent](targets-101-unknown-effect-absent.md): A protein target was "absent" beside a variant whose effect is unknown
+- [targets-102-coding-bases-left-out](targets-102-coding-bases-left-out.md): Coding bases were left out of `lof`
+- [targets-103-long-protein-deletion](targets-103-long-protein-deletion.md): A long protein deletion was "absent" in files that cannot show it
+- [targets-104-missing-values-and-obsolete-terms](targets-104-missing-values-and-obsolete-terms.md): A carrier with an obsolete term, or with `NA` in the sheet, was "absent"
+- [targets-105-hg19-chrm-read-as-rcrs](targets-105-hg19-chrm-read-as-rcrs.md): chrM was read on the rCRS although the request said hg19
+- [targets-106-shifted-pattern](targets-106-shifted-pattern.md): A pattern missed an indel that is spelled further right in its repeat
+- [targets-107-older-transcript-version](targets-107-older-transcript-version.md): A row that contradicts its own `c.` change was answered
+- [targets-108-protein-change-misparsed](targets-108-protein-change-misparsed.md): A part of a protein change was dropped, and `p.Ter66dup` panicked
+- [targets-109-mnv-unchanged-bases](targets-109-mnv-unchanged-bases.md): An MNV counted for the bases that it leaves unchanged
+- [targets-110-wrong-consequences](targets-110-wrong-consequences.md): Four wrong consequences
+- [targets-111-mitochondrial-targets-refused](targets-111-mitochondrial-targets-refused.md): Valid mitochondrial targets were refused with a wrong cause
+- [targets-112-hidden-and-mistyped-values](targets-112-hidden-and-mistyped-values.md): Hidden values looked like a typing error, and a real one was not refused
+- [targets-113-assembly-id-names-no-build](targets-113-assembly-id-names-no-build.md): An assembly ID such as `GRCh38p14` turned the human rules off
+- [targets-114-minus-before-alt](targets-114-minus-before-alt.md): `A:-ATC` was answered as an insertion
+- [targets-115-beacon-sequence-not-lifted](targets-115-beacon-sequence-not-lifted.md): Three forms of a Beacon sequence query skipped the lifted datasets
+- [targets-116-bracket-without-anchor](targets-116-bracket-without-anchor.md): A Beacon bracket with a deletion's exact bounds missed it
+- [targets-117-lifted-pseudoautosomal-variant](targets-117-lifted-pseudoautosomal-variant.md): A variant that lifts into a pseudoautosomal region of Y was "absent"
+- [targets-118-one-call-for-two-loci](targets-118-one-call-for-two-loci.md): One call of a lifted dataset counted for two loci
+- [watches-101-uncounted-hits](watches-101-uncounted-hits.md): watches-101: no event for a hit without a count, or for a possible hit
+- [watches-102-first-answer](watches-102-first-answer.md): watches-102: a site's first answer never gave an event
+- [watches-103-outdated-counts](watches-103-outdated-counts.md): watches-103: an outdated count hid a new carrier, or gave a false event
+- [watches-104-stored-echo](watches-104-stored-echo.md): watches-104: a watch stored the echo, which is another request
+- [watches-105-failure-classes](watches-105-failure-classes.md): watches-105: one broken dataset counted as its site's outage
+- [watches-106-list-evaluations](watches-106-list-evaluations.md): watches-106 and privacy-105: a watched list was asked again for each dataset or entry
+- [watches-107-falling-catalog-version](watches-107-falling-catalog-version.md): watches-107: a waiting query showed a new dataset, and ended "absent" without it
+- [watches-108-lost-parts](watches-108-lost-parts.md): watches-108: a waiting query lost what a site had answered
+- [watches-109-event-ids](watches-109-event-ids.md): watches-109: after a restore, new events took the IDs of delivered ones
+- [watches-110-slow-site-stops-watch](watches-110-slow-site-stops-watch.md): watches-110: one site's byte rate stopped a watch at every site
+- [watches-111-waiting-query-too-large](watches-111-waiting-query-too-large.md): watches-111: a waiting query failed against 600 s when its site resumed

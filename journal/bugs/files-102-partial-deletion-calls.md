@@ -15,3 +15,5 @@
 Seven steps of rule cases had expected no effect of an earlier allele without an end. Four are inconclusive now, and the others leave that allele out with `min_position`.
 
 **Test.** `test_copy_number_calls.py`, and `test_structural_call_with_reads_and_reference_genotype_is_possible`.
+
+**Open.** A second tester showed that a cache's windows divide a region too, so a repeated query turns "absent", and that segments outside the region are not joined. One undivided join after a miss is the fix to try. `tests/coverage/test_remaining_cases.py` shows it.

@@ -11,3 +11,5 @@
 **Limit.** These rules change the verdict only. The counts of such a miss are still those at POS.
 
 **Test.** `test_copy_number_calls.py`, `test_one_long_deletion_gives_no_structural_coverage` and `test_joint_file_needs_a_long_deletion_for_each_person`.
+
+**Open.** A second tester showed that `min_reciprocal_overlap` does not bound the length that a caller must resolve. `compute_end_distances` has that bound. `tests/coverage/test_remaining_cases.py` shows it.

@@ -19,3 +19,5 @@ What remains: if the sheet itself cannot be read, as after the site's daily byte
 restore forgets the withdrawals of removed datasets.
 
 **Tests.** `tests/withdrawals/test_lasting_withdrawals.py`, and `fault_of_one_row_hides_no_withdrawal` in `fedvar-formats`.
+
+**Open.** A second tester showed that, after a removal, a withdrawn person's sites-only file is accepted without `person`, because only names are compared. `tests/coverage/test_remaining_cases.py` shows it.

@@ -33,3 +33,5 @@ of the whole dataset covers shows their genotype without any group. The counts t
 ## Tests
 
 `no_selection_isolates_people_among_those_who_are_covered`, `test_no_group_has_one_genome_among_panels` and `test_no_group_has_one_male`. `test_no_group_has_one_called_person` is expected to fail.
+
+**Open.** A second tester showed a group of one person at chrM, from a separate file. The kind of coverage needs the contig. `tests/coverage/test_remaining_cases.py` shows it.

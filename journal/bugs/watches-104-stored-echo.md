@@ -22,3 +22,5 @@ filter would give events that the query does not show, so such a list goes on, w
 **Cost.** A definition is up to twice as large.
 
 **Tests.** `tests/watches/test_watched_requests.py`, and `tests/upgrade/test_stored_watches.py` on directories of the real 0.4.
+
+Pinning an allele at first kept the request's alias `hg19`, which refused the pinned chrM position of an rsID. A request without a submitted position now takes the resolved assembly (`test_watch_of_a_mitochondrial_identifier_can_name_hg19`).

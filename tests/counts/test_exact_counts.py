@@ -182,11 +182,13 @@ def test_rows_of_a_summary_of_version_3_merge_with_those_of_files(federation):
     """The summary was written by fedvar 0.2 from `write_structural_calls(federation, "P1", "P1", "1", "G")`."""
     shutil.copytree(FIXTURE_DIRECTORY / "breakend-summary-0.2", federation.directory / "summary")
     federation.add_dataset("--summary", "summary")
-    federation.add_dataset(write_structural_calls(federation, "other", "P2", "1", "G"), dataset_id="cohort")
-    assert federation.get_result(region="chr1:29000-31000")["carrier_count"] == 2
-    assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)]
-    for variant in ("chr1:30000:A:A[chr1:90000[", "chr1:30100:G:<DUP>"):
-        assert federation.get_result(variant=variant)["carrier_count"] == 2, variant
+    with federation.start_site("b"):
+        path = write_structural_calls(federation, "other", "P2", "1", "G")
+        federation.add_dataset(path, dataset_id="cohort", site_id="b")
+        assert federation.get_result(region="chr1:29000-31000")["carrier_count"] == 2
+        assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)]
+        for variant in ("chr1:30000:A:A[chr1:90000[", "chr1:30100:G:<DUP>"):
+            assert federation.get_result(variant=variant)["carrier_count"] == 2, variant
 
 
 @pytest.mark.parametrize("is_version_3_first", [True, False])
@@ -203,7 +205,7 @@ def test_files_of_a_summary_of_version_3_enter_no_second_dataset(federation, is_
     for copy in copies:
         first, second = (["--summary", "lab/summary"], copy)[:: 1 if is_version_3_first else -1]
         federation.add_dataset(*first)
-        assert "already in dataset" in federation.add_dataset(*second, dataset_id="copy", check=False).stderr, copy
+        assert 'in dataset "lab"' in federation.add_dataset(*second, dataset_id="copy", check=False).stderr, copy
         assert federation.get_result(variant="chr1:30100:G:<DUP>")["carrier_count"] == 1
         federation.run_command("dataset", "remove", "lab")
 

@@ -252,7 +252,9 @@ def test_missing_call_without_alternate_allele_is_not_reference(federation):
         *(f"chr1 {position} . A . . LowQual . GT {text}" for position, text in calls),
     ]
     expected = dict.fromkeys(["chr1:500:A:G", "chr1:499:CA:C", "chr1:500-500"], "inconclusive")
-    expected |= dict.fromkeys(["chr1:501:A:G", "chr1:600:A:G", "chr1:700:A:G", "chr1:400-900"], "absent")
+    expected |= dict.fromkeys(["chr1:501:A:G", "chr1:600:A:G", "chr1:700:A:G", "chr1:400-790"], "absent")
+    # A non-reference call without an ALT can be any variant.
+    expected["chr1:400-900"] = "inconclusive"
     check_verdicts(federation, [federation.write_vcf("cohort", "A B", records)], expected)
     assert federation.get_result(variant="chr1:600:A:G", pass_only=True)["missing_sample_count"] == 1
     assert [row["position"] for row in federation.get_result(kind="records", region="chr1")["records"]] == [100]

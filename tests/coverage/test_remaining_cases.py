@@ -112,3 +112,12 @@ def test_removal_does_not_admit_a_withdrawn_persons_file_without_its_owner(feder
     federation.add_dataset(*paths, check=False)
     document = federation.run_query(variant="chr1:200:A:G")
     check_promise((document.get("result") or {}).get("verdict") != "present", document)
+
+
+@pytest.mark.known_bug("calls-124", "a miss inside one person's long run of SNVs is inconclusive")
+def test_miss_in_a_run_of_substitutions_is_absent(federation):
+    reference_url = write_reference(federation.directory / "reference.fa", "chr1", "ACGT" * 750)
+    federation.service.register_resource("assemblies/GRCh38", {"reference_url": reference_url})
+    federation.add_dataset(federation.write_vcf("a", "P1", map(format_snv, range(2001, 2999, 4))))
+    verdict = federation.get_result(variant="chr1:2001:A:C")["verdict"]
+    check_promise(verdict == "absent", verdict)

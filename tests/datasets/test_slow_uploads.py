@@ -15,11 +15,16 @@ UPLOAD_DURATION_S = 33
 
 
 class BucketHandler(SiteHandler):
-    """A bucket whose listings are empty."""
+    """A bucket with one directory."""
 
     def do_GET(self):
         if "list-type" in self.path:
-            return self.send_body(200, b"<ListBucketResult></ListBucketResult>")
+            entries = "".join(
+                f"<Contents><Key>{path.removeprefix('/bucket/')}</Key><Size>{len(content)}</Size>"
+                "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+                for path, content in self.server.objects.items()
+            )
+            return self.send_body(200, f"<ListBucketResult>{entries}</ListBucketResult>".encode())
         content, headers = self.server.objects.get(self.path), [("ETag", '"1"'), ("Connection", "close")]
         if content is None or not self.headers["Range"]:
             return self.send_body(404 if content is None else 200, content or b"", headers)

@@ -117,7 +117,7 @@ def federation(service):
     for name, fields in DATASETS.items():
         write_files(directory, name, "assembly" in fields)
         files = {"files": [{"path": f"{name}.vcf.gz"}], "samples_path": f"{name}.csv"}
-        resources[f"datasets/{name}"] = {"assembly": "new"} | files | fields
+        resources[f"datasets/{name}"] = {"assembly": "new", "allow_shared_names": True} | files | fields
     with service.register_temporarily(resources):
         yield
 

@@ -15,7 +15,17 @@ DATASETS = {
             (102, "C", "T", ".", "0/0 0/0 0/1 0/0"),
             (500, "GCA", "G", ".", "0/1 0/0 0/0 0/0"),
             (1201, "N", "<DEL>", "END=1500", "0/0 0/0 0/0 0/1"),
-            *((position, "A", "C", ".", "0/1 0/0 0/0 0/0") for position in range(2001, 2999, 4)),
+            # The carriers take turns, because one person's run of variants would be related to the misses in it.
+            *(
+                (
+                    position,
+                    "A",
+                    "C",
+                    ".",
+                    " ".join("0/1" if index == position // 4 % 4 else "0/0" for index in range(4)),
+                )
+                for position in range(2001, 2999, 4)
+            ),
         ],
     ),
     "genome-b": ("b", [(101, "A", "G", ".", "0/1 0/0 0/0"), (508, "ACA", "A", ".", "0/0 1/1 0/0")]),

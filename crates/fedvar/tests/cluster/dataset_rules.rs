@@ -206,6 +206,7 @@ async fn withdrawal_removes_a_line_without_genotype_from_the_file_of_one_person(
     site.write_file("patient0", text.concat(), "vcf.gz+tbi");
     summarize_files(&site, "patient0 patient1", "");
     fs::write(site.directory.join("samples.csv"), "sample,withdrawn\npatient0,yes\n").unwrap();
+    fs::write(site.directory.join("consent.csv"), "sample,withdrawn\npatient0,no\n").unwrap();
     let summary_body = json!({"site": "s1", "assembly": "test", "summary_path": "summary"});
     for mut body in [build_dataset_body("s1", &["patient0", "patient1"]), summary_body] {
         for (samples_path, expected) in
@@ -217,6 +218,9 @@ async fn withdrawal_removes_a_line_without_genotype_from_the_file_of_one_person(
                 assert_eq!(count_target(&cluster, "test", target).await, expected, "{target} in {body}");
             }
         }
+        // A withdrawal would outlast the removal.
+        body["samples_path"] = json!("consent.csv");
+        admin.fetch_document(PUT_DATASET, body).await;
         cluster.client.delete_resource("datasets", "lab").await.unwrap();
     }
 }

@@ -104,7 +104,7 @@ impl TestCluster {
     ) -> Result<DatasetDocument, ClientError> {
         let files = paths.iter().map(|&path| DatasetFile { path: path.into(), ..DatasetFile::default() }).collect();
         let request = DatasetRequest { site: site.into(), assembly: assembly.into(), files, ..Default::default() };
-        let request = DatasetRequest { whole_genome: true, ..request };
+        let request = DatasetRequest { whole_genome: true, allow_shared_names: true, ..request };
         self.client.register_dataset(id, &request, |_| {}).await
     }
 

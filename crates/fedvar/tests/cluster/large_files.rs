@@ -168,9 +168,11 @@ async fn span_that_a_trusted_index_holds_is_found() {
     // This is the index that htslib 1.24 writes.
     fixture.write_file("data", &text, &text.replace("SVLEN=-30000", "END=49999;XY"));
     fixture.register_file("data", json!({"trust_index": true})).await.unwrap();
-    for (position, expected) in [(20_000, json!(["dataset"])), (50_000, json!(["dataset"])), (50_001, json!([]))] {
+    for (position, expected) in [(20_000, true), (50_000, true), (50_001, false)] {
         let query = json!({"kind": "count", "assembly": "test", "region": format!("chr1:{position}-{position}")});
-        assert_eq!(fixture.cluster.fetch_result(query).await["uncounted_datasets"], expected, "{position}");
+        let result = fixture.cluster.fetch_result(query).await;
+        assert_eq!(result["exists"] == true, expected, "{position}");
+        assert_eq!(result["uncounted_datasets"], json!(["dataset"]), "{position}");
     }
 }
 

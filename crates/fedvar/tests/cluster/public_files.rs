@@ -6,6 +6,7 @@ use std::path::Path;
 
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::matching::{Relation, VariantMatcher};
+use fedvar_genome::possible_interval::MAX_OPEN_LENGTH;
 use fedvar_genome::variant::Variant;
 use fedvar_site::Behavior;
 use serde_json::{Value, json};
@@ -198,22 +199,27 @@ async fn check_contig(
     assert_eq!(rows.len(), existing_variants.len(), "{contig}");
     assert_eq!(document.result.unwrap().variant_count, Some(rows.len() as u64));
 
-    let check_counts =
-        async |field: &str, (target, bounds): (String, _), is_selected: &dyn Fn(&VariantKey) -> bool, reasons| {
-            println!("{target}");
-            let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
-            let expected =
-                compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
-            assert_eq!(
-                json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]]),
-                expected,
-                "{target}"
-            );
-            // The scan does not tell who may carry a possible interval, which has its own tests.
-            let is_possible = coverage.has_possible_interval(contig, bounds)
-                && result["verdict_reasons"] == json!(["related_variants"]);
-            assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
-        };
+    let check_counts = async |field: &str,
+                              (target, bounds): (String, (u64, u64)),
+                              is_selected: &dyn Fn(&VariantKey) -> bool,
+                              reasons| {
+        println!("{target}");
+        let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
+        let expected = compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
+        assert_eq!(
+            json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]]),
+            expected,
+            "{target}"
+        );
+        // The scan does not tell who may carry a possible interval, which has its own tests.
+        let has_open_allele = variants.iter().any(|(key, variant)| {
+            let is_open = key.2.starts_with('<') && !key.2.starts_with("<INS") && key.3 < key.0 + key.1.len() as u64;
+            is_open && variant.exists() && key.0 <= bounds.1 && key.0 + MAX_OPEN_LENGTH >= bounds.0
+        });
+        let is_possible = (coverage.has_possible_interval(contig, bounds) || field == "region" && has_open_allele)
+            && result["verdict_reasons"] == json!(["related_variants"]);
+        assert_verdict(&result, expected[0] == true, if is_possible { vec!["related_variants"] } else { reasons });
+    };
     let list_region_reasons = |first, last| {
         let is_junction = |(key, variant): (&VariantKey, &ScannedVariant)| {
             let mate = key.2.split(['[', ']']).nth(1).and_then(|mate| mate.rsplit_once(':'));

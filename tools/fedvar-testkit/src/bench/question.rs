@@ -112,6 +112,20 @@ pub(super) fn is_rare(counts: &Counts) -> bool {
     counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY)
 }
 
+/// Returns by site whether somebody carries a variant of a burden that is rare only with all other people as reference.
+pub(super) fn find_possibly_rare_sites(oracle: &Oracle, query: &Query) -> Vec<bool> {
+    let Origin::Question(question @ Question::Burden(_)) = query.origin else {
+        return vec![false; oracle.model.options.site_count];
+    };
+    let (contig_index, intervals) = question.get_intervals(oracle.model, &query.target);
+    let max_carrier_count = (MAX_CARRIER_FREQUENCY * f64::from(oracle.model.person_count)) as u64;
+    let rows = intervals.iter().flat_map(|&interval| oracle.iter_rows(contig_index, interval));
+    let rows = rows.filter(|row| !is_rare(&row.counts) && row.counts.carrier_count <= max_carrier_count);
+    let variants = rows.map(|row| row.to_variant()).sorted().dedup().collect_vec();
+    let carrier_counts = oracle.count_carriers_by_site(&oracle.count_variants(contig_index, &variants).carriers);
+    carrier_counts.into_iter().map(|carrier_count| carrier_count > 0).collect()
+}
+
 fn check_burden(
     oracle: &Oracle,
     contig_index: usize,

@@ -102,10 +102,24 @@ impl Model {
 
     /// Returns whether one of `people` is a witness of `variant`, whose lines are those for which `is_match` holds.
     pub fn has_witness(&self, people: &[u32], variant: &Variant, is_match: Predicate) -> bool {
-        people.iter().any(|&person| self.is_witness(person, variant, is_match))
+        people.iter().any(|&person| self.is_witness(people, person, variant, is_match))
     }
 
-    fn is_witness(&self, person: u32, variant: &Variant, is_match: Predicate) -> bool {
+    /// Returns whether one of `people` has genotypes at half of the bases of `variant` that their files cover.
+    fn has_span_witness(&self, people: &[u32], variant: &Variant) -> bool {
+        people.iter().any(|&person| {
+            let (mut called_count, mut covered_count) = (0, 0);
+            for position in variant.position..=variant.end {
+                let probe = Variant { position, end: position, ..variant.clone() };
+                let (counts, is_covered) = self.count_person(person, &probe, &|_| false);
+                called_count += u64::from(counts.has_genotypes());
+                covered_count += u64::from(is_covered);
+            }
+            covered_count > 0 && 2 * called_count >= covered_count
+        })
+    }
+
+    fn is_witness(&self, people: &[u32], person: u32, variant: &Variant, is_match: Predicate) -> bool {
         let calls = self
             .list_lines(is_match)
             .flat_map(|(file, record)| file.list_columns(person).map(|column| &record.calls[column]));
@@ -115,7 +129,10 @@ impl Model {
         }
         let has_genotype = self.count_person(person, variant, is_match).0.has_genotypes();
         if is_structural(variant) || !has_genotype {
-            return has_genotype && calls.is_empty();
+            let is_copy_number_change = matches!(get_symbolic_type(&variant.alternate), Some("DEL" | "DUP" | "CNV"));
+            return has_genotype
+                && calls.is_empty()
+                && (!is_copy_number_change || self.has_span_witness(people, variant));
         }
         let bases = get_affected_bases(variant);
         let deletes_every_copy = |other: &Variant| {

@@ -38,6 +38,7 @@ impl Lab {
     /// Registers `body` as the dataset `id` of the assembly `id`.
     async fn register_dataset(&self, id: &str, mut body: Value) {
         (body["site"], body["assembly"]) = (json!("lab"), json!(id));
+        body["allow_shared_names"] = json!(true);
         body["whole_genome"] = json!(body.get("targets_path").is_none());
         let request = serde_json::from_value(body).unwrap();
         self.cluster.client.register_dataset(id, &request, |_| {}).await.unwrap();

@@ -67,7 +67,8 @@ async fn weekly_routine_reads_only_new_and_changed_files() {
         lab.check_output(" --samples samples.tsv", &format!("{expected}, 2,000 records, 4 files, of which 0")).await;
     }
     lab.check_output(" --prune", "00000004.fvs is up to date").await;
-    assert_eq!(lab.list_versions(), [1, 3, 4]);
+    // Version 3 has a person who has withdrawn since.
+    assert_eq!(lab.list_versions(), [1, 4]);
     lab.check_counts(3, 3).await;
 
     run_script(&lab.site.directory, "rm a b c d e", "");
