@@ -11,6 +11,6 @@ The fixes were made in parallel, each with the tests near it. Their first joint 
 | A copy-number witness is called at half of the bases | The people model counts each base. | Yes |
 | `trust_index` is uncounted in every region | The test reads the hit from `exists`. | Yes |
 | A possibly rare variant | The load driver accepts an inconclusive site if it has a variant that is rare with everybody as reference. | No: it accepts both answers there |
-| An allele without an end reaches 2.5 Mb | `public_files` accepts `related_variants` for a region in that reach. | No: it accepts both answers there |
+| An allele without an end reaches 2.5 Mb | `public_files` accepts `related_variants` for a region in that reach, and an unlisted one near over eight variants. | No: it accepts both answers there |
 
 The lesson is to run the whole suite after each rule that refuses input, and not only after the last.

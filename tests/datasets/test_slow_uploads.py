@@ -5,6 +5,7 @@ import subprocess
 import threading
 import time
 from http.server import ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
 
 from support.mock_site import SiteHandler
 from support.paths import BINARY
@@ -23,6 +24,7 @@ class BucketHandler(SiteHandler):
                 f"<Contents><Key>{path.removeprefix('/bucket/')}</Key><Size>{len(content)}</Size>"
                 "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
                 for path, content in self.server.objects.items()
+                if path.startswith("/bucket/" + parse_qs(urlsplit(self.path).query)["prefix"][0])
             )
             return self.send_body(200, f"<ListBucketResult>{entries}</ListBucketResult>".encode())
         content, headers = self.server.objects.get(self.path), [("ETag", '"1"'), ("Connection", "close")]

@@ -98,7 +98,9 @@ async fn count_verdicts(
     for (&position, entry) in positions.iter().zip(result["variants"].as_array().unwrap()) {
         let key = (position, "A".into(), "C".into(), position);
         let has_hit = variants.get(&key).is_some_and(ScannedVariant::exists);
-        assert_verdict(entry, has_hit, list_reasons(contig, &key, variants, coverage));
+        let mut reasons = list_reasons(contig, &key, variants, coverage);
+        add_long_run_reason(&mut reasons, entry, variants, (position, position));
+        assert_verdict(entry, has_hit, reasons);
         let outcome = entry["verdict_reasons"][0].as_str().or(entry["verdict"].as_str()).unwrap();
         *counts.entry(outcome.to_owned()).or_default() += 1;
     }
@@ -141,6 +143,23 @@ fn list_reasons(
         .into_iter()
         .chain(has_related_variant.then_some("related_variants"))
         .collect()
+}
+
+/// A run of over eight variants can be related without being listed. The scan only checks that so many are near.
+fn add_long_run_reason(
+    reasons: &mut Vec<&str>,
+    result: &Value,
+    variants: &BTreeMap<VariantKey, ScannedVariant>,
+    (first, last): (u64, u64),
+) {
+    let is_unlisted =
+        result["verdict_reasons"].as_array().is_some_and(|names| names.contains(&json!("related_variants")))
+            && result["related_variants"][0].is_null();
+    let is_near = |key: &VariantKey| key.0 <= last.saturating_add(100) && key.3 + 100 >= first;
+    let count_nearby_variants = || variants.iter().filter(|(key, variant)| is_near(key) && variant.exists()).count();
+    if is_unlisted && !reasons.contains(&"related_variants") && count_nearby_variants() > 8 {
+        reasons.push("related_variants");
+    }
 }
 
 fn assert_verdict(result: &Value, has_hit: bool, mut reasons: Vec<&str>) {
