@@ -64,6 +64,7 @@ def test_recent_and_a_watch_keep_the_conditions(own_page, service):
     expect(search_target(page, "ABC1").locator(".finding")).to_be_visible()
     expected = page.locator("#verdict .scope, #verdict .finding").all_inner_texts()
     page.get_by_label("Label of the watch").press("Enter")
+    expect(page.locator("#watch").get_by_role("link")).to_be_visible()
     page.get_by_role("link", name="Recent").click()
     expect(page.locator("#recent tbody tr")).to_have_count(1)
     page.get_by_role("link", name="Watches").click()
