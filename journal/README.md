@@ -115,6 +115,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [summary-format](summary-format.md): The summary format
 - [summary-parts](summary-parts.md): Summarizing in parts, from buckets, and by shard
 - [targets-and-lists](targets-and-lists.md): Targets, lists and exports
+- [test-suites-in-turn](test-suites-in-turn.md): The test suites run in turn
 - [tuning-switches](tuning-switches.md): Which `--tuning` switches stay
 - [unknown-effects](unknown-effects.md): An unknown effect is a possible match
 - [verify-1-promtool-package](verify-1-promtool-package.md): `scripts/test` failed on a fresh Debian 12

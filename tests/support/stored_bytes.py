@@ -23,7 +23,7 @@ def read_contents(paths):
     for path in paths:
         # A journal is a sparse file of 64 MiB.
         with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
-            content = file.read(4 << 20)
+            content = file.read(-1 if path.suffix == ".log" else 4 << 20)
             offsets = (match.start() for match in re.finditer(re.escape(ZSTD_MAGIC), content))
             contents[path] = b"".join([content, *(decompress_frame(content[start:][:65536]) for start in offsets)])
     return contents
