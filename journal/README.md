@@ -131,6 +131,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [watches](watches.md): Watches
 - [watch-inputs](watch-inputs.md): What a watch's counts rest on
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes
+- [where-the-time-goes-on-300-sites](where-the-time-goes-on-300-sites.md): Where the time goes on 300 sites
 - [whole-file-scan](whole-file-scan.md): Reading every file once
 - [wide-files](wide-files.md): Wide files, and many files
 - [withdrawals](withdrawals.md): A withdrawal is its own operation
