@@ -6,7 +6,8 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::allele::{Allele, Edit, Window, enclose_positions};
-use super::distance::{COST_MODELS, Column, CostModel, WILDCARD};
+use super::column::{Column, ColumnTarget, WILDCARD_LANE};
+use super::distance::COST_MODELS;
 use crate::normalize::ContigSequence;
 
 /// The time grows with the square of the window's length.
@@ -31,24 +32,12 @@ pub(super) fn may_contain_allele(alleles: &[&Allele], query: &Allele, sequence: 
     if has_ambiguous_insertions(&placements) {
         return true;
     }
-    let mut target = window.apply_edits(&[&query.edit]);
-    let may_be_aligned = |(index, model): (usize, CostModel)| {
-        let cost = align_to_graph(&target, &window, &placements, model, |allele| allele.costs[index]);
-        cost + query.costs[index] as i32 <= model.tolerance as i32
-    };
-    if COST_MODELS.into_iter().enumerate().any(may_be_aligned) {
-        return true;
-    }
-    if !query.keeps_length() {
-        return false;
-    }
-    // Without gaps, the composite must have each base that the query changes.
-    target
-        .iter_mut()
-        .zip(&window.bases)
-        .filter(|(base, reference)| base == reference)
-        .for_each(|(base, _)| *base = WILDCARD);
-    align_to_graph(&target, &window, &placements, COST_MODELS[0], |_| 0) == 0
+    let target = ColumnTarget::new(&window.apply_edits(&[&query.edit]), &window.bases);
+    let costs = align_to_graph(&target, &window, &placements);
+    let mut models = COST_MODELS.iter().zip(costs).zip(query.costs);
+    models.any(|((model, cost), query_cost)| i32::from(cost) + query_cost as i32 <= model.tolerance as i32)
+        // Without gaps, the composite must have each base that the query changes.
+        || query.keeps_length() && costs[WILDCARD_LANE] == 0
 }
 
 type Placement<'a> = (Cow<'a, Edit>, &'a Allele);
@@ -77,16 +66,10 @@ fn has_ambiguous_insertions(placements: &[Placement<'_>]) -> bool {
 }
 
 /// Returns the least distance of `target` from `window` after any disjoint `placements`, each of which
-/// subtracts the result of `get_discount`.
-fn align_to_graph(
-    target: &[u8],
-    window: &Window,
-    placements: &[Placement<'_>],
-    model: CostModel,
-    get_discount: impl Fn(&Allele) -> usize,
-) -> i32 {
+/// subtracts its allele's cost, except in [`WILDCARD_LANE`].
+fn align_to_graph(target: &ColumnTarget, window: &Window, placements: &[Placement<'_>]) -> [i16; 8] {
     // Each branch is the column after an edit, with the position at which it rejoins the reference.
-    let (mut edits, mut column, mut branches) = (placements.iter().peekable(), Column::new(target, model), Vec::new());
+    let (mut edits, mut column, mut branches) = (placements.iter().peekable(), Column::new(target), Vec::new());
     for (position, base) in (window.start..).zip(window.bases.iter().map(Some).chain([None])) {
         for (_, branch) in branches.extract_if(.., |(end, _)| *end == position) {
             column.merge(&branch);
@@ -94,12 +77,12 @@ fn align_to_graph(
         while let Some((edit, allele)) = edits.next_if(|(edit, _)| edit.start == position) {
             let mut branch = column.clone();
             edit.bases.iter().for_each(|&base| branch.push_base(base, target));
-            branch.subtract_cost(get_discount(allele));
+            branch.subtract_costs(allele.costs);
             if edit.end == position { column.merge(&branch) } else { branches.push((edit.end, branch)) }
         }
         if let Some(&base) = base {
             column.push_base(base, target);
         }
     }
-    column.costs[target.len()]
+    column.get_total_costs()
 }

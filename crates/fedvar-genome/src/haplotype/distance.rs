@@ -103,52 +103,8 @@ fn search_wavefronts(first: &[u8], second: &[u8], model: CostModel, max_cost: us
     None
 }
 
-/// A column of Gotoh's table: the costs of aligning some bases to each prefix of a target.
-#[derive(Clone)]
-pub(super) struct Column {
-    model: CostModel,
-    pub costs: Vec<i32>,
-    /// Those of the alignments whose last base is in a gap.
-    gap_costs: Vec<i32>,
-}
-
-/// In a target, it matches every base.
-pub(super) const WILDCARD: u8 = 0;
-const INFINITE_COST: i32 = i32::MAX / 2;
 /// Two of them can be added.
 const OUT_OF_BAND_COST: i32 = i32::MAX / 4;
-
-impl Column {
-    /// Returns the column before the first base.
-    pub fn new(target: &[u8], model: CostModel) -> Self {
-        let costs = (0..=target.len()).map(|length| model.compute_gap_cost(length) as i32).collect();
-        Self { model, costs, gap_costs: vec![INFINITE_COST; target.len() + 1] }
-    }
-
-    pub fn push_base(&mut self, base: u8, target: &[u8]) {
-        let (mut pair_cost, mut target_gap_cost) = (INFINITE_COST, INFINITE_COST);
-        let [mismatch, opening, extension] = self.model.get_signed_costs();
-        let next_bases = target.iter().chain(&[WILDCARD]);
-        for ((cost, gap_cost), &next_base) in self.costs.iter_mut().zip(&mut self.gap_costs).zip(next_bases) {
-            let earlier_cost = *cost;
-            *gap_cost = (*gap_cost).min(earlier_cost + opening) + extension;
-            *cost = pair_cost.min(*gap_cost).min(target_gap_cost);
-            target_gap_cost = target_gap_cost.min(*cost + opening) + extension;
-            pair_cost = earlier_cost + if next_base == base || next_base == WILDCARD { 0 } else { mismatch };
-        }
-    }
-
-    pub fn subtract_cost(&mut self, amount: usize) {
-        self.costs.iter_mut().chain(&mut self.gap_costs).for_each(|cost| *cost -= amount as i32);
-    }
-
-    /// Keeps the lower of each two costs.
-    pub fn merge(&mut self, other: &Self) {
-        for (costs, other_costs) in [(&mut self.costs, &other.costs), (&mut self.gap_costs, &other.gap_costs)] {
-            costs.iter_mut().zip(other_costs).for_each(|(cost, other_cost)| *cost = (*cost).min(*other_cost));
-        }
-    }
-}
 
 /// The costs of aligning each prefix of one sequence, a row, to each prefix of a target, in a band of diagonals.
 pub(super) struct PrefixCosts {
@@ -184,7 +140,7 @@ impl PrefixCosts {
                     cost = cost.min(gap_costs[column]);
                 }
                 if row > 0 && column > 0 {
-                    let is_match = target[column - 1] == bases[row - 1] || target[column - 1] == WILDCARD;
+                    let is_match = target[column - 1] == bases[row - 1];
                     cost = cost.min(table.get_cost(row - 1, column - 1) + if is_match { 0 } else { mismatch });
                 }
                 table.costs[row * width + column + left_width - row] = cost;
@@ -209,6 +165,7 @@ impl PrefixCosts {
 mod tests {
     use itertools::iproduct;
 
+    use super::super::column::{Column, ColumnTarget};
     use super::*;
 
     #[test]
@@ -244,11 +201,14 @@ mod tests {
         let decode_sequence =
             |code: u32| Vec::from_iter((0..code.ilog2()).map(|bit| b"AC"[(code >> bit & 1) as usize]));
         let sequences = Vec::from_iter((1..256).map(decode_sequence));
-        for (model, first) in iproduct!(COST_MODELS, &sequences) {
+        for ((model_index, model), first) in iproduct!(COST_MODELS.into_iter().enumerate(), &sequences) {
             for second in &sequences {
-                let mut column = Column::new(second, model);
-                first.iter().for_each(|&base| column.push_base(base, second));
-                let expected = column.costs[second.len()] as usize;
+                let expected =
+                    PrefixCosts::new(first, second, model, None).get_cost(first.len(), second.len()) as usize;
+                let target = ColumnTarget::new(second, second);
+                let mut column = Column::new(&target);
+                first.iter().for_each(|&base| column.push_base(base, &target));
+                assert_eq!(column.get_total_costs()[model_index] as usize, expected, "{first:?} {second:?}");
                 assert_eq!(compute_distance(first, second, model, expected), Some(expected), "{first:?} {second:?}");
                 assert!(expected == 0 || compute_distance(first, second, model, expected - 1).is_none());
             }

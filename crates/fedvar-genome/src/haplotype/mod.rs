@@ -6,6 +6,7 @@
 
 mod allele;
 mod bound;
+mod column;
 mod composite;
 mod decomposition;
 mod distance;
