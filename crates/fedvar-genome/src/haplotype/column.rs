@@ -14,7 +14,7 @@ type Lanes = i16x8;
 pub(super) const WILDCARD_LANE: usize = COST_MODELS.len();
 
 fn map_models(get_cost: impl Fn(CostModel) -> usize) -> Lanes {
-    Lanes::new(array::from_fn(|lane| get_cost(*COST_MODELS.get(lane).unwrap_or(&COST_MODELS[0])) as i16))
+    Lanes::from_array(array::from_fn(|lane| get_cost(*COST_MODELS.get(lane).unwrap_or(&COST_MODELS[0])) as i16))
 }
 
 pub(super) struct ColumnTarget {
@@ -74,7 +74,7 @@ impl Column {
 
     /// Subtracts the amount of each model from its lane.
     pub fn subtract_costs(&mut self, amounts: [usize; COST_MODELS.len()]) {
-        let amounts = Lanes::new(array::from_fn(|lane| amounts.get(lane).map_or(0, |&amount| amount as i16)));
+        let amounts = Lanes::from_array(array::from_fn(|lane| amounts.get(lane).map_or(0, |&amount| amount as i16)));
         self.0.as_flattened_mut().iter_mut().for_each(|costs| *costs = costs.saturating_sub(amounts));
     }
 
