@@ -11,6 +11,7 @@ pub(crate) mod single_flight;
 use std::any::Any;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fedvar_evaluate::{Detail, TotalsKey};
 use fedvar_protocol::task::WorkClass;
 use quick_cache::sync::DefaultLifecycle;
@@ -26,6 +27,8 @@ const ENTRY_OVERHEAD_SIZE: usize = 160;
 const SCAN_PARTITION_DIVISOR: u64 = 8;
 /// Most pages are never used again, and filling gigabytes with them costs a page fault for each 4 KiB.
 const RECENT_PARTITION_SIZE: u64 = 64 << 20;
+/// The page faults for up to this many bytes cost a fraction of the read that they can save (journal/page-admission.md).
+const MAX_KEPT_READ_SIZE: u64 = 48 << 10;
 /// Its entries are so small that gigabytes of them would make each purge slow.
 const MAX_REGION_SUMS_PARTITION_SIZE: u64 = 24 << 20;
 const REGION_SUMS_PARTITION_DIVISOR: u64 = 64;
@@ -116,7 +119,7 @@ pub(crate) struct Cache {
     /// Its capacity shrinks by the size of the resident data.
     main: Partition,
     scan: Partition,
-    /// In a large cache, the summary pages that were used once. A second use moves a page to `main`.
+    /// In a large cache, the pages of large reads that were used once. A second use moves a page to `main`.
     recent: Partition,
     region_sums: Partition,
     /// Change it through [`Self::update_resident`], unless its size stays.
@@ -174,14 +177,25 @@ impl Cache {
             CacheKey::ShardTotals { .. } => &self.scan,
             CacheKey::Window(..) => &self.main,
             CacheKey::RegionSums(_) => &self.region_sums,
-            CacheKey::SummaryPage { .. } if class == WorkClass::Interactive && size < self.recent.capacity() / 2 => {
-                &self.recent
-            }
             _ if class != WorkClass::Scan => &self.main,
             CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_free_capacity() => &self.main,
             _ => &self.scan,
         };
         self.insert_entry(partition, dataset, key, Entry { value, size });
+    }
+
+    /// Inserts one of the pages that a task has read, which have `read_size` bytes together.
+    pub fn insert_page(&self, dataset: &LoadedDataset, key: CacheKey, class: WorkClass, page: Bytes, read_size: u64) {
+        // The allocator rounds each size up to one of four classes for each power of two.
+        let size = (ENTRY_OVERHEAD_SIZE + page.len() + page.len() / 8) as u64;
+        // Pages that were used once leave capacity for prefetching.
+        let is_kept = read_size <= MAX_KEPT_READ_SIZE && self.main.weight() < self.main.capacity() / 3 * 2;
+        let partition = match class {
+            WorkClass::Scan => &self.scan,
+            WorkClass::Interactive if !is_kept && size < self.recent.capacity() / 2 => &self.recent,
+            _ => &self.main,
+        };
+        self.insert_entry(partition, dataset, key, Entry { value: Arc::new(page), size });
     }
 
     fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {
@@ -287,6 +301,21 @@ mod tests {
         assert!(cache.get_size() <= 1 << 20);
         cache.purge_datasets(&[dataset.into()]);
         assert_eq!(cache.get_size(), 0);
+    }
+
+    #[test]
+    fn page_of_a_small_read_outlasts_those_of_large_reads() {
+        let (cache, dataset) = (Cache::new(1 << 30), LoadedDataset::new(Arc::default(), Default::default(), None, 32));
+        let (create_key, page) =
+            (|offset| CacheKey::SummaryPage { file_number: 0, offset }, Bytes::from(vec![0; 4096]));
+        for offset in 0..100_000 {
+            let read_size = if offset % 1000 == 0 { 4096 } else { 1 << 20 };
+            cache.insert_page(&dataset, create_key(offset), WorkClass::Interactive, page.clone(), read_size);
+        }
+        assert!(cache.get_size() < RECENT_PARTITION_SIZE + (1 << 20));
+        assert!(
+            (0..100_000).step_by(1000).all(|offset| cache.get_value::<Bytes>(&dataset, create_key(offset)).is_some())
+        );
     }
 
     #[test]

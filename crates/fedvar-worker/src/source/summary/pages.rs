@@ -84,6 +84,7 @@ pub(super) async fn load_pages(
             drop(context.access.confirm_version(ObjectKind::Summary.identify(0), &AtomicU64::new(0)));
         }
         let _permit = if has_permit { None } else { Some(context.reserve_job(size).await) };
+        let read_size = missing_indexes.iter().map(|&index| reads[index].range.end - reads[index].range.start).sum();
         let requests = reader.group_reads(missing_indexes).into_iter().map(|indexes| reader.read_pages(indexes));
         let responses = match requests.len() {
             // It allocates less, but polls every request whenever one wakes.
@@ -92,9 +93,8 @@ pub(super) async fn load_pages(
         };
         for (index, page) in responses.into_iter().flatten() {
             if is_cached {
-                // The allocator rounds each size up to one of four classes for each power of two.
-                let (size, class) = (page.len() + page.len() / 8, context.access.site.context.class);
-                cache.insert_value(dataset, create_cache_key(&reads[index]), class, Arc::new(page.clone()), size);
+                let (key, class) = (create_cache_key(&reads[index]), context.access.site.context.class);
+                cache.insert_page(dataset, key, class, page.clone(), read_size);
             }
             (pages[index], is_read[reads[index].source_index]) = (LoadedPage::Plain(page), true);
         }
