@@ -41,11 +41,12 @@ pub struct ProbeTarget {
 }
 
 /// The count or the existence test of one region without a filter, for an answer that names no dataset.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegionProbe {
     pub interval: Interval,
-    pub pass_only: bool,
-    pub is_existence_test: bool,
+    pub options: EvaluationOptions,
+    /// False for a scan, whose pages are evaluated below the priority of a probe.
+    pub evaluates_pages: bool,
     /// A dataset with a lower `max_detail` needs a task.
     pub required_detail: AnswerDetail,
 }

@@ -94,6 +94,9 @@ pub struct WorkerTuning {
     /// Caches windows and summary blocks. Off saves their memory, but a third to a half of 1,500 queries/s are then
     /// refused. Turn it off only to measure it (`journal/worker-cache.md`).
     pub caches_windows: bool,
+    /// Caches the counts of a region for probes. Off saves up to 24 MiB, but every scan then has tasks for its panels.
+    /// Turn it off only to test the evaluation of pages in probes (`journal/probed-pages.md`).
+    pub caches_region_sums: bool,
     /// Caches each shard's counts. Off saves their memory, but a second wave of scans then reads 33 to 43% more bytes.
     /// Turn it off only to measure it (`journal/shared-scans.md`).
     pub caches_shard_totals: bool,
@@ -136,6 +139,7 @@ impl Default for WorkerTuning {
             reserves_network_threads: true,
             scan_niceness: 20,
             caches_windows: true,
+            caches_region_sums: true,
             caches_shard_totals: true,
             caches_shard_rows: true,
             caches_common_sums: true,

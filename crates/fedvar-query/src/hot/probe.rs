@@ -54,7 +54,7 @@ fn probe_region(
         let merged_blocks = blocks.iter().map(|(block, _)| &*block.merged);
         MergedRegion::new(interval, merged_blocks, blocks[0].0.get_sequence(outline), outline.echo.pass_only)
     };
-    let region = target.region.map(|region| (merge_region(), region.is_existence_test));
+    let region = target.region.as_ref().map(|region| (merge_region(), region.options.is_existence_test));
     // By index among a site's probed datasets, the part in each block.
     let (contig, mut part_indexes) = (outline.scope.compile_contig(&target.contig), Vec::new());
     for (site_index, (site_probe, site)) in probes.iter_mut().zip(&contig.sites).enumerate() {
@@ -77,11 +77,8 @@ fn probe_region(
                 **probe.sums.get_or_insert_default() += &sums;
                 continue;
             }
-            let scope_index = contig.probed_indexes[site.probed_range.start + index as usize] as usize;
-            // A worker probably has the carriers of an earlier region with the same targets.
-            if counts.is_none_or(|counts| counts.carrier_count.is_none())
-                && outline.scope.datasets[scope_index].targets.is_some()
-            {
+            // A worker probably has the pages of a hot region.
+            if counts.is_none_or(|counts| counts.carrier_count.is_none()) {
                 *site_probe = None;
                 break;
             }

@@ -14,7 +14,7 @@ use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 use fedvar_ledger::Ledger;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::probe::{ProbeTarget, RegionProbe, SiteProbe, VariantProbe};
-use fedvar_protocol::task::MIN_RIGHT_MARGIN;
+use fedvar_protocol::task::{MIN_RIGHT_MARGIN, WorkClass};
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::Reference;
 use itertools::Itertools;
@@ -48,7 +48,7 @@ pub(crate) struct UnplannedDatasets {
 impl Planner<'_> {
     /// Makes the empty `plan` an outline, and returns false, with `plan` unchanged, if a probe cannot or need not answer.
     pub(super) fn fill_outline(&self, plan: &mut Plan, reference: Option<&Reference>) -> bool {
-        let Some(target) = self.tuning.probes_datasets.then(|| plan.build_probe_target(reference)).flatten() else {
+        let Some(mut target) = self.tuning.probes_datasets.then(|| plan.build_probe_target(reference)).flatten() else {
             return false;
         };
         let scope = plan.scope.clone();
@@ -65,6 +65,7 @@ impl Planner<'_> {
             return false;
         }
         self.classify_plan(plan);
+        target.region.iter_mut().for_each(|region| region.evaluates_pages = plan.class != WorkClass::Scan);
         plan.probe_target = Some(Arc::new(target));
         true
     }
@@ -162,11 +163,11 @@ impl Plan {
 
     fn build_region_probe(&self) -> Option<RegionProbe> {
         let [locus] = &self.target.loci[..] else { return None };
-        let is_existence_test = self.echo.kind == QueryKind::Exists;
-        let pass_only = self.build_unfiltered_options(is_existence_test).select_totals().ok()?.pass_only;
+        let options = self.build_unfiltered_options(self.echo.kind == QueryKind::Exists);
+        options.select_totals().ok()?;
         let is_filtered = self.matcher.is_some() || !self.target.consequences.filters.is_empty();
         let (interval, required_detail) = (locus.interval, self.get_required_detail());
-        let probe = RegionProbe { interval, pass_only, is_existence_test, required_detail };
+        let probe = RegionProbe { interval, options, evaluates_pages: false, required_detail };
         (!is_filtered && !self.has_row_tasks() && !self.names_all_datasets()).then_some(probe)
     }
 

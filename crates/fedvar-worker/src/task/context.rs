@@ -18,7 +18,7 @@ use crate::worker::Worker;
 
 pub(crate) const MAX_CONCURRENT_FILE_COUNT: usize = 128;
 /// Less data than this is evaluated in about the time that a decoding thread takes to wake.
-const MAX_INLINE_SIZE: usize = 64 << 10;
+pub(super) const MAX_INLINE_SIZE: usize = 64 << 10;
 /// The bounds of what one job counts against the job budget. A larger job streams its bytes.
 const MIN_JOB_SIZE: u64 = 32 << 10;
 const MAX_JOB_SIZE: u64 = 8 << 20;

@@ -7,6 +7,7 @@ use fedvar_evaluate::EvaluationOptions;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::possible_interval::READ_MARGIN;
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::evidence_version::EvidenceVersion;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 use futures::future::try_join_all;
@@ -18,13 +19,17 @@ use crate::source::file::records::read_position_rows;
 /// Positions that span more windows are read past the cache, because the tracks between them would be large.
 const MAX_CACHED_WINDOW_COUNT: u64 = 4;
 
-/// Answers the region `operation`. The pages of summaries 3 and 4 do not repeat an indel along its repeat, so those
-/// before the selection are read too.
+/// The pages of summaries 3 and 4 do not repeat an indel along its repeat.
+pub(super) fn lacks_repeated_indels(dataset: &Dataset) -> bool {
+    dataset.evidence_version <= EvidenceVersion::RELEASE_0_3
+}
+
+/// Answers the region `operation`. With [`lacks_repeated_indels`], the pages before the selection are read too.
 pub(super) async fn answer_with_repeats(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
     let selection = operation.get_selection().expect("a region has a selection");
     let (dataset, start) = (&context.access.dataset, selection.interval.start);
     let has_summaries = context.get_contig().has_summaries || dataset.has_dataset_summary();
-    let lacks_extensions = has_summaries && dataset.definition.evidence_version <= EvidenceVersion::RELEASE_0_3;
+    let lacks_extensions = has_summaries && lacks_repeated_indels(&dataset.definition);
     let sequence = context.create_evaluator().sequence.filter(|_| lacks_extensions && selection.has_earlier_variants());
     let Some(sequence) = sequence.filter(|_| start > 1) else { return answer_operation(context, operation).await };
     let first_position = find_repeat_start(sequence, start).max(selection.min_position);

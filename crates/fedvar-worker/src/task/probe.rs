@@ -8,7 +8,7 @@ use fedvar_evaluate::{EvaluationOptions, Evaluator, LookupResult, Probe};
 use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_protocol::probe::{ProbeDatasets, ProbeTarget, SiteProbe, VariantProbe};
 
-use super::region_sums::find_region_sums;
+use super::region_sums::RegionSummer;
 use crate::dataset::LoadedDataset;
 use crate::dataset::compiled::CompiledDataset;
 use crate::dataset::footprint::BinSet;
@@ -27,6 +27,7 @@ struct Prober<'a> {
     existence_options: EvaluationOptions,
     /// See [`EvaluationOptions::show_all_calls`].
     unfiltered_options: Option<EvaluationOptions>,
+    region_summer: Option<RegionSummer<'a>>,
     silent_count: u64,
     answered_count: u64,
 }
@@ -43,6 +44,7 @@ pub(crate) fn probe_datasets(worker: &Arc<Worker>, request: &ProbeDatasets) -> V
         target_bins,
         existence_options,
         unfiltered_options,
+        region_summer: target.region.as_ref().map(|region| RegionSummer::new(worker, region)),
         silent_count: 0,
         answered_count: 0,
     };
@@ -113,9 +115,8 @@ impl Prober<'_> {
                 false => probe.datasets.push((index, result)),
             }
         } else {
-            let region = target.region.filter(|region| dataset.definition.max_detail >= region.required_detail)?;
-            let sums = find_region_sums(&self.worker.cache, (dataset, contig_number), &region)?;
-            **probe.sums.get_or_insert_default() += &*sums;
+            let sums = self.region_summer.as_mut()?.sum_dataset(dataset, contig_number)?;
+            **probe.sums.get_or_insert_default() += &sums;
         }
         self.answered_count += 1;
         Some(())

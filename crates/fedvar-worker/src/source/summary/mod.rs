@@ -1,5 +1,6 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
+pub(crate) mod cached;
 mod key_counts;
 mod keys;
 pub(crate) mod pages;

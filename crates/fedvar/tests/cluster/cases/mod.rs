@@ -119,10 +119,23 @@ define_suite!(rule_cases_pass_from, load_cases("tests/rule-cases"), {
         shares: &[
             MinShare(PROBED_DATASETS, "present variant", 20),
             MinShare(PROBED_DATASETS, "absent variant", 20),
-            // A worker answers a region's probe only from stored sums.
             MinShare(ANSWERED_DATASETS, "present region", 45),
         ],
         fallbacks: &[KEY_HITS, RESIDENT_PAGE_HITS, SUMMED_LOOKUPS, COMMON_SUM_HITS],
+        ..DATASET_SUMMARIES
+    },
+    probed_pages: AnswerPath {
+        tuning: &[
+            "worker.keeps_resident_keys=true",
+            "worker.caches_windows=true",
+            "worker.caches_region_sums=false",
+            "query.probes_datasets=true",
+            "query.max_small_scope_dataset_count=0",
+        ],
+        warm_up: WarmUp::WaitForKeys,
+        mode: QueryMode::WithSums,
+        shares: &[MinShare(ANSWERED_DATASETS, "present region", 45)],
+        fallbacks: &[KEY_HITS, PROBED_DATASETS],
         ..DATASET_SUMMARIES
     },
     windows: AnswerPath {

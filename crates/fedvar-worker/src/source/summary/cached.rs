@@ -1,0 +1,30 @@
+//! Answers a region from the cached pages of a dataset's summary. The callers confirm the summary's version.
+
+use bytes::Bytes;
+use fedvar_evaluate::Evaluator;
+use fedvar_formats::summary::{PagePlan, PageSource, PagedSummary, PlanOutcome, Precision};
+use fedvar_protocol::task::{Operation, TaskAnswer};
+
+use crate::cache::{Cache, CacheKey};
+use crate::dataset::LoadedDataset;
+
+/// Returns the answer and the size of its pages, or `None` unless the first plan has only cached pages of at most
+/// `max_size` bytes, and suffices. It never waits, and reads nothing.
+pub(crate) fn answer_from_cached_pages(
+    cache: &Cache,
+    dataset: &LoadedDataset,
+    evaluator: &Evaluator<'_>,
+    operation: &Operation,
+    max_size: u64,
+) -> Option<(TaskAnswer, u64)> {
+    let summary = cache.get_value::<PagedSummary>(dataset, CacheKey::SummaryHead { file_number: 0 })?;
+    let sources = [PageSource { contig: summary.contigs.get(evaluator.contig)?, file: None }];
+    let plan = PagePlan::new(&sources, evaluator, operation, Precision::predict(evaluator, operation));
+    let size = Some(plan.measure_size()).filter(|&size| size <= max_size)?;
+    let find_page = |offset| cache.get_value::<Bytes>(dataset, CacheKey::SummaryPage { file_number: 0, offset });
+    let pages = plan.reads.iter().map(|read| Some(Bytes::clone(&*find_page(read.range.start)?)));
+    match plan.answer(&sources, evaluator, operation, &pages.collect::<Option<Vec<_>>>()?).ok()? {
+        PlanOutcome::Answer(answer) => Some((answer, size)),
+        PlanOutcome::Replan(_) => None,
+    }
+}
