@@ -14,8 +14,12 @@ use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
 use crate::key::RowKey;
+use crate::prefetch::prefetch_prefix;
 use crate::track::{TrackCursor, Tracks};
 use crate::track_steps::MAX_COUNTED_BASE_COUNT;
+
+/// The size of a Counts page.
+const MAX_PREFETCH_SIZE: usize = 4 << 10;
 
 /// Returns the bases whose callability counts for the variant `key` of `types`: the affected bases of a small variant,
 /// and POS for any other.
@@ -81,7 +85,7 @@ impl BaselineView<'_> {
     fn open_tracks(&self, cursor: &mut TracksCursor, position: u64) -> Result<Option<usize>, EvaluateError> {
         if !self.tracks.is_empty() && cursor.index.is_none_or(|index| position > self.tracks[index].interval.end) {
             let index = self.find_tracks(position).ok_or(EvaluateError::MissingBlock { position })?;
-            cursor.cursors = self.tracks[index].create_cursors().ok_or(EvaluateError::Malformed { position })?;
+            self.tracks[index].reset_cursors(&mut cursor.cursors).ok_or(EvaluateError::Malformed { position })?;
             cursor.index = Some(index);
         }
         Ok(cursor.index)
@@ -99,7 +103,7 @@ impl BaselineView<'_> {
         self.seek_position(cursor, position)?;
         let Some(tracks) = cursor.index.map(|index| &self.tracks[index]) else { return Ok(()) };
         let skip_corrections = |cursor: &mut TrackCursor| {
-            cursor.visit_corrections(tracks, Interval::new(position, position), position, |_, _| {})
+            cursor.visit_corrections(tracks, Interval::new(position, position), position, |_, _, _| {})
         };
         cursor.cursors.iter_mut().try_for_each(skip_corrections).ok_or(EvaluateError::Malformed { position })
     }
@@ -374,9 +378,15 @@ impl BaselineCursor {
         position: u64,
         types: TypeSet,
     ) -> Result<(BaselineView<'_>, Option<OpenTracks<'_>>), EvaluateError> {
-        let baseline = self.baseline.as_view();
+        let (baseline, previous_index) = (self.baseline.as_view(), self.cursor.index);
         match baseline.open_tracks(&mut self.cursor, position) {
-            Ok(index) => Ok((baseline, index.map(|index| (&baseline.tracks[index], &mut self.cursor.cursors[..])))),
+            Ok(index) => {
+                let new_index = index.filter(|_| index != previous_index);
+                if let Some(next_tracks) = new_index.and_then(|index| baseline.tracks.get(index + 1)) {
+                    prefetch_prefix(&next_tracks.bytes, MAX_PREFETCH_SIZE);
+                }
+                Ok((baseline, index.map(|index| (&baseline.tracks[index], &mut self.cursor.cursors[..]))))
+            }
             Err(EvaluateError::MissingBlock { .. }) if !baseline.coverage.needs_tracks(types) => Ok((baseline, None)),
             Err(error) => Err(error),
         }

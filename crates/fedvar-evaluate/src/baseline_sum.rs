@@ -48,6 +48,8 @@ struct RowIndex {
     link_heads: Vec<u32>,
     /// A row's index, and the next link.
     links: Vec<(usize, u32)>,
+    /// By offset, the greatest distance of a correction that applies to one of those rows.
+    max_distances: Vec<u8>,
 }
 
 impl RowIndex {
@@ -96,6 +98,8 @@ struct PeopleSum {
     /// By row, the difference from the previous row's number: once for the rows whose counted bases start at their
     /// position, and once for those that have an anchor base.
     differences: Vec<[i32; 2]>,
+    /// By offset, the sum of the steps that are not in `differences`. It is empty until there is one.
+    steps: Vec<i32>,
 }
 
 impl PeopleSum {
@@ -110,10 +114,15 @@ impl PeopleSum {
     }
 
     fn list_person_counts(&self, rows: &[SummedRow], person_counts: &mut [i32]) {
-        let mut sums = [0i32; 2];
+        let add_step = |sum: &mut i32, step: &i32| {
+            *sum = sum.wrapping_add(*step);
+            Some(*sum)
+        };
+        let (step_sums, mut sums) = (Vec::from_iter(self.steps.iter().scan(0, add_step)), [0i32; 2]);
         for ((count, row), difference) in person_counts.iter_mut().zip(rows).zip(&self.differences) {
             sums = [sums[0].wrapping_add(difference[0]), sums[1].wrapping_add(difference[1])];
-            *count = if row.bases.start > row.span.start { sums[1] } else { sums[0] };
+            let step_sum = step_sums.get((row.bases.start - rows[0].span.start) as usize).unwrap_or(&0);
+            *count = step_sum.wrapping_add(if row.bases.start > row.span.start { sums[1] } else { sums[0] });
         }
     }
 
@@ -136,32 +145,80 @@ impl PeopleSum {
         let (first_start, last_start) = (index.rows[rows.start].span.start, index.rows[rows.end - 1].span.start);
         let last_base =
             if counts_all_bases { index.get_last_base().min(last_start + MAX_COUNTED_BASE_COUNT) } else { last_start };
-        let select_spanning_rows = |position| index.list_spanning_rows(position).filter(|row| rows.contains(row));
         track.advance(tracks, first_start)?;
         self.add_people(rows.clone(), track.person_count);
-        let (differences, mut total_change) = (&mut self.differences[..=rows.end], 0i32);
-        let (origin, anchor_length) = (index.rows[0].span.start, usize::from(counts_all_bases));
+        let (differences, origin) = (&mut self.differences[..=rows.end], index.rows[0].span.start);
+        let (first_count, anchor_length) = (track.person_count, usize::from(counts_all_bases));
         let mut add_step = |position: u64, change: i32| {
             let offset = (position - origin) as usize;
             for (lane, offset) in [offset, offset - anchor_length].into_iter().enumerate() {
                 let difference = &mut differences[(index.ranks[offset] as usize).clamp(rows.start, rows.end)][lane];
                 *difference = difference.wrapping_add(change);
             }
-            total_change = total_change.wrapping_add(change);
         };
-        track.visit_steps(tracks, last_start, &mut add_step)?;
+        // A step after the first row's counted start and up to the last row applies to no earlier row and to every
+        // later one, so it can be added by position.
+        let last_early_position = if counts_all_bases { last_start.min(first_start + 1) } else { last_start };
+        if track.visit_steps(tracks, last_early_position, &mut add_step)? <= last_start {
+            self.steps.resize(index.ranks.len(), 0);
+            add_steps((track, tracks), last_start, origin, &mut self.steps)?;
+        }
         // The counted bases of the last row can start after its anchor base.
-        track.clone().visit_steps(tracks, last_base.min(last_start + 1), &mut add_step)?;
+        let mut last_cursor = track.clone();
+        last_cursor.visit_steps(tracks, last_base.min(last_start + 1), &mut add_step)?;
+        let total_change = last_cursor.person_count.wrapping_sub(first_count);
         differences[rows.end].iter_mut().for_each(|difference| *difference = difference.wrapping_sub(total_change));
         if !counts_all_bases || index.links.is_empty() {
             return Some(());
         }
-        track.visit_corrections(tracks, Interval::new(first_start, last_start), last_base, |bases, change| {
-            for row in select_spanning_rows(bases.end).filter(|&row| index.rows[row].bases.start <= bases.start) {
+        self.add_corrections(index, rows, (track, tracks), last_base)
+    }
+
+    #[inline(never)]
+    fn add_corrections(
+        &mut self,
+        index: &RowIndex,
+        rows: Range<usize>,
+        (track, tracks): (&mut TrackCursor, &Tracks),
+        last_base: u64,
+    ) -> Option<()> {
+        let starts = Interval::new(index.rows[rows.start].span.start, index.rows[rows.end - 1].span.start);
+        let (origin, max_distances) = (index.rows[0].span.start, &index.max_distances[..]);
+        track.visit_corrections(
+            tracks,
+            starts,
+            last_base,
+            #[inline(always)]
+            |position, distance, change| {
+                if distance <= max_distances[(position - origin) as usize] {
+                    self.add_correction(index, &rows, Interval::new(position - u64::from(distance), position), change);
+                }
+            },
+        )
+    }
+
+    #[inline(never)]
+    fn add_correction(&mut self, index: &RowIndex, rows: &Range<usize>, bases: Interval, change: i32) {
+        for row in index.list_spanning_rows(bases.end) {
+            if rows.contains(&row) && index.rows[row].bases.start <= bases.start {
                 self.add_people(row..row + 1, change);
             }
-        })
+        }
     }
+}
+
+/// Takes the steps of `track` up to `last_position`, and adds each to `sums` at its distance from `origin`.
+#[inline(never)]
+fn add_steps(
+    (track, tracks): (&mut TrackCursor, &Tracks),
+    last_position: u64,
+    origin: u64,
+    sums: &mut [i32],
+) -> Option<u64> {
+    track.visit_steps(tracks, last_position, |position, change| {
+        let sum = &mut sums[(position - origin) as usize];
+        *sum = sum.wrapping_add(change);
+    })
 }
 
 /// The sum of some baselines, for the rows of a short range of positions.
@@ -174,7 +231,7 @@ impl BaselineSum {
     /// Starts a sum for `keys`, which ascend. Its memory is proportional to the distance between their starts.
     pub fn new<'k>(keys: impl Iterator<Item = RowKey<'k>>) -> Self {
         let mut index = RowIndex::default();
-        let RowIndex { rows, types, ranks, long_rows, max_end, link_heads, links } = &mut index;
+        let RowIndex { rows, types, ranks, long_rows, max_end, link_heads, links, max_distances } = &mut index;
         rows.reserve(keys.size_hint().0);
         for (row_index, key) in keys.enumerate() {
             let (span, row_types) = (key.get_certain_interval(), key.classify());
@@ -191,10 +248,15 @@ impl BaselineSum {
             if ranks.len() < last_offset + 2 {
                 ranks.resize((last_offset + 2).next_multiple_of(GROWTH_LENGTH), 0);
                 link_heads.resize(ranks.len(), NO_LINK);
+                max_distances.resize(ranks.len(), 0);
             }
             ranks[offset] += 1;
             for head in &mut link_heads[offset + 1..=last_offset] {
                 links.push((row_index, std::mem::replace(head, links.len() as u32)));
+            }
+            let first_offset = (bases.start - rows[0].span.start) as usize;
+            for (distance, max_distance) in (0..).zip(&mut max_distances[first_offset..=last_offset]) {
+                *max_distance = distance.max(*max_distance);
             }
             *max_end = span.end.max(*max_end);
             long_rows.extend((span.end > span.start).then_some(row_index));
@@ -316,7 +378,8 @@ fn find_sum<'s>(
 ) -> &'s mut PeopleSum {
     let index = sums.iter().position(|sum| sum.callability == callability && sum.coverages == coverages);
     let index = index.unwrap_or_else(|| {
-        sums.push(PeopleSum { coverages: coverages.to_vec(), callability, differences: vec![[0; 2]; row_count + 1] });
+        let (coverages, differences) = (coverages.to_vec(), vec![[0; 2]; row_count + 1]);
+        sums.push(PeopleSum { coverages, callability, differences, steps: Vec::new() });
         sums.len() - 1
     });
     &mut sums[index]

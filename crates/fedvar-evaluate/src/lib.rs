@@ -27,6 +27,7 @@ mod long_intervals;
 mod lookup_results;
 mod merged;
 mod operation;
+mod prefetch;
 mod quality;
 mod row_batch;
 mod row_counts;

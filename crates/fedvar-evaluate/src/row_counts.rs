@@ -1,113 +1,54 @@
 //! The counts of one dataset's row, minus its baseline.
 //!
-//! Usual counts are *packed* into the lanes of one word. Packing is linear, so a worker multiplies the word of one
-//! person by the size of each class, and a merge adds lanes (journal/region-cost.md). Other counts are a mask of the
-//! fields that differ from what the others predict, and those differences.
+//! Usual counts are *packed* into eight lanes, from which the other fields follow. Packing is linear, so a worker
+//! multiplies the lanes of one person by the size of each class, and a merge adds lanes (journal/row-batches.md).
+//!
+//! Encoded lanes are a u32 for the called people and a u16 for each other lane. Other counts are a marker in place of
+//! the u32, a mask of the fields that differ from what the others predict, and those differences.
+
+use std::ops::AddAssign;
 
 use fedvar_genome::varint::{read_varint, write_varint};
 
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::key::{decode_zigzag, encode_zigzag};
 
-const LANE_COUNT: usize = 6;
-const LANE_WIDTH: u32 = 7;
-const LANE_MASK: u64 = (1 << LANE_WIDTH) - 1;
-/// Without it, the quality of every carrier is unknown.
-const HAS_KNOWN_QUALITIES: u64 = 1 << (LANE_COUNT as u32 * LANE_WIDTH);
-/// The called people are in the highest bits.
-const CALLED_SHIFT: u32 = HAS_KNOWN_QUALITIES.ilog2() + 1;
-/// Packed counts have fewer called people.
-const CALLED_LIMIT: u64 = u64::MAX >> CALLED_SHIFT;
+const LANE_COUNT: usize = 8;
+const UNPACKED_MARKER: [u8; 4] = [u8::MAX; 4];
+const PACKED_SIZE: usize = UNPACKED_MARKER.len() + (LANE_COUNT - 1) * size_of::<u16>();
+/// No encoding is longer.
+pub(crate) const MAX_ENCODED_SIZE: usize = UNPACKED_MARKER.len() + 5 * (1 + FIELD_COUNT);
 
-/// The word of counts that are not packed. Its lowest bits are free for an index.
-const UNPACKED_MARKER: u64 = CALLED_LIMIT << CALLED_SHIFT;
-
-/// A word that holds the counts of a row, or marks them as stored elsewhere.
+/// Packed counts, or a sum of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct CountsWord(pub u64);
+pub(crate) struct CountLanes([i32; LANE_COUNT]);
 
-impl CountsWord {
-    /// Returns `None` unless the word unpacks to `counts`.
+impl CountLanes {
+    /// Returns `None` unless the lanes unpack to `counts`.
     pub fn pack(counts: &VariantCounts) -> Option<Self> {
-        let single_allele_count = counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number);
-        let lanes = [
+        let lanes = Self([
             counts.carrier_count,
+            counts.unknown_quality_carrier_count,
             counts.homozygous_count,
-            single_allele_count,
             counts.missing_sample_count.wrapping_neg(),
+            counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number),
             counts.filtered_carrier_count,
             counts.low_quality_carrier_count,
-        ];
-        let lanes = lanes.iter().rev().fold(0, |word, &lane| word << LANE_WIDTH | lane as u64 & LANE_MASK);
-        let quality_flag = if counts.unknown_quality_carrier_count == 0 { HAS_KNOWN_QUALITIES } else { 0 };
-        let word = Self(lanes | quality_flag | (counts.called_sample_count as u64) << CALLED_SHIFT);
-        (word.is_packed() && word.unpack() == *counts).then_some(word)
-    }
-
-    /// Returns the word of counts that are at `index` of some list.
-    pub fn from_index(index: u32) -> Self {
-        Self(UNPACKED_MARKER | u64::from(index))
-    }
-
-    #[inline(always)]
-    pub fn is_packed(self) -> bool {
-        self.0 < UNPACKED_MARKER
-    }
-
-    /// The inverse of [`Self::from_index`].
-    pub fn get_index(self) -> usize {
-        self.0 as u32 as usize
-    }
-
-    #[inline(always)]
-    fn get_lane(self, index: usize) -> i32 {
-        (self.0 >> (index as u32 * LANE_WIDTH) & LANE_MASK) as i32
-    }
-
-    #[inline(always)]
-    pub fn get_carrier_count(self) -> i32 {
-        self.get_lane(0)
-    }
-
-    #[inline(always)]
-    pub fn get_allele_count(self) -> i32 {
-        self.get_lane(0) + self.get_lane(1)
-    }
-
-    #[inline]
-    pub fn unpack(self) -> VariantCounts {
-        let mut sums = LaneSums::default();
-        sums.add_word(self);
-        sums.to_counts()
-    }
-}
-
-/// The sum of packed words: their lanes, the carriers of unknown quality, and the called people.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct LaneSums([i32; LANE_COUNT + 2]);
-
-impl LaneSums {
-    #[inline(always)]
-    pub fn add_word(&mut self, word: CountsWord) {
-        let [lanes @ .., unknown_quality_count, called_count] = &mut self.0;
-        for (index, sum) in lanes.iter_mut().enumerate() {
-            *sum = sum.wrapping_add(word.get_lane(index));
-        }
-        let has_unknown_qualities = i32::from(word.0 & HAS_KNOWN_QUALITIES == 0);
-        *unknown_quality_count = unknown_quality_count.wrapping_add(word.get_carrier_count() * has_unknown_qualities);
-        *called_count = called_count.wrapping_add((word.0 >> CALLED_SHIFT) as i32);
+            counts.called_sample_count,
+        ]);
+        (lanes.to_counts() == *counts).then_some(lanes)
     }
 
     #[inline(always)]
     pub fn to_counts(self) -> VariantCounts {
         let [
             carrier_count,
+            unknown_quality_carrier_count,
             homozygous_count,
-            single_allele_count,
             formerly_missing_count,
+            single_allele_count,
             filtered_carrier_count,
             low_quality_carrier_count,
-            unknown_quality_carrier_count,
             called_sample_count,
         ] = self.0;
         let mut counts = VariantCounts {
@@ -124,70 +65,70 @@ impl LaneSums {
         counts += predict_counts(&counts);
         counts
     }
-}
 
-/// What one person of a class adds to a [`WordSum`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct WordFactor {
-    /// Without [`HAS_KNOWN_QUALITIES`].
-    word: u64,
-    /// A sum of weights below [`CALLED_LIMIT`] shows that no lane has overflowed.
-    weight: u32,
-    /// Bit 0 is set for carriers of unknown quality, and bit 1 for the other carriers.
-    quality_kinds: u8,
-}
+    #[inline(always)]
+    pub fn get_carrier_count(self) -> i32 {
+        self.0[0]
+    }
 
-impl WordFactor {
-    pub fn new(counts: &VariantCounts) -> Self {
-        const LANE_WEIGHT: u32 = (CALLED_LIMIT >> LANE_WIDTH) as u32 + 1;
-        let Some(word) = CountsWord::pack(counts) else {
-            return Self { weight: CALLED_LIMIT as u32, ..Self::default() };
-        };
-        let max_lane = (0..LANE_COUNT).map(|index| word.get_lane(index)).max().unwrap_or(0);
-        Self {
-            word: word.0 & !HAS_KNOWN_QUALITIES,
-            weight: max_lane as u32 * LANE_WEIGHT + counts.called_sample_count as u32,
-            quality_kinds: u8::from(counts.carrier_count > 0) << u8::from(word.0 & HAS_KNOWN_QUALITIES != 0),
+    #[inline(always)]
+    pub fn get_allele_count(self) -> i32 {
+        self.get_carrier_count().wrapping_add(self.0[2])
+    }
+
+    #[inline(always)]
+    pub fn add_multiple(&mut self, lanes: Self, factor: i32) {
+        *self += Self(lanes.0.map(|lane| lane.wrapping_mul(factor)));
+    }
+
+    /// Returns `None` if a lane is negative or too large.
+    #[inline(always)]
+    fn encode(self) -> Option<[u8; PACKED_SIZE]> {
+        let [short_lanes @ .., called_count] = self.0;
+        let mut bytes = [0; PACKED_SIZE];
+        let (called_bytes, short_bytes) = bytes.split_at_mut(UNPACKED_MARKER.len());
+        called_bytes.copy_from_slice(&called_count.to_le_bytes());
+        for (bytes, lane) in short_bytes.as_chunks_mut().0.iter_mut().zip(short_lanes) {
+            *bytes = (lane as u16).to_le_bytes();
         }
+        let short_bits = short_lanes.iter().fold(0, |bits, lane| bits | lane);
+        (called_count >= 0 && u16::try_from(short_bits).is_ok()).then_some(bytes)
+    }
+
+    #[inline(always)]
+    fn decode(bytes: &[u8; PACKED_SIZE]) -> Self {
+        let [first, second, third, fourth, short_bytes @ ..] = bytes;
+        let decode_lane = |index| match short_bytes.as_chunks().0.get(index) {
+            Some(&bytes) => u16::from_le_bytes(bytes).into(),
+            None => i32::from_le_bytes([*first, *second, *third, *fourth]),
+        };
+        Self(std::array::from_fn(decode_lane))
     }
 }
 
-/// Adds the classes of one row.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct WordSum {
-    word: u64,
-    weight: u64,
-    quality_kinds: u8,
-}
-
-impl WordSum {
+impl AddAssign for CountLanes {
     #[inline(always)]
-    pub fn add_people(&mut self, factor: WordFactor, person_count: u32) {
-        self.word = self.word.wrapping_add(factor.word.wrapping_mul(person_count.into()));
-        self.weight = self.weight.saturating_add(u64::from(factor.weight) * u64::from(person_count));
-        self.quality_kinds |= factor.quality_kinds;
-    }
-
-    /// Returns `None` if the counts may not fit a word.
-    #[inline(always)]
-    pub fn finish(self) -> Option<CountsWord> {
-        let quality_flag = if self.quality_kinds & 1 == 0 { HAS_KNOWN_QUALITIES } else { 0 };
-        (self.weight < CALLED_LIMIT && self.quality_kinds != 3).then_some(CountsWord(self.word | quality_flag))
+    fn add_assign(&mut self, other: Self) {
+        self.0 = std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index]));
     }
 }
 
 /// The counts of a row in either form.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RowCounts<'a> {
-    Packed(CountsWord),
+    Packed(CountLanes),
     Other(&'a VariantCounts),
 }
 
-impl RowCounts<'_> {
+impl<'a> RowCounts<'a> {
+    pub fn new(counts: &'a VariantCounts) -> Self {
+        CountLanes::pack(counts).map_or(Self::Other(counts), Self::Packed)
+    }
+
     #[inline(always)]
     pub fn exists(self) -> bool {
         match self {
-            Self::Packed(word) => word.get_carrier_count() > 0,
+            Self::Packed(lanes) => lanes.get_carrier_count() > 0,
             Self::Other(counts) => counts.exists(),
         }
     }
@@ -195,9 +136,33 @@ impl RowCounts<'_> {
     #[inline]
     pub fn to_counts(self) -> VariantCounts {
         match self {
-            Self::Packed(word) => word.unpack(),
+            Self::Packed(lanes) => lanes.to_counts(),
             Self::Other(counts) => *counts,
         }
+    }
+
+    #[inline(always)]
+    pub fn encode(self, output: &mut Vec<u8>) {
+        if let Self::Packed(lanes) = self
+            && let Some(bytes) = lanes.encode()
+        {
+            output.extend_from_slice(&bytes);
+        } else {
+            output.extend(UNPACKED_MARKER);
+            encode_counts(self.to_counts(), output);
+        }
+    }
+}
+
+/// Passes the counts at `offset` of `bytes` to `visit`. Returns `None` unless [`RowCounts::encode`] can have written them.
+#[inline(always)]
+pub(crate) fn visit_counts<T>(bytes: &[u8], offset: usize, visit: impl FnOnce(RowCounts<'_>) -> T) -> Option<T> {
+    let input = bytes.get(offset..)?;
+    match input.first_chunk::<PACKED_SIZE>() {
+        Some(bytes) if !bytes.starts_with(&UNPACKED_MARKER) => {
+            Some(visit(RowCounts::Packed(CountLanes::decode(bytes))))
+        }
+        _ => Some(visit(RowCounts::Other(&decode_counts(&mut input.strip_prefix(&UNPACKED_MARKER)?)?))),
     }
 }
 
@@ -239,52 +204,36 @@ pub(crate) fn decode_counts(input: &mut &[u8]) -> Option<VariantCounts> {
 mod tests {
     use super::*;
 
-    fn list_person_counts() -> [VariantCounts; 5] {
-        let create_counts = |lanes| LaneSums(lanes).to_counts();
-        [
-            create_counts([0, 0, 0, 0, 0, 0, 0, 1]),
-            create_counts([1, 0, 0, 0, 1, 0, 1, 1]),
-            create_counts([1, 1, 0, 0, 0, 1, 0, 1]),
-            create_counts([0, 0, 1, 1, 0, 0, 0, 1]),
-            VariantCounts { hemizygous_count: 1, ..create_counts([1, 0, 1, 0, 0, 0, 1, 1]) },
-        ]
-    }
-
     #[test]
     fn counts_at_the_limits_of_the_packed_form_are_preserved() {
-        let largest_word = CountsWord(UNPACKED_MARKER - 1 - HAS_KNOWN_QUALITIES);
-        assert_eq!(CountsWord::pack(&largest_word.unpack()), Some(largest_word));
-        for (counts, change) in [(largest_word.unpack(), 1), (largest_word.unpack(), -1), (Default::default(), -1)] {
-            for index in 0..FIELD_COUNT {
-                let (mut fields, mut bytes) = (counts.to_array(), Vec::new());
+        let all_lanes = [0, 1, u16::MAX.into(), i32::MAX].map(|lane| CountLanes([lane; LANE_COUNT]));
+        for lanes in all_lanes.into_iter().chain([CountLanes([9, 0, 256, 65_535, 1, 2, 3, 70_000])]) {
+            assert_eq!(CountLanes::pack(&lanes.to_counts()), Some(lanes));
+            for (index, change) in (0..FIELD_COUNT).flat_map(|index| [-1, 0, 1].map(|change| (index, change))) {
+                let (mut fields, mut bytes) = (lanes.to_counts().to_array(), vec![7]);
                 fields[index] += change;
                 let counts = VariantCounts::from_array(fields);
-                assert!(CountsWord::pack(&counts).is_none_or(|word| word.unpack() == counts));
-                encode_counts(counts, &mut bytes);
-                assert_eq!(decode_counts(&mut &bytes[..]), Some(counts));
-                assert_eq!(decode_counts(&mut &bytes[..bytes.len() - 1]), None);
+                RowCounts::new(&counts).encode(&mut bytes);
+                let decode = |bytes: &[u8]| visit_counts(bytes, 1, |counts| counts.to_counts());
+                assert!(bytes.len() <= 1 + MAX_ENCODED_SIZE);
+                assert_eq!((decode(&bytes), decode(&bytes[..bytes.len() - 1])), (Some(counts), None));
+                bytes.extend([u8::MAX; PACKED_SIZE]);
+                assert_eq!(decode(&bytes), Some(counts));
             }
         }
     }
 
     #[test]
-    fn sum_of_factors_is_exact_or_declines() {
-        const PERSON_COUNTS: [u32; 8] = [0, 1, 63, 64, 127, 128, CALLED_LIMIT as u32 - 1, CALLED_LIMIT as u32];
-        let (classes, mut packed_count) = (list_person_counts(), 0);
-        for code in 0..PERSON_COUNTS.len().pow(classes.len() as u32) {
-            let (mut sum, mut expected) = (WordSum::default(), VariantCounts::default());
-            for (index, counts) in classes.iter().enumerate() {
-                let person_count = PERSON_COUNTS[code >> (3 * index) & 7];
-                if person_count > 0 {
-                    sum.add_people(WordFactor::new(counts), person_count);
-                    expected.add_multiple(counts, person_count as i32);
-                }
-            }
-            if let Some(word) = sum.finish() {
-                assert_eq!((word.unpack(), Some(word)), (expected, CountsWord::pack(&expected)));
-                packed_count += 1;
-            }
+    fn sum_of_lanes_equals_sum_of_counts() {
+        let classes =
+            [[0, 0, 0, 0, 0, 0, 0, 1], [1, 1, 0, 0, 0, 1, 0, 1], [1, 0, 1, 0, 0, 0, 1, 1], [0, 0, 0, 1, 1, 0, 0, 1]];
+        let (mut sum, mut expected) = (CountLanes::default(), VariantCounts::default());
+        for (lanes, person_count) in
+            classes.map(CountLanes).into_iter().cycle().zip([0, 1, 255, 256, 70_000, i32::MAX, 3])
+        {
+            sum.add_multiple(lanes, person_count);
+            expected.add_multiple(&lanes.to_counts(), person_count);
+            assert_eq!(sum.to_counts(), expected);
         }
-        assert!(packed_count > 50, "{packed_count} sums were packed");
     }
 }

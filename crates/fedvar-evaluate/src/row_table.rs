@@ -5,9 +5,9 @@
 use fedvar_genome::interval::Interval;
 
 use crate::counts::VariantCounts;
-use crate::key::RowKey;
-use crate::row_batch::{BatchKey, RowCursor};
-use crate::row_counts::{LaneSums, RowCounts};
+use crate::key::{Bases, RowKey};
+use crate::row_batch::{BatchKey, RowCursor, VALIDITY_INVARIANT};
+use crate::row_counts::{CountLanes, RowCounts, visit_counts};
 use crate::row_keys::RowKeys;
 use crate::sample_set::for_each_set_bit;
 
@@ -44,13 +44,28 @@ struct Entry {
     other_index: u32,
     site_count: u32,
     last_site_index: u32,
-    packed_counts: LaneSums,
+    packed_counts: CountLanes,
+}
+
+impl Entry {
+    #[inline(never)]
+    fn add_other_counts(&mut self, counts: &VariantCounts, sums: &mut Vec<VariantCounts>) {
+        match sums.get_mut(self.other_index as usize) {
+            Some(sum) => *sum += *counts,
+            None => {
+                self.other_index = sums.len() as u32;
+                sums.push(*counts);
+            }
+        }
+    }
 }
 
 pub struct RowTable {
     pub start: u64,
     /// By position minus `start`, the first entry.
-    first_indexes: Box<[u32; ROW_TABLE_LENGTH as usize]>,
+    first_indexes: Vec<u32>,
+    /// By position minus `start` and by ALT, a result of [`encode_snv_slot`] for the last SNV that was found, or 0.
+    snv_slots: Vec<[u32; 4]>,
     /// One bit for each position with an entry.
     occupancy: [u64; ROW_TABLE_LENGTH as usize / 64],
     entries: Vec<Entry>,
@@ -58,80 +73,103 @@ pub struct RowTable {
     keys: RowKeys,
     /// The sums of the counts that are not packed.
     other_counts: Vec<VariantCounts>,
+    /// See [`Self::get_last_rows`].
+    last_rows: Vec<(u32, u32)>,
+}
+
+/// A slot has the index of an entry above this many bits.
+const SLOT_SHIFT: u32 = 3;
+
+/// The low bits have REF, which can differ between datasets without a reference, and a bit that is always set.
+#[inline(always)]
+fn encode_snv_slot(entry_index: u32, bases: Bases) -> u32 {
+    entry_index << SLOT_SHIFT | 4 | u32::from(bases.to_code() & 3)
 }
 
 impl Default for RowTable {
     fn default() -> Self {
-        let (entries, keys, other_counts) = Default::default();
-        Self { start: 0, first_indexes: Box::new([NO_INDEX; _]), occupancy: [0; _], entries, keys, other_counts }
+        let (entries, keys, other_counts, last_rows) = Default::default();
+        let (first_indexes, snv_slots) =
+            (vec![NO_INDEX; ROW_TABLE_LENGTH as usize], vec![[0; _]; ROW_TABLE_LENGTH as usize]);
+        Self { start: 0, first_indexes, snv_slots, occupancy: [0; _], entries, keys, other_counts, last_rows }
     }
 }
 
 impl RowTable {
     /// Consumes the rows of `cursor` up to the table's end. The datasets of one site must follow each other.
     pub fn add_rows(&mut self, cursor: &mut RowCursor, site_index: u32) -> AddedRows {
-        self.add_and_visit_rows(cursor, site_index, |_, _| {})
+        // The second loop has no unpredictable branch, so its cache misses overlap.
+        let next_position = self.find_entries(cursor);
+        let variant_count = self.add_counts(cursor.get_encoded_counts(), site_index);
+        AddedRows { row_count: self.last_rows.len(), variant_count, next_position }
     }
 
-    /// Does [`Self::add_rows`], and visits the index of the entry and the counts of each variant that exists.
-    pub fn add_and_visit_hits(
-        &mut self,
-        cursor: &mut RowCursor,
-        site_index: u32,
-        mut visit: impl FnMut(u32, VariantCounts),
-    ) -> AddedRows {
-        self.add_and_visit_rows(cursor, site_index, |entry_index, counts| {
-            if counts.exists() {
-                visit(entry_index, counts.to_counts());
-            }
-        })
+    /// Visits the index of the entry and the counts of each variant that exists, among the last rows that were added.
+    /// They are from `cursor`.
+    pub fn visit_last_hits(&self, cursor: &RowCursor, mut visit: impl FnMut(u32, VariantCounts)) {
+        for &(entry_index, offset) in &self.last_rows {
+            let counts = visit_counts(cursor.get_encoded_counts(), offset as usize, |counts| counts.to_counts());
+            counts.into_iter().filter(VariantCounts::exists).for_each(|counts| visit(entry_index, counts));
+        }
     }
 
-    /// Does [`Self::add_rows`], and visits the index of each row's entry and its counts.
-    #[inline(always)]
-    pub(crate) fn add_and_visit_rows(
-        &mut self,
-        cursor: &mut RowCursor,
-        site_index: u32,
-        mut visit: impl FnMut(u32, RowCounts<'_>),
-    ) -> AddedRows {
-        let mut added = AddedRows::default();
-        added.next_position = cursor.visit_rows_before(
-            self.start + ROW_TABLE_LENGTH,
-            #[inline(always)]
-            |position, key, counts| {
-                let entry_index = self.find_or_insert_entry(position, key);
-                let (entry, exists) = (&mut self.entries[entry_index as usize], counts.exists());
-                entry.site_count += u32::from(exists & (entry.last_site_index != site_index));
-                entry.last_site_index = if exists { site_index } else { entry.last_site_index };
-                match counts {
-                    RowCounts::Packed(word) => entry.packed_counts.add_word(word),
-                    RowCounts::Other(counts) => self.add_other_counts(entry_index, counts),
-                }
-                added.row_count += 1;
-                added.variant_count += u64::from(exists);
-                visit(entry_index, counts);
-            },
-        );
-        added
+    /// Returns, for each of the last rows that were added, the index of its entry and the offset of its counts.
+    pub(crate) fn get_last_rows(&self) -> &[(u32, u32)] {
+        &self.last_rows
     }
 
     #[inline(never)]
-    fn add_other_counts(&mut self, entry_index: u32, counts: &VariantCounts) {
-        let other_index = &mut self.entries[entry_index as usize].other_index;
-        match self.other_counts.get_mut(*other_index as usize) {
-            Some(sum) => *sum += *counts,
-            None => {
-                *other_index = self.other_counts.len() as u32;
-                self.other_counts.push(*counts);
-            }
+    fn find_entries(&mut self, cursor: &mut RowCursor) -> Option<u64> {
+        let mut rows = std::mem::take(&mut self.last_rows);
+        rows.clear();
+        let next_position = cursor.visit_rows_before(
+            self.start + ROW_TABLE_LENGTH,
+            #[inline(always)]
+            |position, key, counts_offset| rows.push((self.find_or_insert_entry(position, key), counts_offset as u32)),
+        );
+        self.last_rows = rows;
+        next_position
+    }
+
+    /// Returns the number of rows whose variant exists.
+    #[inline(never)]
+    fn add_counts(&mut self, encoded_counts: &[u8], site_index: u32) -> u64 {
+        let (entries, other_counts, mut variant_count) = (&mut self.entries[..], &mut self.other_counts, 0);
+        for &(entry_index, offset) in &self.last_rows {
+            let entry = &mut entries[entry_index as usize];
+            let exists = visit_counts(
+                encoded_counts,
+                offset as usize,
+                #[inline(always)]
+                |counts| {
+                    match counts {
+                        RowCounts::Packed(lanes) => entry.packed_counts += lanes,
+                        RowCounts::Other(counts) => entry.add_other_counts(counts, other_counts),
+                    }
+                    counts.exists()
+                },
+            )
+            .expect(VALIDITY_INVARIANT);
+            entry.site_count += u32::from(exists & (entry.last_site_index != site_index));
+            entry.last_site_index = if exists { site_index } else { entry.last_site_index };
+            variant_count += u64::from(exists);
         }
+        variant_count
     }
 
     #[inline(always)]
     fn find_or_insert_entry(&mut self, position: u64, key: BatchKey<'_>) -> u32 {
         let code = match key {
-            BatchKey::Snv(bases) => bases.to_row_code(),
+            BatchKey::Snv(bases) => {
+                let (offset, alternate) = ((position - self.start) as usize, usize::from(bases.to_code() >> 2 & 3));
+                let slot = self.snv_slots[offset][alternate];
+                if slot == encode_snv_slot(slot >> SLOT_SHIFT, bases) {
+                    return slot >> SLOT_SHIFT;
+                }
+                let index = self.search_sorted_entries(position, key, bases.to_row_code());
+                self.snv_slots[offset][alternate] = encode_snv_slot(index, bases);
+                return index;
+            }
             BatchKey::Other(key) if key.has_info() => 0,
             BatchKey::Other(key) => key.compute_code(),
         };
@@ -165,7 +203,7 @@ impl RowTable {
             other_index: NO_INDEX,
             site_count: 0,
             last_site_index: NO_INDEX,
-            packed_counts: LaneSums::default(),
+            packed_counts: CountLanes::default(),
         });
         match previous_index {
             Some(previous_index) => self.entries[previous_index as usize].next_index = index,
@@ -211,7 +249,9 @@ impl RowTable {
 
     /// Removes every entry, and moves the table to `start`.
     pub fn reset(&mut self, start: u64) {
-        for_each_set_bit(&self.occupancy, |offset| self.first_indexes[offset as usize] = NO_INDEX);
+        for_each_set_bit(&self.occupancy, |offset| {
+            (self.first_indexes[offset as usize], self.snv_slots[offset as usize]) = (NO_INDEX, [0; _]);
+        });
         (self.start, self.occupancy) = (start, [0; _]);
         self.entries.clear();
         self.keys.clear();

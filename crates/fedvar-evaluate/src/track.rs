@@ -4,6 +4,8 @@
 //! the distance from the previous step unless that is 1, so a number that changes at every base takes a byte a base.
 //! The [corrections](crate::track_steps) of a track follow it in the same form, each with its distance unless that is 1.
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
@@ -187,19 +189,32 @@ impl Tracks {
         })?;
         for TrackCursor { stratum: own_stratum, callability, mut corrections, .. } in self.create_cursors()? {
             let stratum = stratum.unwrap_or(own_stratum);
-            while !corrections.unread_range.is_empty() {
-                let (position, distance, person_count) = corrections.read_correction(self)?;
+            corrections.visit_corrections(self, u64::MAX, |position, distance, person_count| {
                 if (interval.start..=interval.end).contains(&position.checked_sub(distance.into())?) {
-                    steps.push(TrackStep { position, stratum, callability, distance, person_count });
+                    steps.push(TrackStep {
+                        position,
+                        stratum,
+                        callability,
+                        distance,
+                        person_count: person_count.into(),
+                    });
                 }
-            }
+                Some(())
+            })?;
         }
         Some(())
     }
 
     /// Returns a cursor before the first step of each track, or `None` if they are malformed.
     pub(crate) fn create_cursors(&self) -> Option<Vec<TrackCursor>> {
-        let (mut input, mut cursors) = (&*self.bytes, Vec::new());
+        let mut cursors = Vec::new();
+        self.reset_cursors(&mut cursors).map(|()| cursors)
+    }
+
+    /// Replaces `cursors` by the result of [`Self::create_cursors`].
+    pub(crate) fn reset_cursors(&self, cursors: &mut Vec<TrackCursor>) -> Option<()> {
+        let mut input = &*self.bytes;
+        cursors.clear();
         while !input.is_empty() {
             let stratum = read_varint_u32(&mut input)?;
             let code = *input.split_off_first()?;
@@ -215,7 +230,7 @@ impl Tracks {
             let corrections = CorrectionCursor { position, unread_range };
             cursors.push(TrackCursor { stratum, callability, person_count: 0, position, steps, corrections });
         }
-        Some(cursors)
+        Some(())
     }
 }
 
@@ -238,17 +253,76 @@ struct CorrectionCursor {
     unread_range: std::ops::Range<usize>,
 }
 
+/// Returns the value and the size of the varint in the low bytes of `word`, unless it has more than two. It has no
+/// branch on the size, which is unpredictable.
+#[inline(always)]
+fn split_short_varint(word: u32) -> Option<(u32, u32)> {
+    let has_second_byte = word >> 7 & 1;
+    let value = word & 0x7f | word >> 1 & 0x3f80 & has_second_byte.wrapping_neg();
+    (word & 0x8080 != 0x8080).then_some((value, 1 + has_second_byte))
+}
+
+/// Returns the distance and the change of the step at `offset` of `bytes`, and the next offset.
+#[inline(always)]
+fn read_step(bytes: &[u8], offset: usize) -> Option<(u64, i32, usize)> {
+    if let Some(word) = bytes.get(offset..offset + size_of::<u32>()) {
+        let word = u32::from_le_bytes(word.try_into().ok()?);
+        if let Some((code, code_size)) = split_short_varint(word) {
+            let distance = select_unpredictable(word & 1 == 1, word >> (8 * code_size) & 0xff, 1);
+            if distance < 0x80 {
+                let change = decode_zigzag((code >> 1).into()) as i32;
+                return Some((distance.into(), change, offset + (code_size + (word & 1)) as usize));
+            }
+        }
+    }
+    let mut input = &bytes[offset..];
+    let code = read_varint(&mut input)?;
+    let distance = if code & 1 == 1 { read_varint(&mut input)? } else { 1 };
+    Some((distance, decode_zigzag(code >> 1) as i32, bytes.len() - input.len()))
+}
+
+/// Returns, for the correction at `offset` of `bytes`, the distance from the previous one, its own distance and its
+/// number of people, and the next offset.
+#[inline(always)]
+fn read_correction(bytes: &[u8], offset: usize) -> Option<(u64, u8, i32, usize)> {
+    if let Some(word) = bytes.get(offset..offset + size_of::<u32>()) {
+        let word = u32::from_le_bytes(word.try_into().ok()?);
+        let (distance, prefix_size) = (select_unpredictable(word & 1 == 1, (word >> 8) as u8, 1), 1 + (word & 1));
+        if let Some((code, size)) = split_short_varint(word >> (8 * prefix_size)).filter(|_| word & 0x80 == 0) {
+            let (person_count, end) = (decode_zigzag(code.into()) as i32, offset + (prefix_size + size) as usize);
+            return (distance > 0).then_some(((word as u8 >> 1).into(), distance, person_count, end));
+        }
+    }
+    let mut input = &bytes[offset..];
+    let code = read_varint(&mut input)?;
+    let distance = if code & 1 == 1 { *input.split_off_first().filter(|&&distance| distance > 0)? } else { 1 };
+    let person_count = decode_zigzag(read_varint(&mut input)?) as i32;
+    Some((code >> 1, distance, person_count, bytes.len() - input.len()))
+}
+
 impl CorrectionCursor {
-    /// Returns the position, the distance and the number of people, or `None` if they are malformed.
+    /// Takes the corrections up to `last_position`, and visits the position, the distance and the number of people of
+    /// each. Returns `None` if they are malformed.
     #[inline(always)]
-    fn read_correction(&mut self, tracks: &Tracks) -> Option<(u64, u8, i64)> {
-        let mut input = &tracks.bytes[self.unread_range.clone()];
-        let code = read_varint(&mut input)?;
-        let distance = if code & 1 == 1 { *input.split_off_first().filter(|&&distance| distance > 0)? } else { 1 };
-        let person_count = decode_zigzag(read_varint(&mut input)?) as i32;
-        self.position = self.position.checked_add(code >> 1)?;
-        self.unread_range.start = self.unread_range.end - input.len();
-        Some((self.position, distance, person_count.into()))
+    fn visit_corrections(
+        &mut self,
+        tracks: &Tracks,
+        last_position: u64,
+        mut visit: impl FnMut(u64, u8, i32) -> Option<()>,
+    ) -> Option<()> {
+        let (bytes, mut offset) = (&tracks.bytes[..self.unread_range.end], self.unread_range.start);
+        let mut position = self.position;
+        while offset < bytes.len() {
+            let (position_change, distance, person_count, next_offset) = read_correction(bytes, offset)?;
+            let next_position = position.checked_add(position_change)?;
+            if next_position > last_position {
+                break;
+            }
+            (position, offset) = (next_position, next_offset);
+            visit(position, distance, person_count)?;
+        }
+        (self.position, self.unread_range.start) = (position, offset);
+        Some(())
     }
 }
 
@@ -257,48 +331,43 @@ impl TrackCursor {
     /// `position`, where the cursor is, and stays.
     #[inline]
     pub fn count_people(&mut self, tracks: &Tracks, position: u64, bases: Interval) -> Option<i32> {
-        let mut cursor = self.clone();
+        let mut person_count = self.person_count;
         if bases.start > position {
-            cursor.advance(tracks, bases.start)?;
+            self.clone()
+                .visit_steps(tracks, bases.start, |_, change| person_count = person_count.wrapping_add(change))?;
         }
-        while bases.end > bases.start && !cursor.corrections.unread_range.is_empty() {
-            let (corrected_position, distance, person_count) = cursor.corrections.read_correction(tracks)?;
-            if corrected_position > bases.end {
-                break;
-            } else if corrected_position <= position {
-                self.corrections = cursor.corrections.clone();
-            } else if corrected_position >= bases.start + u64::from(distance) {
-                cursor.person_count = cursor.person_count.wrapping_add(person_count as i32);
-            }
+        if bases.end > bases.start {
+            self.visit_corrections(
+                tracks,
+                Interval::new(position, position),
+                bases.end,
+                |position, distance, change| {
+                    if position >= bases.start + u64::from(distance) {
+                        person_count = person_count.wrapping_add(change);
+                    }
+                },
+            )?;
         }
-        Some(cursor.person_count)
+        Some(person_count)
     }
 
-    /// Visits the bases and the number of each correction that ends after `starts.start` and up to `last_base`. Takes
-    /// those that end in `starts` or before, which no later variant needs.
-    #[inline]
+    /// Visits the position, the distance and the number of people of each correction after `starts.start` and up to
+    /// `last_base`, which is not before `starts.end`. Takes those up to `starts.end`, which no later variant needs.
+    #[inline(always)]
     pub fn visit_corrections(
         &mut self,
         tracks: &Tracks,
         starts: Interval,
         last_base: u64,
-        mut visit: impl FnMut(Interval, i32),
+        mut visit: impl FnMut(u64, u8, i32),
     ) -> Option<()> {
-        let (mut corrections, mut later_corrections) = (self.corrections.clone(), self.corrections.clone());
-        while !corrections.unread_range.is_empty() {
-            let (position, distance, person_count) = corrections.read_correction(tracks)?;
-            if position > last_base {
-                break;
-            }
-            if position <= starts.end {
-                later_corrections = corrections.clone();
-            }
-            if position > starts.start {
-                visit(Interval { start: position.checked_sub(distance.into())?, end: position }, person_count as i32);
-            }
-        }
-        self.corrections = later_corrections;
-        Some(())
+        let mut visit = |position, distance, person_count| {
+            visit(position, distance, person_count);
+            Some(())
+        };
+        self.corrections.visit_corrections(tracks, starts.start, |_, _, _| Some(()))?;
+        self.corrections.visit_corrections(tracks, starts.end, &mut visit)?;
+        self.corrections.clone().visit_corrections(tracks, last_base, visit)
     }
 
     /// Takes the steps up to `position`, and returns the position of the next one, or `u64::MAX` after the last.
@@ -310,23 +379,19 @@ impl TrackCursor {
     /// Does [`Self::advance`], and visits the position and the change of each step that it takes.
     #[inline(always)]
     pub fn visit_steps(&mut self, tracks: &Tracks, position: u64, mut visit: impl FnMut(u64, i32)) -> Option<u64> {
-        let (mut input, mut next_position) = (&tracks.bytes[self.steps.clone()], u64::MAX);
+        let (bytes, mut offset, mut next_position) = (&tracks.bytes[..self.steps.end], self.steps.start, u64::MAX);
         let (mut last_position, mut person_count) = (self.position, self.person_count);
-        while !input.is_empty() {
-            let mut later_steps = input;
-            let code = read_varint(&mut later_steps)?;
-            let step_position =
-                last_position.checked_add(if code & 1 == 1 { read_varint(&mut later_steps)? } else { 1 })?;
+        while offset < bytes.len() {
+            let (distance, change, next_offset) = read_step(bytes, offset)?;
+            let step_position = last_position.checked_add(distance)?;
             if step_position > position {
                 next_position = step_position;
                 break;
             }
-            let change = decode_zigzag(code >> 1) as i32;
             visit(step_position, change);
-            (input, last_position, person_count) = (later_steps, step_position, person_count.wrapping_add(change));
+            (offset, last_position, person_count) = (next_offset, step_position, person_count.wrapping_add(change));
         }
-        (self.position, self.person_count, self.steps.start) =
-            (last_position, person_count, self.steps.end - input.len());
+        (self.position, self.person_count, self.steps.start) = (last_position, person_count, offset);
         Some(next_position)
     }
 }

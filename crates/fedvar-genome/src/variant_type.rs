@@ -286,7 +286,7 @@ impl TypeSet {
         VariantClass::from_variant(variant, attributes).into()
     }
 
-    pub(crate) fn to_bits(self) -> u16 {
+    pub fn to_bits(self) -> u16 {
         self.0
     }
 

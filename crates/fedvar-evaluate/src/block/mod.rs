@@ -24,6 +24,8 @@ use crate::EvaluateError;
 use crate::sample_set::SampleSet;
 
 /// How much a block holds about individual people.
+// With a byte, each copy of a `RowReader` moves its padding in overlapping parts, which stalls the next load.
+#[repr(u64)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Detail {
     /// The number of people in each class of each row, and tracks.

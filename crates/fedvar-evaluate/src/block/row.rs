@@ -1,6 +1,6 @@
 //! Reads the rows of a block.
 
-use fedvar_genome::varint::{read_byte_string, write_byte_string};
+use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string};
 
 use super::{Detail, Totals};
 use crate::EvaluateError;
@@ -26,6 +26,8 @@ pub(crate) struct SnvRow<'a> {
     pub position: u64,
     pub bases: Bases,
     pub classes: &'a [u8],
+    /// The block's rows from the first byte of `classes` on.
+    pub classes_onward: &'a [u8],
     pub sets: &'a [u8],
 }
 
@@ -34,9 +36,10 @@ impl<'a> RowReader<'a> {
     #[inline(always)]
     pub(crate) fn split_snv(mut self) -> Option<(SnvRow<'a>, Self)> {
         let bases = Bases::decode_plain_key(&mut self.input, &mut self.position)?;
-        let classes = read_byte_string(&mut self.input)?;
+        let (size, classes_onward) = (read_varint(&mut self.input)?, self.input);
+        let classes = self.input.split_off(..usize::try_from(size).ok()?)?;
         let sets = if self.detail == Detail::Counts { &[] } else { read_byte_string(&mut self.input)? };
-        Some((SnvRow { position: self.position, bases, classes, sets }, self))
+        Some((SnvRow { position: self.position, bases, classes, classes_onward, sets }, self))
     }
 
     /// Skips the next rows, as long as they are [`SnvRow`]s before `position`.

@@ -1,5 +1,6 @@
 //! Answers an operation from blocks.
 
+mod class_cache;
 mod combination;
 mod composites;
 mod copy_numbers;
@@ -8,6 +9,7 @@ mod keys;
 mod lookup;
 mod possible_intervals;
 mod region;
+mod row_packer;
 mod rows;
 mod table;
 mod witness;

@@ -4,23 +4,19 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
 
-use super::table::CallTable;
+use super::row_packer::RowPacker;
 use super::{Evaluator, RowVisitor, scan_rows, select_blocks};
 use crate::answer::RegionAnswer;
 use crate::block::{Block, Detail, Row, RowReader};
 use crate::counts::VariantCounts;
 use crate::operation::Selection;
-use crate::row_counts::RowCounts;
 use crate::sample_set::{SampleSet, SetDecoder};
 use crate::{EvaluateError, Reason};
-
-/// Few rows of a Counts block have fewer bytes.
-const TYPICAL_ROW_SIZE: usize = 10;
 
 struct RowLister<'a> {
     evaluator: &'a Evaluator<'a>,
     answer: &'a mut RegionAnswer,
-    table: Option<CallTable<'a>>,
+    packer: Option<RowPacker<'a>>,
     keeps_every_variant: bool,
     /// Present if some carrier may be uncovered, and so count in `sample_count` only as a carrier.
     carriers: Option<SampleSet>,
@@ -28,20 +24,15 @@ struct RowLister<'a> {
 }
 
 impl RowLister<'_> {
-    fn takes_snvs(&self) -> bool {
-        self.keeps_every_variant && self.carriers.is_none()
-    }
-
-    /// Appends `row` if it can matter, and returns whether it has a carrier.
+    /// Appends `row` if it can matter, and returns whether it has a carrier that the packer does not know of.
     fn add_row(&mut self, row: &Row<'_>) -> Result<bool, EvaluateError> {
-        // `take_snvs` has just failed to pack such a row.
-        let is_untried = !self.takes_snvs() || row.key.find_bases().is_none();
-        let Self { evaluator, answer, table, decoder, .. } = self;
-        if let Some(word) = table.as_mut().filter(|_| is_untried).and_then(|table| table.pack_row(row)) {
-            answer.rows.push_counts(&row.key, RowCounts::Packed(word));
-            return Ok(word.get_carrier_count() > 0);
+        // `take_snvs` has just failed to pack a plain SNV.
+        let may_pack = self.carriers.is_none() && (!self.keeps_every_variant || row.key.find_bases().is_none());
+        let Self { evaluator, answer, packer, decoder, .. } = self;
+        if may_pack && packer.as_mut().is_some_and(|packer| packer.pack_row(row, &mut answer.rows)) {
+            return Ok(false);
         }
-        let (counts, is_listed) = match table.as_mut().and_then(|table| table.count_row(row)) {
+        let (counts, is_listed) = match packer.as_mut().and_then(|packer| packer.table.count_row(row)) {
             Some(result) => result,
             None => {
                 // Also beside a hit, so that the rows do not become a hot block.
@@ -68,10 +59,11 @@ impl RowLister<'_> {
 impl<'a> RowVisitor<'a> for RowLister<'_> {
     #[inline]
     fn take_snvs(&mut self, reader: &mut RowReader<'a>, starts: Interval) {
-        if self.takes_snvs()
-            && let Some(table) = &mut self.table
+        if self.keeps_every_variant
+            && self.carriers.is_none()
+            && let Some(packer) = &mut self.packer
         {
-            self.answer.evidence.counts.has_carrier |= table.pack_snvs(reader, starts, &mut self.answer.rows);
+            packer.pack_snvs(reader, starts, &mut self.answer.rows);
         }
     }
 
@@ -99,17 +91,18 @@ impl Evaluator<'_> {
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
         let keeps_every_variant = self.options.keeps_every_variant();
         if keeps_every_variant && blocks.len() > 1 && blocks[0].detail == Detail::Counts {
-            answer.rows.reserve_rows(blocks.iter().map(Block::measure_rows).sum::<usize>() / TYPICAL_ROW_SIZE);
+            answer.rows.reserve_rows(blocks.iter().map(Block::measure_rows).sum());
         }
         let mut lister = RowLister {
             evaluator: self,
             answer,
-            table: CallTable::new(self, blocks),
+            packer: RowPacker::new(self, blocks),
             keeps_every_variant,
             carriers: self.has_uncovered_stratum(selection.interval).then(SampleSet::default),
             decoder: SetDecoder::default(),
         };
         scan_rows(blocks, selection, &mut lister)?;
+        lister.answer.evidence.counts.has_carrier |= lister.packer.as_ref().is_some_and(|packer| packer.has_carrier);
         if let Some(carriers) = lister.carriers {
             self.distribute_carriers(&carriers, answer);
         }

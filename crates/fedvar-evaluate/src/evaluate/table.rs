@@ -5,13 +5,12 @@ use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
-use crate::block::{Block, Detail, REMAINDER_MARKER, Row, RowReader};
+use crate::block::{Block, Detail, REMAINDER_MARKER, Row};
 use crate::call::{Call, CallClass, ClassCode};
 use crate::callability::Callability;
 use crate::counts::VariantCounts;
 use crate::coverage::VariantCoverage;
-use crate::row_batch::RowBatch;
-use crate::row_counts::{CountsWord, WordFactor, WordSum};
+use crate::row_counts::CountLanes;
 use crate::sample_set::SetDecoder;
 use crate::strata::Group;
 
@@ -21,7 +20,9 @@ type FactorKey = (ClassCode, u8);
 /// What one person of a class adds to a row.
 struct Factors {
     key: FactorKey,
-    word: WordFactor,
+    /// `counts`, if they `are_packed`.
+    lanes: CountLanes,
+    are_packed: bool,
     /// The person is on a line that the query sees.
     is_listed: bool,
     counts: VariantCounts,
@@ -64,49 +65,6 @@ impl<'a> CallTable<'a> {
         })
     }
 
-    /// Moves the next rows of `reader` to `batch`, as long as they are SNVs that start in `starts` and have packed
-    /// counts. Returns whether one has a carrier.
-    #[inline(never)]
-    pub fn pack_snvs(&mut self, reader: &mut RowReader<'_>, starts: Interval, batch: &mut RowBatch) -> bool {
-        // The loop for everybody is compiled without the code for a group.
-        match self.group {
-            None => self.pack_snvs_of(None, reader, starts, batch),
-            group => self.pack_snvs_of(group, reader, starts, batch),
-        }
-    }
-
-    #[inline(always)]
-    fn pack_snvs_of(
-        &mut self,
-        group: Option<&Group>,
-        reader: &mut RowReader<'_>,
-        starts: Interval,
-        batch: &mut RowBatch,
-    ) -> bool {
-        let (mut carrier_counts, mut unread_rows) = (0, *reader);
-        while let Some((row, later_rows)) = unread_rows.split_snv() {
-            let span = Interval::new(row.position, row.position);
-            if !starts.contains(span) {
-                break;
-            }
-            let Some(word) = self.pack_classes(group, (row.classes, row.sets), span, VariantClass::Snv.into()) else {
-                break;
-            };
-            batch.push_snv(row.position, row.bases, word);
-            (carrier_counts, unread_rows) = (carrier_counts | word.get_carrier_count(), later_rows);
-        }
-        *reader = unread_rows;
-        carrier_counts != 0
-    }
-
-    /// Returns the counts of [`Evaluator::count_row`], if the row is listed and they are packed.
-    pub fn pack_row(&mut self, row: &Row<'_>) -> Option<CountsWord> {
-        if row.sites_only_evidence != SitesOnlyEvidence::None {
-            return None;
-        }
-        self.pack_classes(self.group, (row.classes, row.sets), row.key.get_certain_interval(), row.key.classify())
-    }
-
     /// Returns the counts and `is_listed` of [`Evaluator::count_row`], or `None` if those depend on more than the
     /// numbers of people.
     #[inline]
@@ -116,7 +74,6 @@ impl<'a> CallTable<'a> {
         }
         let (mut counts, mut is_listed) = (VariantCounts::default(), false);
         self.visit_factors(
-            self.group,
             (row.classes, row.sets),
             row.key.get_certain_interval(),
             row.key.classify(),
@@ -168,35 +125,40 @@ impl<'a> CallTable<'a> {
         self.baseline_factors.len() - 1
     }
 
+    /// Returns whether the counts of a row depend on its sets.
+    pub fn has_group(&self) -> bool {
+        self.group.is_some()
+    }
+
+    /// Returns the counts of [`Evaluator::count_row`] for a row without a line that lacks GT, if it is listed and they
+    /// are packed.
     #[inline(always)]
-    fn pack_classes(
+    pub fn pack_classes(
         &mut self,
-        group: Option<&Group>,
         classes_and_sets: (&[u8], &[u8]),
         span: Interval,
         types: TypeSet,
-    ) -> Option<CountsWord> {
-        let (mut sum, mut is_listed) = (WordSum::default(), false);
+    ) -> Option<CountLanes> {
+        let (mut sum, mut is_listed, mut are_packed) = (CountLanes::default(), false, true);
         self.visit_factors(
-            group,
             classes_and_sets,
             span,
             types,
             #[inline(always)]
             |factors, person_count| {
-                sum.add_people(factors.word, person_count);
+                sum.add_multiple(factors.lanes, person_count as i32);
+                are_packed &= factors.are_packed;
                 is_listed |= factors.is_listed & (person_count > 0);
             },
         )?;
-        sum.finish().filter(|_| is_listed)
+        (is_listed && are_packed).then_some(sum)
     }
 
-    /// Visits the factors and the number of people in `group` of each of the encoded `classes`. Rows come in ascending
+    /// Visits the factors and the number of people in the group of each of the encoded `classes`. Rows come in ascending
     /// order.
     #[inline(always)]
     fn visit_factors(
         &mut self,
-        group: Option<&Group>,
         (mut classes, mut sets): (&[u8], &[u8]),
         span: Interval,
         types: TypeSet,
@@ -209,7 +171,7 @@ impl<'a> CallTable<'a> {
         while !classes.is_empty() {
             let (class_bytes, previous_stratum) = (classes, stratum);
             let (code, mut person_count) = CallClass::decode_code(&mut classes, &mut stratum)?;
-            if let Some(group) = group {
+            if let Some(group) = self.group {
                 listed_count = if stratum == previous_stratum { listed_count } else { 0 };
                 person_count = match sets.strip_prefix(&[REMAINDER_MARKER]) {
                     Some(later_sets) => {
@@ -307,7 +269,8 @@ impl<'a> CallTable<'a> {
         let mut counter = RowCounter::new(self.evaluator, span, types);
         counter.add_class(CallClass::decode(&mut class_bytes, previous_stratum)?.0, 1);
         let RowCounter { counts, is_listed, .. } = counter;
-        self.entries.push(Factors { key, word: WordFactor::new(&counts), is_listed, counts });
+        let (lanes, are_packed) = CountLanes::pack(&counts).map_or_else(Default::default, |lanes| (lanes, true));
+        self.entries.push(Factors { key, lanes, are_packed, is_listed, counts });
         self.slots[usize::from(slot)] = self.entries.len() as u8;
         Some(self.entries.len() - 1)
     }

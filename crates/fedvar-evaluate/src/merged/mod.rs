@@ -21,15 +21,16 @@ use crate::baseline_index::BaselineIndex;
 use crate::baseline_sum::sum_baselines;
 use crate::key::RowKey;
 use crate::row_batch::{BatchKey, RowBatch, RowCursor};
-use crate::row_counts::{CountsWord, RowCounts, decode_counts, encode_counts};
+use crate::row_counts::{RowCounts, decode_counts, encode_counts, visit_counts};
 use crate::row_keys::RowKeys;
-use crate::row_table::{RowTable, RowTotals};
+use crate::row_table::{ROW_TABLE_LENGTH, RowTable, RowTotals};
 use crate::{EvaluateError, SampleSet, Selection};
 
 /// A row with a longer certain interval is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
 /// A checkpoint follows this many entries for each part, and so adds a byte to an entry.
 const CHECKPOINT_PERIOD: usize = 16;
+const COUNTS_ALIGNMENT: usize = 64;
 
 /// One dataset's answer to [`crate::Operation::Rows`] for all variants that overlap the block, without a filter.
 pub struct PartRows {
@@ -54,15 +55,6 @@ impl Part {
     }
 }
 
-/// One part's counts of one row, minus its baseline.
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Entry {
-    part_index: u32,
-    /// Unless it is packed, it has an offset into [`MergedBlock::other_counts`].
-    word: CountsWord,
-}
-
 pub struct MergedBlock {
     interval: Interval,
     parts: Vec<Part>,
@@ -78,11 +70,12 @@ pub struct MergedBlock {
     structural_row_indexes: Vec<u32>,
     /// By row, the index of its first entry. One more follows the last row.
     entry_starts: Vec<u32>,
-    /// Indexes into `distinct_entries`. Those of one row ascend by part.
+    /// Each is the offset in `counts` of one part's counts of one row, minus its baseline. Those of a row ascend.
     entries: Vec<u32>,
-    /// Most variants of a dataset are rare, and so have the counts of many others.
-    distinct_entries: Vec<Entry>,
-    other_counts: Vec<u8>,
+    /// Those of the batch of each part, each from a multiple of [`COUNTS_ALIGNMENT`] on.
+    counts: Vec<u8>,
+    /// By offset in `counts` divided by [`COUNTS_ALIGNMENT`].
+    part_indexes: Vec<u32>,
     /// The first is at row 0, and the last after all rows.
     checkpoints: Vec<Checkpoint>,
 }
@@ -127,12 +120,12 @@ impl MergedBlock {
             keys: RowKeys::default(),
             totals_offsets: Vec::new(),
             encoded_totals: Vec::new(),
-            distinct_entries: Vec::new(),
             long_row_indexes: Vec::new(),
             structural_row_indexes: Vec::new(),
             entry_starts: vec![0],
             entries: Vec::with_capacity(batches.iter().map(RowBatch::count_rows).sum()),
-            other_counts: Vec::new(),
+            counts: Vec::new(),
+            part_indexes: Vec::new(),
             checkpoints: Vec::new(),
         };
         let mut totals = block.merge_batches(batches);
@@ -147,8 +140,6 @@ impl MergedBlock {
         block.keys.shrink_to_fit();
         block.encoded_totals.shrink_to_fit();
         block.entry_starts.shrink_to_fit();
-        block.distinct_entries.shrink_to_fit();
-        block.other_counts.shrink_to_fit();
         Ok(block)
     }
 
@@ -163,7 +154,11 @@ impl MergedBlock {
         let mut answers = Vec::from_iter(self.parts.iter().map(copy_part));
         for row_index in 0..self.keys.count_keys() {
             let key = self.keys.get_key(row_index);
-            self.visit_entries(row_index, |part_index, counts| answers[part_index].rows.push_counts(&key, counts));
+            self.visit_entries(row_index, |part_index, counts| {
+                let rows = &mut answers[part_index].rows;
+                let counts_offset = rows.push_counts(counts);
+                rows.push_key(&key, counts_offset);
+            });
         }
         answers
     }
@@ -175,31 +170,28 @@ impl MergedBlock {
 
     /// Returns the totals of each row, without the baselines.
     fn merge_batches(&mut self, batches: Vec<RowBatch>) -> Vec<RowTotals> {
-        // Each has the position of its next row, and its part.
-        let mut cursors = Vec::from_iter((0..).zip(batches).map(|(index, batch)| (0, index, RowCursor::new(batch))));
+        let cursors = Vec::from_iter(batches.into_iter().map(RowCursor::new));
+        let measure_counts = |cursor: &RowCursor| cursor.get_encoded_counts().len().next_multiple_of(COUNTS_ALIGNMENT);
+        self.counts.reserve_exact(cursors.iter().map(measure_counts).sum());
+        let add_counts = |((part_index, part), cursor): ((u32, &Part), RowCursor)| {
+            let start = self.counts.len();
+            self.counts.extend_from_slice(cursor.get_encoded_counts());
+            self.counts.resize(start + measure_counts(&cursor), 0);
+            self.part_indexes.resize(self.counts.len() / COUNTS_ALIGNMENT, part_index);
+            (0, part.site_index, start as u32, cursor)
+        };
+        // Each has the position of its next row, its site, and the offset of its counts.
+        let mut cursors = Vec::from_iter((0..).zip(&self.parts).zip(cursors).map(add_counts));
         let (mut table, mut window_entries, mut totals) = (RowTable::default(), Vec::new(), Vec::new());
-        // By part and word, an index into `distinct_entries`.
-        let mut distinct_indexes = vec![foldhash::HashMap::default(); cursors.len()];
         while let Some(start) = cursors.iter().map(|cursor| cursor.0).min() {
             table.reset(start);
-            cursors.retain_mut(|(position, part_index, cursor)| {
-                let site_index = self.parts[*part_index as usize].site_index;
-                let distinct_indexes = &mut distinct_indexes[*part_index as usize];
-                let added = table.add_and_visit_rows(cursor, site_index, |table_index, counts| {
-                    let mut push_entry = |word| {
-                        self.distinct_entries.push(Entry { part_index: *part_index, word });
-                        self.distinct_entries.len() as u32 - 1
-                    };
-                    let distinct_index = match counts {
-                        RowCounts::Packed(word) => *distinct_indexes.entry(word.0).or_insert_with(|| push_entry(word)),
-                        RowCounts::Other(counts) => {
-                            let offset = self.other_counts.len() as u32;
-                            encode_counts(*counts, &mut self.other_counts);
-                            push_entry(CountsWord::from_index(offset))
-                        }
-                    };
-                    window_entries.push((table_index, distinct_index));
-                });
+            cursors.retain_mut(|(position, site_index, counts_start, cursor)| {
+                if *position >= start + ROW_TABLE_LENGTH {
+                    return true;
+                }
+                let (added, counts_start) = (table.add_rows(cursor, *site_index), *counts_start);
+                window_entries
+                    .extend(table.get_last_rows().iter().map(|&(index, offset)| (index, counts_start + offset)));
                 added.next_position.map(|next_position| *position = next_position).is_some()
             });
             self.push_rows(&table, &window_entries, &mut totals);
@@ -262,7 +254,7 @@ impl MergedBlock {
             2 * size_of::<Part>() + size_of::<PartSums>() * self.checkpoints.len() + part.baseline.byte_count()
         };
         let rows_size = self.keys.memory_size() + 2 * size_of_val(&*self.entry_starts) + self.encoded_totals.len();
-        let entries_size = size_of_val(&*self.entries) + size_of_val(&*self.distinct_entries) + self.other_counts.len();
+        let entries_size = size_of_val(&*self.entries) + self.counts.len() + size_of_val(&*self.part_indexes);
         rows_size + entries_size + self.baselines.memory_size() + self.parts.iter().map(measure_part).sum::<usize>()
     }
 
@@ -288,15 +280,15 @@ impl MergedBlock {
     #[inline(always)]
     fn visit_entries_of_rows(&self, row_indexes: Range<usize>, mut visit: impl FnMut(usize, RowCounts<'_>)) {
         let indexes = self.entry_starts[row_indexes.start] as usize..self.entry_starts[row_indexes.end] as usize;
-        for &distinct_index in &self.entries[indexes] {
-            let Entry { part_index, word } = self.distinct_entries[distinct_index as usize];
-            if word.is_packed() {
-                visit(part_index as usize, RowCounts::Packed(word));
-            } else {
-                let counts =
-                    decode_counts(&mut &self.other_counts[word.get_index()..]).expect("they were encoded here");
-                visit(part_index as usize, RowCounts::Other(&counts));
-            }
+        for &offset in &self.entries[indexes] {
+            let part_index = self.part_indexes[offset as usize / COUNTS_ALIGNMENT] as usize;
+            visit_counts(
+                &self.counts,
+                offset as usize,
+                #[inline(always)]
+                |counts| visit(part_index, counts),
+            )
+            .expect("a batch has only valid counts");
         }
     }
 

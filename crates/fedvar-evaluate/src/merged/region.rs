@@ -30,7 +30,7 @@ impl PartSums {
     fn add_row(&mut self, counts: RowCounts<'_>) {
         let exists = counts.exists();
         let (allele_count, has_uncounted_evidence) = match counts {
-            RowCounts::Packed(word) => (word.get_allele_count(), false),
+            RowCounts::Packed(lanes) => (lanes.get_allele_count(), false),
             RowCounts::Other(counts) => (counts.allele_count, counts.has_uncounted_evidence()),
         };
         self.variant_count += u32::from(exists);

@@ -319,10 +319,10 @@ impl Cursor {
                 self.first_rows.push(build_dataset_row(plan, contig_index.unwrap_or(0), (&key, counts), baseline));
                 *dataset_row_budget -= 1;
             }
-            let added = match plan.max_rare_frequency {
-                None => table.add_rows(&mut self.rows, self.site_index),
-                Some(_) => table.add_and_visit_hits(&mut self.rows, self.site_index, &mut visit_hit),
-            };
+            let added = table.add_rows(&mut self.rows, self.site_index);
+            if plan.max_rare_frequency.is_some() {
+                table.visit_last_hits(&self.rows, &mut visit_hit);
+            }
             (row_count, self.variant_count) = (row_count + added.row_count, self.variant_count + added.variant_count);
             let next_position = added.next_position;
             let next_task =
