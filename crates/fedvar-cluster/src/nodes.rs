@@ -54,7 +54,7 @@ impl NodePlanner<'_> {
         let coordinators = nodes.iter().filter(|node| node.role == Role::Coordinator);
         let peers = coordinators.filter_map(|node| node.rpc_address.clone()).collect::<Vec<_>>().join(",");
         let core_count = self.options.service_cores.map_or_else(get_core_count, usize::from);
-        let hot_cache_mib = self.layout.cache_mib / 24.0;
+        let hot_cache_mib = self.layout.cache_mib / 12.0;
         for node in &mut nodes {
             if self.options.service_cores.is_some() {
                 node.command.splice(..0, ["taskset".into(), "--cpu-list".into(), list_last_cores(core_count)?]);

@@ -211,7 +211,7 @@ mod tests {
             assert_eq!(CountLanes::pack(&lanes.to_counts()), Some(lanes));
             for (index, change) in (0..FIELD_COUNT).flat_map(|index| [-1, 0, 1].map(|change| (index, change))) {
                 let (mut fields, mut bytes) = (lanes.to_counts().to_array(), vec![7]);
-                fields[index] += change;
+                fields[index] = fields[index].wrapping_add(change);
                 let counts = VariantCounts::from_array(fields);
                 RowCounts::new(&counts).encode(&mut bytes);
                 let decode = |bytes: &[u8]| visit_counts(bytes, 1, |counts| counts.to_counts());

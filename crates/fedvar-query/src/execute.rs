@@ -108,7 +108,7 @@ struct Execution<'a, S> {
     reread_datasets: BTreeSet<usize>,
     checkpoint: MergeCheckpoint,
     windows: Vec<Window>,
-    row_buffer: RowBuffer,
+    row_buffer: RowBuffer<'a>,
     /// The rows are expected to exceed the largest buffer.
     has_large_rows: bool,
     /// Set once the row merge has taken a batch.

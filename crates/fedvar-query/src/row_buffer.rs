@@ -18,23 +18,40 @@ use crate::plan::Plan;
 /// About a quarter of the rate at which one thread merges and stores rows.
 const MERGED_BYTES_PER_SECOND: f64 = 25e6;
 
-pub(crate) struct RowBuffer {
+pub(crate) struct RowBuffer<'a> {
+    permit: &'a AdmissionPermit,
     capacity: u64,
+    max_capacity: u64,
     /// Of all accepted batches, also of those that were discarded later.
     accepted_size: u64,
     /// The tasks whose rows exceed the capacity, and are still in memory.
     excess_tasks: Vec<usize>,
     file: Option<Arc<SpillFile>>,
-    _memory: Option<[OwnedSemaphorePermit; 2]>,
+    reservations: Vec<[OwnedSemaphorePermit; 2]>,
 }
 
-impl RowBuffer {
-    /// It does not wait for memory.
-    pub fn new(plan: &Plan, permit: &AdmissionPermit) -> Self {
-        let (min_capacity, expected_size) = (plan.get_min_row_buffer_size(), plan.estimate_row_buffer_size());
-        let memory = (expected_size > min_capacity).then(|| permit.reserve_row_buffer(expected_size)).flatten();
-        let capacity = if memory.is_some() { expected_size } else { min_capacity };
-        Self { capacity, accepted_size: 0, excess_tasks: Vec::new(), file: None, _memory: memory }
+impl<'a> RowBuffer<'a> {
+    pub fn new(plan: &Plan, permit: &'a AdmissionPermit) -> Self {
+        let mut buffer = Self {
+            permit,
+            capacity: plan.get_min_row_buffer_size(),
+            max_capacity: plan.row_buffer_size,
+            accepted_size: 0,
+            excess_tasks: Vec::new(),
+            file: None,
+            reservations: Vec::new(),
+        };
+        buffer.grow_capacity(plan.estimate_row_bytes());
+        buffer
+    }
+
+    /// Raises the capacity towards `size` if the memory is free now.
+    fn grow_capacity(&mut self, size: u64) {
+        let added_size = size.min(self.max_capacity).saturating_sub(self.capacity);
+        if let Some(reservation) = (added_size > 0).then(|| self.permit.reserve_row_buffer(added_size)).flatten() {
+            self.reservations.push(reservation);
+            self.capacity += added_size;
+        }
     }
 
     pub fn get_capacity(&self) -> u64 {
@@ -45,6 +62,10 @@ impl RowBuffer {
     pub fn add_task(&mut self, merger: &Merger, task_index: usize) {
         let size = merger.measure_rows(task_index);
         self.accepted_size += size;
+        // The plan's estimate lacks the tracks, and knows only the mean density of each contig.
+        if self.accepted_size > self.capacity {
+            self.grow_capacity(self.accepted_size + self.accepted_size / 4);
+        }
         self.excess_tasks.extend((size > 0 && self.accepted_size > self.capacity).then_some(task_index));
     }
 

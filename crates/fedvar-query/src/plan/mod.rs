@@ -379,10 +379,6 @@ impl Plan {
         self.row_buffer_size.min(MIN_ROW_BUFFER_SIZE)
     }
 
-    pub fn estimate_row_buffer_size(&self) -> u64 {
-        self.estimate_row_bytes().min(self.row_buffer_size)
-    }
-
     /// Estimates the coordinator's memory for tasks and lookups.
     pub fn estimate_task_memory(&self) -> u64 {
         // Annotations wait for their own memory.
