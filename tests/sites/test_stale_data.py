@@ -1,5 +1,6 @@
 """`stale_if_error_s`: answers from memory while a site is down."""
 
+import re
 import time
 
 import pytest
@@ -31,6 +32,23 @@ def get_health(federation):
     return federation.get_status()["sites"][0]["health"]
 
 
+def count_window_hits(federation):
+    service = federation.service
+    metrics = service.send_request("GET", "/metrics/workers", token=service.admin_token).data.decode()
+    return sum(map(int, re.findall(r'fedvar_worker_windows_total{.*source="cache".*} (\d+)', metrics)))
+
+
+def load_into_memory(federation):
+    """A reader caches a window at its own second miss, and a stall of 0.2 s moves a query to another reader."""
+
+    def is_answered_from_memory():
+        document = run_query(federation, people={"sex": ["f"]})
+        assert (document["state"], document["stale_sites"]) == ("complete", [])
+        return count_window_hits(federation) > 0
+
+    wait_until(is_answered_from_memory)
+
+
 def start_outage(federation, fault="unavailable", stale_if_error_s=3600):
     """Returns the first stale answer, and a time after the last confirmation."""
     update_site(federation, cache_ttl_s=TTL_S, max_read_duration_s=1)
@@ -38,9 +56,7 @@ def start_outage(federation, fault="unavailable", stale_if_error_s=3600):
     sheet = federation.write_table("sheet.tsv", "sample sex", *(f"P{index} f" for index in range(6)))
     path = federation.write_vcf("lab", "P0 P1 P2 P3 P4 P5", [format_snv(100, "0/1 0/0 0/0 0/0 0/0 0/1")])
     federation.add_dataset(path, "--samples", sheet.name, "--queryable-columns", "sex")
-    for request in [{}, {"people": {"sex": ["f"]}}]:
-        document = run_query(federation, **request)
-        assert (document["state"], document["stale_sites"]) == ("complete", [])
+    load_into_memory(federation)
     federation.inject_fault(fault)
     fault_time = time.monotonic()
     time.sleep(TTL_S)

@@ -140,20 +140,30 @@ async fn node_with_an_older_disk_is_not_ready_until_it_has_its_copies() {
 
 #[tokio::test(start_paused = true)]
 async fn query_without_any_copy_is_gone_and_the_audit_log_names_the_gap() {
-    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
-    let lost = commit_query(&cluster[0]).await;
-    cluster.stop_all().await;
-    let saved_segments = std::mem::take(&mut cluster.segments);
-    cluster.start_all().await;
-    assert!(matches!(cluster[2].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
-    let page = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
-    assert_eq!((page.records.len(), page.gaps[0].times_unix_ms.unwrap().0), (0, lost.submitted_at_unix_ms));
-    assert_eq!(cluster[1].results.get_status().lost_count, 1);
-    // The volumes were only unmounted.
-    cluster.stop_all().await;
-    cluster.segments = saved_segments;
-    cluster.start_all().await;
-    cluster.assert_records(&[lost]).await;
+    for uses_wal in [false, true] {
+        let mut cluster = Cluster::new(3, LedgerConfig::default());
+        cluster.tuning.uses_wal = uses_wal;
+        cluster.start_all().await;
+        wait_until(async || !uses_wal || cluster[0].read_manifest().header.wal_epoch.holders.len() == 3).await;
+        let lost = commit_query(&cluster[0]).await;
+        // Otherwise the last two nodes can copy the audit record to a second segment.
+        (0..3).for_each(|node_index| cluster.isolate_node(node_index));
+        cluster.stop_all().await;
+        let saved_segments = std::mem::take(&mut cluster.segments);
+        cluster.start_all().await;
+        assert!(matches!(cluster[2].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
+        let page = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+        // The lost files of an open epoch of the write-ahead log have a gap of their own.
+        let (segment_gap, wal_gaps) = page.gaps.split_last().unwrap();
+        assert_eq!((page.records.len(), wal_gaps.len()), (0, uses_wal.into()));
+        assert_eq!(segment_gap.times_unix_ms, Some((lost.submitted_at_unix_ms, lost.submitted_at_unix_ms)));
+        assert_eq!(cluster[1].results.get_status().lost_count, 1);
+        // The volumes were only unmounted.
+        cluster.stop_all().await;
+        cluster.segments = saved_segments;
+        cluster.start_all().await;
+        cluster.assert_records(&[lost]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
