@@ -24,6 +24,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [control-plane](control-plane.md): Keeping overload away from the control plane
 - [coordinator-cost](coordinator-cost.md): The coordinator's cost of a query, and the two collapses
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 0.3 cost together
+- [cost-of-the-fixes-of-0.5](cost-of-the-fixes-of-0.5.md): What the fixes of 0.5 cost together
 - [damage-beside-an-older-disk](damage-beside-an-older-disk.md): Damage at one voter beside an older disk at another
 - [dataset-summaries](dataset-summaries.md): Summarizing a dataset of many files
 - [decode-priorities](decode-priorities.md): Keeping cores for interactive work
@@ -46,6 +47,7 @@ Each entry records a design decision, with the options that lost. [Bug reports](
 - [fuzzing](fuzzing.md): Fuzzing the parsers
 - [graceful-reload](graceful-reload.md): Permits after a site's graceful reload
 - [grants](grants.md): Grants, leases and the quarantine
+- [graph-alignment-lanes](graph-alignment-lanes.md): All cost models in one alignment
 - [haplotype-comparison](haplotype-comparison.md): Comparing haplotypes
 - [headline-timings](headline-timings.md): Timing 0.4 against 0.3 while it was tuned
 - [hedging](hedging.md): Hedged reads

@@ -2,3 +2,59 @@
 
 **Question.** How does `consortium` run at full size, on 32 cores that do nothing else, and what limits it? The development machine is shared, so only a separate
 machine can tell. One machine of 32 cores answers it; more are needed only once that one carries 400 queries/s.
+
+## Method
+
+`fedvar synth --profile consortium`, then `fedvar bench --scenario consortium --cache-mib 32768` with the stated rate, duration and seed: 300 sites, 3,000 datasets, default site
+settings, a registration every 5 s and 200 scans every 30 s. One virtual machine with 32 AMD EPYC cores and 64 GiB runs 3 coordinators, 4 workers, the sites and the driver.
+Latencies are the driver's. The machine's shares are from `/proc/stat`, and those of functions from `perf record -a` over 30 s that include a wave of scans. Every answer is checked.
+
+## The limits
+
+**Latency.** A slow site's read is log-normal with a median of 150 ms and a p99 of 750 ms. An uncached region reads about 25 times at those 15 sites, and waits for the last read.
+Its p99 is the time `t` at which `25 × P(read > t)` is 1%:
+
+| Hedging | `P(read > t)` | p99 |
+| --- | --- | ---: |
+| None | `S(t)` | 1,520 ms |
+| One hedge at the median | `S(t) S(t - 150)` | 700 ms |
+| Every read sent twice | `S(t)²` | 620 ms |
+
+So the target of 900 ms needs early hedges or fewer reads, whatever the CPU does. A second, dependent read at a slow site rules it out.
+
+**Bytes and CPU,** from the information in an answer. A genome dataset has 50,000 people and about 0.18 variants a base. A region of 50 kb overlaps the exons of about 0.8 genes.
+
+| Class | Share | Needs | Least bytes | Least CPU |
+| --- | ---: | --- | ---: | ---: |
+| Variant `exists` | 45% | One bit from each of 100 genomes, or of 600 datasets in an exon. The keys are resident. | 0 | 0.2 ms, for HTTP, the audit record and the commit |
+| Variant `count` | 30% | The counts of the datasets that list it or have tracks, about 40 | 40 pages of 4 kB, or 0 if hot | 0.2 ms, and 60 µs a read: 0.9 ms on average |
+| Region `count` | 15% | Two numbers from each of about 500 datasets | 600 pages of 4 kB, or 0 if hot | 1 ms, and 60 µs a read: 12 ms on average |
+| `records` | 10% | 900,000 rows of 4 bytes, as KeyCounts pages have them, or 75,000 merged rows if hot | 3.6 MB, or 0 if hot | 20 ns a row, and 60 µs a read: 17 ms on average |
+| Scan | 6.7/s | Two numbers from each of 600 to 1,000 datasets; nothing for a whole contig | 2.4 MB | 40 ms |
+
+With 30% of the queries uncached, that is 0.3 MB and 4.2 ms for each query at 1,000/s. The largest site has a third of those bytes. The 60 µs are about the kernel's time for one request and
+its response over TCP on loopback, an estimate. Reads, and not bytes, are then most of the CPU, and only a cache hit avoids them.
+
+## Before: `33ed72d2`, 400/s for 70 s, seed 8101
+
+| Subject | Measure | First 10 s | Afterwards | Limit |
+| --- | --- | --- | --- | --- |
+| Whole | Busy; partial | 37%; 0 | 0; 0 | 0 |
+| | Worst class's p99 | Infinite | 1,454 ms | 665 ms |
+| | Service CPU for a query | 58 ms | 44 ms | 4.2 ms |
+| | Reads; MB; MB of the largest site, for a query of the whole run | | 77; 3.2; 1.15 | 60; 0.3; 0.1 |
+| Median; p99, ms | Hot variant | 700; infinite | 10; 343 | |
+| | Uniform variant | 1,100; infinite | 107; 781 | |
+| | Hot region `count` | 7,200; infinite | 137; 1,290 | |
+| | Hot `records` | 5,500; infinite | 22; 1,329 | |
+| | Uniform region `count` | Infinite | 509; 1,289 | |
+| | Uniform `records` | Infinite | 611; 1,454 | |
+| | Scan | 19,200; 20,000 | 4,100; 9,100 | |
+| Machine | Computing; kernel and network; disk | 58%; 26%; 0 | 49%; 15%; 1% | |
+| | Idle; stolen | 16%; 1% | 35%; 1% | |
+| | Runnable threads | 106 | 50 | |
+| Processes | Workers; coordinators; sites | | 33%; 19%; 9% of the machine | |
+
+The last ones are last because they wait for a core, on empty caches and in each wave of scans, and then for the largest site and the slow ones. The profile is flat: no function has over
+9% of its process. Masks lead at the workers (`StepCounter::add_change`, `read_gaps` and other sets, about 15%), tracks at the coordinators (`add_baseline`, 8%), and
+allocation and wakeups take 15% of both. The hot blocks did not fit their cache, so only 55% of the hot variants and `records` came from them.
