@@ -132,7 +132,7 @@ impl Dialer {
         if permit.is_endpoint_outdated(endpoint) {
             return Err(report_outdated_endpoint());
         }
-        let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
+        let request = endpoint.encode_request(target).map_err(ReadError::SiteUnavailable)?;
         let connection = match permit.take_connection().filter(|open| endpoint.shares_connections(&open.site)) {
             Some(connection) => Ok(connection),
             None => {
@@ -164,7 +164,7 @@ impl Dialer {
         let result = tokio::select! {
             biased;
             () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
-            result = connection.exchange(request, target.get_max_body_size() as usize, progress) => result,
+            result = connection.exchange(&request, target.get_max_body_size() as usize, progress) => result,
         };
         match result {
             Ok(response) => {

@@ -1,6 +1,5 @@
 //! One HTTP/1.1 connection. It has no background task, so dropping it closes the socket at once.
 
-use std::io::Write;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use fedvar_protocol::catalog::Site;
 use fedvar_rpc::Socket;
-use http::Request;
 use http::response::Parts;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
@@ -22,8 +20,6 @@ use crate::response_reader::{ResponseError, ResponseReader};
 
 /// The longest wait for the next bytes of a response.
 pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
-
-const TYPICAL_REQUEST_SIZE: usize = 256;
 
 /// Spares the idle connections, of which a worker has thousands, from being polled while nothing happens on them.
 #[derive(Default)]
@@ -104,16 +100,16 @@ impl Connection {
     /// Sends the GET `request`, and keeps at most `max_body_size` bytes of the response.
     pub async fn exchange(
         &mut self,
-        request: Request<()>,
+        request: &[u8],
         max_body_size: usize,
         progress: &Progress,
     ) -> Result<Response, ExchangeError> {
         self.has_written.store(false, SeqCst);
         let mut socket = self.check_open().then(|| self.socket.take()).flatten().ok_or(ExchangeError::NotSent)?;
         self.idle_waker.is_waiting.store(false, SeqCst);
-        let (bytes, mut timer) = (encode_request(request), pin!(sleep(INACTIVITY_TIMEOUT)));
+        let mut timer = pin!(sleep(INACTIVITY_TIMEOUT));
         let write_request = async {
-            socket.write_all(&bytes).await?;
+            socket.write_all(request).await?;
             socket.flush().await
         };
         tokio::select! {
@@ -132,16 +128,4 @@ impl Connection {
         self.socket = is_reusable.then_some(socket);
         Ok(response)
     }
-}
-
-fn encode_request(request: Request<()>) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(TYPICAL_REQUEST_SIZE);
-    write!(bytes, "GET {} HTTP/1.1\r\n", request.uri()).expect("writing to a vector cannot fail");
-    for (name, value) in request.headers() {
-        [name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"]
-            .iter()
-            .for_each(|part| bytes.extend_from_slice(part));
-    }
-    bytes.extend_from_slice(b"\r\n");
-    bytes
 }

@@ -31,7 +31,7 @@ use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnect
 
 #[derive(Default)]
 struct Readers {
-    current: BTreeMap<Name, SiteReader>,
+    current: foldhash::HashMap<Name, SiteReader>,
     /// Includes deleted sites, whose requests still count if they are added again.
     all: BTreeMap<PoolKey, SiteReader>,
 }
@@ -72,13 +72,15 @@ impl Storage {
     /// Fails with [`ReadError::NoPermits`] unless this worker has a lease and a grant for `site`. Without
     /// them its copy of the site's settings can be stale, so it must not answer from a cache either.
     pub fn get_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
-        self.readers
-            .read()
-            .current
-            .get(site)
-            .filter(|reader| reader.get_permit_count() > 0 && reader.0.permits.lock_schedule().is_reader())
-            .cloned()
-            .ok_or(ReadError::NoPermits)
+        Ok(self.open_site(site)?.0)
+    }
+
+    /// As [`Self::get_reader`], with the site's settings.
+    pub fn open_site(&self, site: &str) -> Result<(SiteReader, Arc<Site>), ReadError> {
+        let readers = self.readers.read();
+        let reader = readers.current.get(site).filter(|_| self.has_lease()).ok_or(ReadError::NoPermits)?;
+        let schedule = reader.0.permits.lock_schedule();
+        schedule.is_reader().then(|| (reader.clone(), schedule.site.clone())).ok_or(ReadError::NoPermits)
     }
 
     /// As [`Self::get_reader`], but the grant can still wait for its permits. It has the site's settings all the same.
@@ -152,8 +154,8 @@ impl Storage {
 
     /// Describes the sites for which this worker holds or uses permits.
     pub async fn list_site_reports(&self) -> Vec<SiteReport> {
-        let readers: Vec<_> = self.readers.read().current.values().cloned().collect();
-        join_all(readers.iter().map(SiteReader::build_report)).await.into_iter().flatten().collect()
+        let readers = BTreeMap::from_iter(self.readers.read().current.clone());
+        join_all(readers.values().map(SiteReader::build_report)).await.into_iter().flatten().collect()
     }
 
     pub fn list_site_conditions(&self) -> BTreeMap<Name, SiteCondition> {

@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use compact_str::format_compact;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::site_access::SiteCredentials;
 use fedvar_rpc::Socket;
-use http::header::{ACCEPT_ENCODING, HOST, RANGE, USER_AGENT};
-use http::{Request, Uri};
+use http::Request;
 use percent_encoding::{percent_decode_str, percent_encode, utf8_percent_encode};
 use rustls::pki_types::ServerName;
 use tokio_rustls::TlsConnector;
@@ -29,6 +29,8 @@ use proxy::ProxyEndpoint;
 /// Azure requires a version with a shared key or a bearer token.
 const AZURE_VERSION: &str = "2021-12-02";
 const GOOGLE_HOST: &str = "storage.googleapis.com";
+const TYPICAL_PATH_SIZE: usize = 128;
+const TYPICAL_REQUEST_SIZE: usize = 256;
 
 /// What one request asks for.
 #[derive(Clone, Debug)]
@@ -151,34 +153,45 @@ impl Endpoint {
         Ok(Box::new(connector.connect(name, socket).await?))
     }
 
-    pub fn build_request(&self, target: &Target) -> Result<Request<()>, String> {
-        let mut request = Request::builder()
-            .header(HOST, &self.url[Position::BeforeHost..Position::AfterPort])
-            .header(USER_AGENT, concat!("fedvar/", env!("CARGO_PKG_VERSION")))
-            .header(ACCEPT_ENCODING, select_encoding(&self.url, target));
-        request = match target {
-            Target::Range { path, range } => request
-                .uri(format!("{}{}", self.url, utf8_percent_encode(path, PATH_ESCAPES)))
-                .header(RANGE, format!("bytes={}-{}", range.start, range.end - 1)),
-            Target::Listing { bucket_path, query } => {
-                request.uri(format!("{}{bucket_path}?{query}", &self.url[..Position::AfterPort]))
+    /// Returns the bytes of the GET request for `target`.
+    pub fn encode_request(&self, target: &Target) -> Result<Vec<u8>, String> {
+        let (mut path, mut range_header) = (String::with_capacity(TYPICAL_PATH_SIZE), None);
+        match target {
+            Target::Range { path: object_path, range } => {
+                path.push_str(&self.url[Position::BeforePath..]);
+                path.extend(utf8_percent_encode(object_path, PATH_ESCAPES));
+                range_header = Some(format_compact!("bytes={}-{}", range.start, range.end - 1));
             }
-        };
-        if self.is_azure {
-            request = request.header("x-ms-version", AZURE_VERSION);
+            Target::Listing { bucket_path, query } => path.extend([bucket_path, "?", query]),
         }
-        if self.site.access.requester_pays {
-            request = request.header("x-amz-request-payer", "requester");
-        }
-        let mut request = request.body(()).map_err(|error| format!("cannot build the request: {error}"))?;
-        if let Some(credentials) = &self.credentials {
-            request =
-                credentials.authorize_request(request).ok_or("cannot sign the request with the site's credentials")?;
-        }
+        let headers = [
+            Some(("host", &self.url[Position::BeforeHost..Position::AfterPort])),
+            Some(("user-agent", concat!("fedvar/", env!("CARGO_PKG_VERSION")))),
+            Some(("accept-encoding", select_encoding(&self.url, target))),
+            range_header.as_deref().map(|value| ("range", value)),
+            self.is_azure.then_some(("x-ms-version", AZURE_VERSION)),
+            self.site.access.requester_pays.then_some(("x-amz-request-payer", "requester")),
+        ];
+        let headers = headers.into_iter().flatten().map(|(name, value)| (name, value.as_bytes()));
+        let Some(credentials) = &self.credentials else { return Ok(encode_head(&path, headers)) };
         // Signers need the absolute URI, and a server expects only its path and query.
-        *request.uri_mut() = request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
-        Ok(request)
+        let builder = Request::builder().uri(format!("{}{path}", &self.url[..Position::AfterPort]));
+        let request = headers.fold(builder, |builder, (name, value)| builder.header(name, value)).body(());
+        let request = request.map_err(|error| format!("cannot build the request: {error}"))?;
+        let request =
+            credentials.authorize_request(request).ok_or("cannot sign the request with the site's credentials")?;
+        let headers = request.headers().iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+        Ok(encode_head(request.uri().path_and_query().map_or("/", |path| path.as_str()), headers))
     }
+}
+
+fn encode_head<'a>(path: &str, headers: impl Iterator<Item = (&'a str, &'a [u8])>) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(TYPICAL_REQUEST_SIZE);
+    let mut append_parts = |parts: &[&[u8]]| parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    append_parts(&[b"GET ", path.as_bytes(), b" HTTP/1.1\r\n"]);
+    headers.for_each(|(name, value)| append_parts(&[name.as_bytes(), b": ", value, b"\r\n"]));
+    append_parts(&[b"\r\n"]);
+    bytes
 }
 
 #[cfg(test)]

@@ -42,8 +42,7 @@ impl AsRef<[u8]> for ReservedBytes {
 
 impl SiteAccess {
     pub fn new(worker: Arc<Worker>, site: &str, context: ReadContext) -> Result<Self, TaskError> {
-        let reader = worker.storage.get_reader(site)?;
-        let site = reader.get_site();
+        let (reader, site) = worker.storage.open_site(site)?;
         if site.paused {
             return Err(SiteFailure::Paused.into());
         }
